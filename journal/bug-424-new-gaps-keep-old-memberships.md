@@ -6,9 +6,9 @@
 
 **Cause.** The fix of bug 416 dates all gaps of a recipient by its newest, and that of bug 412 counts every unacknowledged membership.
 
-**Fix.** Beyond 512 memberships, the oldest are dropped by the age of their end alone.
+**Fix.** A recipient with several memberships records when its gap reached the end of each, and each is dropped seven periods after that. A first fix dropped
+those beyond 512 by the age of their end alone, which was too early for a group with a long period.
 
-**Cost.** Up to 512 memberships stay for longer than seven periods. Beyond them, the gap of a group with a long period may give way to `long_absence` sooner
-than seven periods after it arose.
+**Cost.** Up to 16 bytes per expired membership of a peer that has several in one group.
 
-**Test.** `new_gaps_do_not_keep_old_memberships_until_a_name_cannot_be_created` in crates/shard/tests/host/absences.rs.
+**Test.** `gaps_of_many_memberships_stay_for_seven_periods_after_they_arose` and `new_gaps_do_not_keep_old_memberships_until_a_name_cannot_be_created` in crates/shard/tests/host/absences.rs.

@@ -15,3 +15,5 @@ that is reused after its restart is still refused only within one shard. Each of
 
 **Why the rest stays.** After a restart, neither the node nor the second shard can tell a reused counter from the retry of a request that the crash has lost, which must be executed. Only the first shard knows.
 Asking all shards would let a silent one block every retry. Recording each counter at the node would add an fsync to every send, and fail with an empty disk. Neither was built.
+A second model found no other way: the second shard and the restarted node have the same state in both cases, so a refusal needs either a durable write or another shard's answer before each such request.
+A file that is written without an fsync would cover only crashes of the process, and would add a system call to each send of a correct client.

@@ -43,10 +43,8 @@ pub struct GroupStatus {
     pub acknowledged: Position,
     /// Owed messages up to this one have expired or were purged.
     pub expired_through: Sequence,
-    /// Those after this one and up to `purged_through` were purged.
-    pub purged_after: Sequence,
-    /// See `purged_after`.
-    pub purged_through: Sequence,
+    /// The first and last sequence of each purged part of those, in order.
+    pub purged_ranges: Vec<(Sequence, Sequence)>,
     /// The intervals that are open, or whose leave the peer has yet to acknowledge.
     pub intervals: Intervals,
 }
@@ -62,6 +60,8 @@ pub struct Report {
     pub received: Option<Position>,
     /// The time since the application last made progress in this group, or `None` if it has not in this process.
     pub idle_millis: Option<u64>,
+    /// Whether the application has had a message throughout `idle_millis`, and has not acknowledged it.
+    pub is_ignored: bool,
     /// For how long a subscriber with room has waited for the group's next message. `idle_millis` then proves nothing.
     pub wait_millis: Option<u64>,
 }

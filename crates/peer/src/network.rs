@@ -224,8 +224,7 @@ mod tests {
             last_sequence: 1,
             acknowledged: Default::default(),
             expired_through: 0,
-            purged_after: 0,
-            purged_through: 0,
+            purged_ranges: Vec::new(),
             intervals: Default::default(),
         };
         let payload = vec![0; 256 << 10].into();

@@ -32,14 +32,19 @@ impl Inbox {
             .then(|| self.wait_start_times.get(&key).copied().unwrap_or(now))
     }
 
+    /// Returns whether the application has a message of a group, and has not acknowledged it.
+    pub(super) fn is_ignored(&self, key: Key) -> bool {
+        let membership = &self.table.entries[key];
+        membership.is_awaiting_ack
+            && (self.subscriber.is_none() || membership.acknowledged.sequence < membership.delivered.sequence)
+    }
+
     /// Returns when the application last made progress in a group, if it has in this process.
     pub(super) fn find_progress_time(&self, key: Key) -> Option<Time> {
         let membership = &self.table.entries[key];
         let own_time = Some(membership.progress_time).filter(|&time| time != Time::default());
-        let is_ignored = membership.is_awaiting_ack
-            && (self.subscriber.is_none() || membership.acknowledged.sequence < membership.delivered.sequence);
         let is_blocked = self.subscriber.is_none_or(|subscriber| subscriber.is_full);
-        if is_ignored {
+        if self.is_ignored(key) {
             Some(membership.progress_time)
         } else if is_blocked && !membership.get_rare_fields().is_paused {
             // A group that waits for its turn makes progress for as long as the subscriber does.

@@ -5,6 +5,7 @@ use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass};
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, get_head_position};
 use listcast_wire::{DirectoryVersion, Time};
+use std::sync::Arc;
 
 /// What follows a subscription's position in a group.
 pub(super) enum Step<'a> {
@@ -27,11 +28,10 @@ pub(super) enum CursorState {
 }
 
 /// The fields that are seldom set. They share one allocation, which keeps an idle membership small.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct RareFields {
     expired_through: Sequence,
-    purged_after: Sequence,
-    purged_through: Sequence,
+    purged_ranges: Option<Arc<[(Sequence, Sequence)]>>,
     /// The messages that no replica has, according to the last answer.
     pub lost_range: Option<(Sequence, Sequence)>,
     /// A membership event that the application has acknowledged ahead of the messages before it.
@@ -120,7 +120,7 @@ impl Membership {
     }
 
     pub fn get_rare_fields(&self) -> RareFields {
-        self.rare_fields.as_deref().copied().unwrap_or_default()
+        self.rare_fields.as_deref().cloned().unwrap_or_default()
     }
 
     pub fn update_rare_fields(&mut self, update: impl FnOnce(&mut RareFields)) {
@@ -281,8 +281,8 @@ impl Membership {
         let sequence_bound = if self.has_intervals() { 0 } else { status.last_sequence };
         let needs_status = self.head > status.last_sequence && !self.is_member();
         self.update_rare_fields(|fields| {
-            (fields.expired_through, fields.purged_through) = (status.expired_through, status.purged_through);
-            (fields.purged_after, fields.needs_status) = (status.purged_after, needs_status);
+            (fields.expired_through, fields.needs_status) = (status.expired_through, needs_status);
+            fields.purged_ranges = (!status.purged_ranges.is_empty()).then(|| status.purged_ranges.into());
             fields.sequence_bound = sequence_bound;
         });
         // Without an interval, `last_sequence` may be only an upper bound.
@@ -429,15 +429,19 @@ impl Membership {
 
     /// Returns the gap at the start of the owed messages `first_sequence..=last`, and the position after it.
     pub fn find_gap(&self, first_sequence: Sequence, last: Sequence) -> Option<(EventRef<'_>, Position)> {
-        let RareFields { expired_through, purged_after, purged_through, lost_range, .. } = self.get_rare_fields();
+        let RareFields { expired_through, purged_ranges, lost_range, .. } = self.get_rare_fields();
+        let mut purged_ranges = purged_ranges.as_deref().into_iter().flatten();
         let (last_sequence, reason) = if first_sequence > expired_through {
             (last.min(lost_range.filter(|&(first_lost, _)| first_lost <= first_sequence)?.1), GapReason::Lost)
-        } else if first_sequence <= purged_after {
-            (last.min(expired_through).min(purged_after), GapReason::Expired)
-        } else if first_sequence <= purged_through {
-            (last.min(expired_through).min(purged_through), GapReason::Purged)
         } else {
-            (last.min(expired_through), GapReason::Expired)
+            let last = last.min(expired_through);
+            match purged_ranges.find(|&&(_, last_purged)| first_sequence <= last_purged) {
+                Some(&(first_purged, _)) if first_sequence < first_purged => {
+                    (last.min(first_purged - 1), GapReason::Expired)
+                }
+                Some(&(_, last_purged)) => (last.min(last_purged), GapReason::Purged),
+                None => (last, GapReason::Expired),
+            }
         };
         let gap = EventRef::Gap { group: self.name.as_str(), first_sequence, last_sequence, reason };
         (first_sequence <= last_sequence).then_some((gap, Position::from_sequence(last_sequence)))

@@ -97,6 +97,7 @@ impl Inbox {
             acknowledged,
             received: Some(received).filter(|&received| received != acknowledged),
             idle_millis: self.find_progress_time(key).map(get_millis),
+            is_ignored: self.is_ignored(key),
             wait_millis: self.find_wait_start(context.now, key).map(get_millis),
         }
     }

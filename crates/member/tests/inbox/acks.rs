@@ -138,6 +138,18 @@ fn wait_for_an_unanswered_fetch_is_no_stall() {
 }
 
 #[test]
+fn report_says_whether_the_application_has_an_unacknowledged_message() {
+    let mut harness = Harness::new();
+    harness.set_status(0, 3, &[Interval::open(1, 1)]);
+    harness.push_statuses();
+    assert!(!request_report(&mut harness, SECOND).is_ignored);
+    harness.read_events();
+    assert!(request_report(&mut harness, SECOND).is_ignored);
+    harness.ack(0, 3, 0);
+    assert!(!request_report(&mut harness, SECOND).is_ignored);
+}
+
+#[test]
 fn acks_of_another_group_do_not_postpone_the_stall_of_a_paused_or_unsubscribed_one() {
     for is_paused in [true, false] {
         let mut harness = Harness::new();

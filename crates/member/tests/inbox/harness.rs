@@ -167,8 +167,7 @@ impl Harness {
             last_sequence,
             acknowledged: Position::default(),
             expired_through: 0,
-            purged_after: 0,
-            purged_through: 0,
+            purged_ranges: Vec::new(),
             intervals: intervals.into(),
         });
         (status.last_sequence, status.intervals) = (last_sequence, intervals.into());

@@ -94,7 +94,7 @@ fn message_that_overtakes_the_status_of_a_rejoin_follows_the_joined_event() {
 fn gaps_name_their_reasons_and_stay_within_the_memberships() {
     let mut harness = Harness::new();
     let status = harness.set_status(0, 12, &[create_closed_interval((2, 1), (8, 20)), Interval::open(11, 30)]);
-    (status.acknowledged.sequence, status.purged_through, status.expired_through) = (3, 5, 11);
+    (status.acknowledged.sequence, status.purged_ranges, status.expired_through) = (3, vec![(1, 5)], 11);
     harness.subscribe(Some(0));
     let expected =
         ["Acknowledged 2..=3", "Purged 4..=5", "Expired 6..=8", "left 20", "joined 30", "Expired 11..=11", "12"];
@@ -147,7 +147,16 @@ fn events_from_before_the_subscription_are_paced_without_traffic_and_alternate_b
 fn gap_is_purged_only_within_the_purged_bounds() {
     let mut harness = Harness::new();
     let status = harness.set_status(0, 6, &[Interval::open(1, 1)]);
-    (status.purged_after, status.purged_through, status.expired_through) = (2, 4, 5);
+    (status.purged_ranges, status.expired_through) = (vec![(3, 4)], 5);
     harness.push_statuses();
     assert_eq!(harness.read_events(), ["joined 1", "Expired 1..=2", "Purged 3..=4", "Expired 5..=5", "6"]);
+}
+
+#[test]
+fn gap_between_two_purged_ranges_is_expired() {
+    let mut harness = Harness::new();
+    let status = harness.set_status(0, 3, &[Interval::open(1, 1)]);
+    (status.purged_ranges, status.expired_through) = (vec![(1, 1), (3, 3)], 3);
+    harness.push_statuses();
+    assert_eq!(harness.read_events(), ["joined 1", "Purged 1..=1", "Expired 2..=2", "Purged 3..=3"]);
 }

@@ -77,6 +77,7 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         acknowledged: Position::from_sequence(1),
         received: None,
         idle_millis: Some(0),
+        is_ignored: false,
         wait_millis: None,
     };
     ask_shard(&mut harness, index, true, ToShard::Reports(vec![report.clone()]));
@@ -108,6 +109,7 @@ fn relay_can_neither_forge_nor_alter_a_report() {
             acknowledged: Position::from_sequence(sequence),
             received: None,
             idle_millis: Some(0),
+            is_ignored: false,
             wait_millis: None,
         }])
     };

@@ -86,6 +86,7 @@ pub(super) fn convert_group(old: &old::Group) -> Group {
         let (acknowledged, intervals) =
             (Position::from_sequence(cursor), intervals.iter().map(convert_interval).collect());
         group.insert_recipient(Recipient {
+            gap_details: None,
             index_hint: Default::default(),
             peer: PeerId(peer),
             acknowledged,

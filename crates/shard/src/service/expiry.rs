@@ -187,7 +187,12 @@ impl Server<'_> {
                 self.service.reviews.insert_name(name, clock, group.get_shortest_period(&self.state.header));
             }
         }
-        due_names.iter().for_each(|name| self.schedule_restored_review(name));
+        for name in &due_names {
+            match self.state.groups[name].has_inexact_hold() {
+                true => self.schedule_review(name, SHORT_DELAY_MILLIS, self.get_shortest_period(name)),
+                false => self.schedule_restored_review(name),
+            }
+        }
         self.arm_tick();
     }
 

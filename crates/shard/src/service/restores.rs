@@ -216,11 +216,7 @@ impl Server<'_> {
         recipients.iter_mut().for_each(|(locator, archived)| self.record_absent_clock(*locator, archived));
         recipients.sort_unstable_by(|first, second| first.1.group.cmp(&second.1.group));
         let changes: Vec<_> = recipients.iter().map(|(_, next)| (next.group.clone(), next.recipient.peer)).collect();
-        let add_bound = |(locator, archived): (_, ArchivedRecipient)| {
-            let purged_after = archived.purged_after;
-            (locator, archived, purged_after)
-        };
-        self.append_lazy_entry(Entry::RestoreRecipients(recipients.into_iter().map(add_bound).collect()));
+        self.append_lazy_entry(Entry::Restore(recipients));
         for (name, peer) in changes {
             self.schedule_restored_review(&name);
             self.handle_recipient_change(&name, Some(peer));

@@ -60,12 +60,6 @@ impl ShardState {
                 notices.into_iter().for_each(|(peer, log_index)| self.clear_notice(peer, log_index));
             }
             Entry::Restore(recipients) => self.restore_recipients((storage, index), recipients),
-            Entry::RestoreRecipients(recipients) => {
-                let recipients = recipients
-                    .into_iter()
-                    .map(|(locator, archived, purged_after)| (locator, ArchivedRecipient { purged_after, ..archived }));
-                self.restore_recipients((storage, index), recipients.collect());
-            }
             Entry::RemovePeers { version, groups } => {
                 self.header.decommission_version = self.header.decommission_version.max(version);
                 for (name, peers) in groups {
@@ -84,6 +78,11 @@ impl ShardState {
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
             Entry::RecordForkPoint(version, generation_id) => self.record_fork_point(index, (version, generation_id)),
+            Entry::RecordIdleness { group: name, peer, incarnation, idle_millis } => {
+                self.update_group((storage, index), &name, |group, header| {
+                    group.record_idleness((peer, incarnation), idle_millis, header.clock);
+                });
+            }
             Entry::FoldNames => self.header.generations.fold_names(index),
             Entry::DropLocators(locators) => self.drop_locators((storage, index), locators),
             Entry::Upgrade => self.apply_upgrade((storage, index)),

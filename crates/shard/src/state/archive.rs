@@ -40,9 +40,6 @@ pub(crate) struct ArchivedRecipient {
     /// A clock since which the peer has been absent. Rows of format version 2 and log entries lack it.
     #[serde(skip)]
     pub absent_clock: Option<ClockMillis>,
-    /// That of a former member's group. It follows the other fields in a row and in an entry.
-    #[serde(skip)]
-    pub purged_after: Sequence,
 }
 
 impl ArchivedRecipient {

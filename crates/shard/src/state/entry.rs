@@ -46,7 +46,7 @@ pub(crate) enum Entry {
         group: GroupName,
         peers: Vec<PeerId>,
     },
-    /// What format version 2 logged in place of [`Self::RestoreRecipients`].
+    /// Moves recipients back to memory.
     Restore(Vec<(Locator, ArchivedRecipient)>),
     /// Removes the peers that were decommissioned up to `version` from these groups, with all that they are owed.
     RemovePeers {
@@ -72,14 +72,19 @@ pub(crate) enum Entry {
     },
     /// Ends the `long_absence` that each peer is owed for the drops up to a log index.
     ClearNotices(Vec<(PeerId, u64)>),
-    /// Moves recipients back to memory. Each has its `purged_after`.
-    RestoreRecipients(Vec<(Locator, ArchivedRecipient, Sequence)>),
     /// Replaces the records of these peers' notices with bits of a filter, to make room.
     FoldNotices(Vec<PeerId>),
     /// Gives a peer that the filter matches a record again.
     UnfoldNotice(PeerId),
     /// Enters the generation of the controllers with this first directory version and this ID.
     RecordForkPoint(DirectoryVersion, u64),
+    /// Records that the process `incarnation` of `peer` has left a message unacknowledged for `idle_millis`.
+    RecordIdleness {
+        group: GroupName,
+        peer: PeerId,
+        incarnation: Incarnation,
+        idle_millis: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -44,7 +44,7 @@ impl Entry {
                 |progress| (&progress.group, &mut progress.recipients),
                 |group, recipients| GroupProgress { group, recipients },
             )?),
-            Self::RestoreRecipients(recipients) => Self::RestoreRecipients(take_second_half(recipients)?),
+            Self::Restore(recipients) => Self::Restore(take_second_half(recipients)?),
             Self::ClearNotices(notices) => Self::ClearNotices(take_second_half(notices)?),
             _ => return None,
         })

@@ -15,6 +15,8 @@ const NUMBER_COUNT: usize = 8;
 /// The bit of the mask which says that the member's ended intervals follow, and the bit of each number.
 const ENDED_INTERVALS_FLAG: u16 = 1 << 7;
 const NUMBER_FLAGS: [u16; NUMBER_COUNT] = [1, 2, 4, 8, 16, 32, 64, 256];
+/// The bit which says that the details of the member's gap follow its ended intervals.
+const GAP_DETAILS_FLAG: u16 = 1 << 9;
 /// The first byte. A page of format version 2 starts with the length of its name instead, and has masks of one byte.
 const LAYOUT_MARKER: u8 = 0;
 
@@ -37,6 +39,7 @@ pub(super) fn encode_page(members: &mut [ArchivedRecipient]) -> Vec<u8> {
         ];
         let changed_indexes = (0..NUMBER_COUNT).filter(|&index| numbers[index] != previous[index]);
         let flag = if ended.is_empty() { 0 } else { ENDED_INTERVALS_FLAG };
+        let flag = flag | recipient.gap_details.as_ref().map_or(0, |_| GAP_DETAILS_FLAG);
         encode_into(
             &(recipient.peer, changed_indexes.clone().fold(flag, |mask, index| mask | NUMBER_FLAGS[index])),
             &mut bytes,
@@ -46,6 +49,7 @@ pub(super) fn encode_page(members: &mut [ArchivedRecipient]) -> Vec<u8> {
         if !ended.is_empty() {
             encode_into(&ended, &mut bytes);
         }
+        recipient.gap_details.iter().for_each(|details| encode_into(details, &mut bytes));
         previous = numbers;
     }
     bytes
@@ -75,6 +79,7 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
             expired_through,
             progress_clock,
             intervals,
+            gap_details: if mask & GAP_DETAILS_FLAG == 0 { None } else { Some(take_decoded(&mut bytes).ok()?) },
             index_hint: Default::default(),
         };
         members.push(ArchivedRecipient {
@@ -84,7 +89,6 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
             purged_through,
             hold_id,
             absent_clock: absent.checked_sub(1),
-            purged_after: 0,
         });
     }
     Some(members)
@@ -93,7 +97,7 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_wire::{PeerId, encode};
+    use listcast_wire::{PeerId, decode, encode};
     use proptest::prelude::*;
 
     fn create_member([first, join, sequence, event_id, expired, clock, hold_id, leave]: [u64; 8]) -> ArchivedRecipient {
@@ -105,6 +109,8 @@ mod tests {
             expired_through: expired,
             progress_clock: clock,
             intervals,
+            gap_details: (hold_id == 2)
+                .then(|| decode(&encode(&(vec![(first, expired)], vec![(join, clock)]))).unwrap()),
             index_hint: Default::default(),
         };
         ArchivedRecipient {
@@ -114,7 +120,6 @@ mod tests {
             purged_through: 3,
             hold_id,
             absent_clock: leave.checked_sub(1),
-            purged_after: 0,
         }
     }
 

@@ -97,14 +97,14 @@ pub(crate) fn get_archive_key(locator: Locator) -> Vec<u8> {
 }
 
 pub(super) fn encode_former_member(archived: &ArchivedRecipient) -> bytes::Bytes {
-    encode(&(archived, archived.absent_clock, archived.purged_after))
+    encode(&(archived, archived.absent_clock))
 }
 
 fn decode_former_member(mut value: &[u8]) -> Option<ArchivedRecipient> {
     let archived = take_decoded(&mut value).ok()?;
     // A row of format version 2 ends here.
-    let (absent_clock, purged_after) = if value.is_empty() { (None, 0) } else { decode(value).ok()? };
-    Some(ArchivedRecipient { absent_clock, purged_after, ..archived })
+    let absent_clock = if value.is_empty() { None } else { decode(value).ok()? };
+    Some(ArchivedRecipient { absent_clock, ..archived })
 }
 
 /// Returns the recipients in the row of `locator`, each with its own locator. Some may have been restored since.

@@ -198,11 +198,11 @@ fn predecessor_keeps_the_period_of_the_cluster_and_not_its_value() {
     }
 }
 
-/// Returns the last sequence of the gap of `OFFLINE_PEER` after its return, and the bounds of the purged part.
-fn fetch_gap(harness: &mut Harness) -> [u64; 3] {
+/// Returns the last sequence of the gap of `OFFLINE_PEER` after its return, and its purged ranges.
+fn fetch_gap(harness: &mut Harness) -> (u64, Vec<(u64, u64)>) {
     harness.announce_arrival(OFFLINE);
     let (status, _) = harness.fetch_backlog(OFFLINE, "chat");
-    [status.expired_through, status.purged_after, status.purged_through]
+    (status.expired_through, status.purged_ranges)
 }
 
 #[test]
@@ -217,7 +217,7 @@ fn gap_reasons_of_a_deleted_group_do_not_depend_on_the_archive() {
         harness.advance_time(PERIOD);
         assert_eq!(harness.host.statistics().archived_recipients, other_count + 1);
         harness.restart_intact_host();
-        assert_eq!(fetch_gap(&mut harness), [2, 1, 2], "other_count: {other_count}");
+        assert_eq!(fetch_gap(&mut harness), (2, vec![(2, 2)]), "other_count: {other_count}");
     }
 }
 
@@ -239,10 +239,10 @@ fn purge_of_a_successor_affects_only_the_peers_that_it_does_not_spare() {
         harness
     };
     let former_members = [OFFLINE_PEER].into_iter().chain((1..300).map(create_absent_peer)).collect();
-    assert_eq!(fetch_gap(&mut create_successor(create_absent_peer(0), former_members)), [2, 1, 2]);
+    assert_eq!(fetch_gap(&mut create_successor(create_absent_peer(0), former_members)), (2, vec![(2, 2)]));
     let mut harness = create_successor(OFFLINE_PEER, Vec::new());
     harness.advance_time(2 * PERIOD);
-    assert_eq!(fetch_gap(&mut harness), [2, 0, 0]);
+    assert_eq!(fetch_gap(&mut harness), (2, Vec::new()));
 }
 
 #[test]
@@ -317,4 +317,42 @@ fn notices_of_departed_peers_give_way_to_a_full_disk_and_still_arrive_once() {
     harness.restart_intact_host();
     harness.announce_arrival(OFFLINE);
     assert_eq!(take_notices(&mut harness, PERIOD), []);
+}
+
+#[test]
+fn expiry_between_two_purges_is_not_reported_as_purged() {
+    for is_member in [true, false] {
+        let mut harness = create_chat(0, None);
+        for delay in [Duration::ZERO, 2 * PERIOD] {
+            harness.call_group("chat", Operation::Purge).unwrap();
+            harness.send_text("chat", "x");
+            harness.advance_time(delay);
+        }
+        harness.send_text("chat", "x");
+        harness.call_group("chat", Operation::Purge).unwrap();
+        if !is_member {
+            harness.call_group("chat", Operation::Delete).unwrap();
+        }
+        harness.advance_time(2 * PERIOD);
+        assert_eq!(harness.host.statistics().archived_recipients, 1);
+        harness.restart_intact_host();
+        assert_eq!(fetch_gap(&mut harness), (4, vec![(1, 2), (4, 4)]));
+    }
+}
+
+#[test]
+fn gaps_of_many_memberships_stay_for_seven_periods_after_they_arose() {
+    let mut harness = create_chat(0, Some(20 * PERIOD));
+    for _ in 1..1000 {
+        remove_members(&mut harness, 0);
+        harness.call_group("chat", Operation::Join { peer: Some(OFFLINE_PEER) }).unwrap();
+        harness.send_text("chat", "x");
+    }
+    while harness.host.statistics().retained_messages > 0 {
+        harness.advance_time(SECOND);
+    }
+    harness.advance_time(27 * PERIOD / 4);
+    harness.announce_arrival(OFFLINE);
+    assert_eq!(take_notices(&mut harness, PERIOD / 8), []);
+    assert_eq!(harness.fetch_backlog(OFFLINE, "chat").0.intervals.len(), 1000);
 }

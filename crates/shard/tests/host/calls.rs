@@ -1,7 +1,7 @@
 //! Repeated requests, conditions, admins, and calls that wait for the disk.
 
 use crate::harness::{CALLER, DAY, Harness};
-use crate::operations::{CALLER_ID, PERIOD, create_absent_peer, create_ack, create_text_send};
+use crate::operations::{CALLER_ID, CallResult, PERIOD, create_absent_peer, create_ack, create_text_send};
 use listcast_directory::{Change, PeerState};
 use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{CreateOptions, ErrorCode, Operation, Response, SendOptions, SessionId, SessionTag};
@@ -60,8 +60,8 @@ fn retry_expires_only_if_its_own_caller_was_forgotten() {
     assert_eq!(join(&mut harness, 3, second_id, true), Err(ErrorCode::SessionExpired));
 }
 
-#[test]
-fn retry_of_a_peer_that_has_stayed_listed_outlasts_any_number_of_departures() {
+/// Returns the result of a session's first request, which its peer retries after 5,000 departures and a restart.
+fn retry_after_departures(is_peer_removed: bool) -> CallResult {
     let mut harness = Harness::new(DAY);
     harness.admit_peer(2);
     let create_call = |harness: &mut Harness, incarnation, is_retry| {
@@ -77,9 +77,23 @@ fn retry_of_a_peer_that_has_stayed_listed_outlasts_any_number_of_departures() {
     }
     harness.send_text("room", "keeps the clock running");
     harness.advance_time(DAY / 4);
+    if is_peer_removed {
+        harness.announce_change(Change::Remove { index: harness.get_endpoint(2).index });
+    }
     harness.admit_peer(2);
     let retry = Call { is_operator: true, ..create_call(&mut harness, first_incarnation, true) };
-    assert_eq!(harness.complete_call(2, retry), Ok(Response::Joined { first_sequence: 1 }));
+    harness.complete_call(2, retry)
+}
+
+#[test]
+fn retry_of_a_peer_that_has_stayed_listed_outlasts_any_number_of_departures() {
+    assert_eq!(retry_after_departures(false), Ok(Response::Joined { first_sequence: 1 }));
+}
+
+#[test]
+#[ignore = "known issue 524, which tests/known_bugs runs"]
+fn retry_of_a_readmitted_peer_outlasts_any_number_of_departures() {
+    assert_eq!(retry_after_departures(true), Ok(Response::Joined { first_sequence: 1 }));
 }
 
 #[test]

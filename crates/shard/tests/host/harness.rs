@@ -245,5 +245,5 @@ impl Harness {
 }
 
 pub fn create_report(group: GroupName, acknowledged: Position) -> Report {
-    Report { group, acknowledged, received: None, idle_millis: Some(0), wait_millis: None }
+    Report { group, acknowledged, received: None, idle_millis: Some(0), is_ignored: false, wait_millis: None }
 }

@@ -35,7 +35,10 @@ fn largest_backlog_is_refused_first_and_a_purge_frees_it_after_the_deletion() {
     harness.announce_arrival(OFFLINE_PEER.0[0]);
     let (status, sequences) = harness.fetch_backlog(OFFLINE_PEER.0[0], "first");
     let last_sequence = status.intervals[0].get_last_sequence();
-    assert_eq!((status.expired_through, status.purged_through, sequences), (last_sequence, last_sequence, Vec::new()));
+    assert_eq!(
+        (status.expired_through, status.purged_ranges, sequences),
+        (last_sequence, vec![(1, last_sequence)], Vec::new())
+    );
 }
 
 #[test]

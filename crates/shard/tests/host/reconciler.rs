@@ -33,6 +33,7 @@ fn report_statuses(harness: &mut Harness, number: u8, is_acknowledged: bool, is_
             acknowledged,
             received: Some(head),
             idle_millis: (!is_stalled).then_some(0),
+            is_ignored: false,
             wait_millis: None,
         }
     });
@@ -250,5 +251,36 @@ fn delay_of_acks_in_a_client_library_is_no_stall() {
             harness.send_message(ToShard::Reports(vec![Report { idle_millis: Some(idle_millis), ..report }]));
         }
         assert_eq!(harness.host.statistics().retained_messages, retained_count, "idle_millis: {idle_millis}");
+    }
+}
+
+/// Returns the second at which the message of a member expires whose node restarts every `lifetime_seconds`, if any.
+fn find_expiry_second(lifetime_seconds: u64, is_ignored: bool, does_host_restart: bool) -> Option<u64> {
+    let mut harness = Harness::new(SECOND * 64);
+    save_message(&mut harness);
+    (1..640).find(|second| {
+        harness.advance_time(SECOND);
+        if second % lifetime_seconds == 0 {
+            harness.announce_arrival(CALLER);
+            if does_host_restart {
+                harness.restart_intact_host();
+            }
+        }
+        for status in harness.take_statuses(CALLER).concat() {
+            let (received, idle_millis) = (Some(Position::from_sequence(1)), Some(second % lifetime_seconds * 1000));
+            let report =
+                Report { received, idle_millis, is_ignored, ..create_report(get_group(), status.acknowledged) };
+            harness.send_message(ToShard::Reports(vec![report]));
+        }
+        harness.host.statistics().retained_messages == 0
+    })
+}
+
+#[test]
+fn time_without_an_ack_adds_up_across_restarts_unless_the_group_waits_for_its_turn() {
+    for (lifetime_seconds, does_host_restart) in [(50, false), (50, true), (20, false), (20, true)] {
+        let second = find_expiry_second(lifetime_seconds, true, does_host_restart);
+        assert!((Some(64)..Some(4 * 64)).contains(&second), "{lifetime_seconds}, {does_host_restart}: {second:?}");
+        assert_eq!(find_expiry_second(lifetime_seconds, false, does_host_restart), None);
     }
 }

@@ -34,7 +34,8 @@ fn former_members_that_were_archived_before_the_upgrade_retain_only_what_they_ar
     harness.announce_arrival(OFFLINE_PEER.0[0]);
     assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, Vec::from_iter(1..=21));
     harness.call_as_peer(OFFLINE_PEER.0[0], "chat", create_ack(21)).unwrap();
-    harness.advance_time(DAY / 100);
+    harness.advance_time(SECOND);
     assert_eq!(harness.describe_group("chat").retained_message_count, 1);
+    harness.advance_time(DAY / 100);
     assert_eq!(harness.host.statistics().archived_recipients, 601);
 }

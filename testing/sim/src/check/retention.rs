@@ -121,15 +121,12 @@ pub(super) fn check_gaps(receiver: &Receiver, log: &GroupLog) -> Result<(), Viol
             return Promise::GapOnlyIfExpired
                 .fail(format!("no retention period has passed without progress: {record:?}"));
         }
-        // An expiry between two purges has their reason.
-        let is_purge = |call: &&&Call| matches!(call.action, Action::Purge { .. }) && !call.is_refused();
-        let may_be_renamed = || receiver.group_calls.iter().filter(is_purge).count() > 1 && may_have_expired();
         let is_cause = |call: &Call| {
             let Action::Purge { is_operator } = call.action else { return false };
             !call.is_refused()
                 && call.get_start() < record.stamp
                 && get_last_sequence(call).is_none_or(|purged| purged >= last_sequence)
-                && (is_operator || may_be_creator(receiver.group_calls, call.peer, last_sequence) || may_be_renamed())
+                && (is_operator || may_be_creator(receiver.group_calls, call.peer, last_sequence))
         };
         if reason == GapReason::Purged && !receiver.group_calls.iter().copied().any(is_cause) {
             return Promise::GapOnlyIfPurged.fail(format!("no admin of its messages has purged them: {record:?}"));

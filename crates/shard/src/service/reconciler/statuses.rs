@@ -43,7 +43,7 @@ impl Server<'_> {
     }
 
     fn create_status(&self, name: &GroupName, group: Option<&Group>, recipient: Option<&Recipient>) -> GroupStatus {
-        let (purged_after, purged_through) = group.map(Group::get_purged_bounds).unwrap_or_default();
+        let purged_ranges = group.zip(recipient).map(|(group, recipient)| group.list_purged_ranges(recipient));
         GroupStatus {
             group: name.clone(),
             log_index: self.log.get_last_index(),
@@ -53,8 +53,7 @@ impl Server<'_> {
                 .map_or_else(|| self.state.get_sequence_bound(name), |group| self.get_status_sequence(group)),
             acknowledged: recipient.map_or(Position::default(), |recipient| recipient.acknowledged),
             expired_through: recipient.map_or(0, |recipient| recipient.expired_through),
-            purged_after,
-            purged_through,
+            purged_ranges: purged_ranges.unwrap_or_default(),
             intervals: recipient.map(|recipient| recipient.intervals.clone()).unwrap_or_default(),
         }
     }

@@ -6,7 +6,8 @@ use super::repairs::LargeGroup;
 use super::turn_queue::Process;
 use crate::service::Server;
 use crate::state::Header;
-use crate::state::group::{Group, Recipient, get_tick_millis};
+use crate::state::entry::Entry;
+use crate::state::group::{ACK_DELAY_MILLIS, Group, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::{END_PREFIX, HashOrderedMap, HashPrefix};
 use listcast_directory::Context;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period};
@@ -19,8 +20,6 @@ use std::time::Duration;
 const CHECK_SLACK: Duration = Duration::from_millis(100);
 /// The time that a check allows for a message's commit and multicast, and for the hops of its reports.
 pub(super) const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(350);
-/// A client library holds an ack back for up to 500 ms by default, so an application may be less idle than its node reports.
-const ACK_DELAY_MILLIS: u64 = 600;
 
 /// What is known of whether a member's application has stalled.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -99,6 +98,14 @@ pub(super) fn get_report_timeout(context: &Context, size_class: SizeClass) -> Du
 
 pub(super) fn get_size_class(group: &Group) -> SizeClass {
     SizeClass::from_member_count(group.get_member_count())
+}
+
+/// Returns the idle time of an application that has a message, has acknowledged nothing new, and does not wait.
+fn find_ignored_millis((peer, report): (PeerId, &Report), group: &Group) -> Option<u64> {
+    let is_ignored = report.is_ignored && report.wait_millis.is_none();
+    report.idle_millis.filter(|_| {
+        is_ignored && group.find_recipient(peer).is_some_and(|next| next.acknowledged == report.acknowledged)
+    })
 }
 
 /// Returns what the `report` of `peer` says about a stall. A short wait, which each subscription starts with, says nothing.
@@ -193,11 +200,28 @@ impl Server<'_> {
         let reported = watch.reports.entry(peer).or_default();
         let received = (endpoint.incarnation, report.received.unwrap_or(report.acknowledged));
         (reported.incarnation, reported.received) = received.max((reported.incarnation, reported.received));
-        if (reported.stall != Stall::NotAsked || report.wait_millis > Some(0))
+        let is_expected = reported.stall != Stall::NotAsked || report.wait_millis > Some(0);
+        let mut entry = None;
+        if (is_expected || (report.is_ignored && report.idle_millis > Some(ACK_DELAY_MILLIS)))
             && let Some(group) = self.state.groups.get(name)
-            && let Some(stall) = classify_report(self.context.now, (peer, report), group, &self.state.header)
         {
-            reported.stall = stall;
+            let (now, header) = (self.context.now, &self.state.header);
+            let mut stall = classify_report(now, (peer, report), group, header);
+            if let Some(idle_millis) =
+                find_ignored_millis((peer, report), group).filter(|_| stall == Some(Stall::Denied))
+            {
+                // The idle time may be short only because the process is new, so it is no progress.
+                let (retention_millis, incarnation) = (group.get_retention_millis(header), endpoint.incarnation);
+                let logged = group.find_idleness(peer).unwrap_or_default();
+                let is_stalled = logged.is_stalled_after(incarnation, idle_millis, retention_millis);
+                stall = is_stalled.then_some(Stall::Confirmed(now));
+                let tick_millis = get_tick_millis(retention_millis);
+                let has_grown =
+                    (incarnation, idle_millis) >= (logged.incarnation, logged.idle_millis.saturating_add(tick_millis));
+                entry = (has_grown && !is_stalled && (is_expected || idle_millis >= tick_millis))
+                    .then(|| Entry::RecordIdleness { group: name.clone(), peer, incarnation, idle_millis });
+            }
+            reported.stall = stall.filter(|_| is_expected).unwrap_or(reported.stall);
         }
         let needs_entry = report.acknowledged > reported.acknowledged || reported.stall == Stall::Denied;
         reported.acknowledged = reported.acknowledged.max(report.acknowledged);
@@ -207,6 +231,9 @@ impl Server<'_> {
         if needs_entry && (watch.check_time.is_none() || watch.backoff.attempt_count() > 0) {
             let size_class = self.state.groups.get(name).map(get_size_class).unwrap_or_default();
             watches.schedule_check(name, self.context.now + get_report_timeout(self.context, size_class) / 2);
+        }
+        if let Some(entry) = entry.filter(|_| !self.is_backlogged()) {
+            self.append_lazy_entry(entry);
         }
     }
 

@@ -7,7 +7,7 @@ use crate::state::Header;
 use crate::state::archive::ArchivedRecipient;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
 use crate::state::generations::NOTICE_PERIOD_COUNT;
-use listcast_group::{GroupName, MAX_UNCONFIRMED_MEMBERSHIPS, Sequence};
+use listcast_group::{GroupName, Sequence};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, encode};
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +15,6 @@ use serde::{Deserialize, Serialize};
 pub(crate) const CLOCK_PRECISION_MILLIS: u64 = 100;
 /// A group with more former members archives them without waiting for their messages to expire.
 const MAX_FORMER_MEMBER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 256, 1);
-
-/// A recipient with more memberships loses the oldest seven periods after their end, whatever the age of their gaps.
-const MAX_GAP_INTERVAL_COUNT: usize = MAX_UNCONFIRMED_MEMBERSHIPS / 2;
 
 /// Returns the largest step of the clock while something waits for `period_millis`.
 pub(crate) fn get_tick_millis(period_millis: u64) -> u64 {
@@ -85,6 +82,9 @@ impl Recipient {
             self.progress_clock = self.progress_clock.max(behind_clock);
         }
         self.expired_through = self.expired_through.max(through);
+        if affects_ended_interval {
+            self.record_expiry_clock(header.clock);
+        }
         if affects_ended_interval && self.get_first_owed(Sequence::MAX).is_none() {
             self.progress_clock = header.clock;
         }
@@ -209,13 +209,11 @@ impl Group {
 
     fn count_outdated_intervals(&self, recipient: &Recipient, header: &Header) -> usize {
         let delay_millis = recipient.get_first_owed(Sequence::MAX).map_or(0, |_| self.get_expiry_delay(header));
-        let is_gap_outdated = !header.is_upgraded()
-            || recipient.progress_clock + delay_millis < header.generations.get_first_notice_clock();
-        let count_intervals =
-            |flag| recipient.count_outdated_intervals(header.generations.get_first_notice_index(), flag);
-        // All gaps have the age of the newest. A peer that keeps getting new ones must not reach the limit with old ones.
-        let excess_count = recipient.intervals.len().saturating_sub(MAX_GAP_INTERVAL_COUNT);
-        count_intervals(is_gap_outdated).max(count_intervals(true).min(excess_count))
+        let notice_clock = header.generations.get_first_notice_clock();
+        let is_gap_outdated = !header.is_upgraded() || recipient.progress_clock + delay_millis < notice_clock;
+        let through =
+            if is_gap_outdated { recipient.expired_through } else { recipient.get_expired_before(notice_clock) };
+        recipient.count_outdated_intervals(header.generations.get_first_notice_index(), through)
     }
 
     /// Applies [`Entry::Expire`](crate::state::entry::Entry::Expire). Returns the peers that have lost a membership event.
@@ -228,6 +226,7 @@ impl Group {
         let stalled_before = header.clock.saturating_sub(self.get_expiry_delay(header));
         let through = self.backlog.find_last_before(stalled_before);
         for &peer in stalled {
+            self.clear_idleness(peer);
             if let Some(recipient) = self.find_recipient_mut(peer) {
                 recipient.expire_messages(through, stalled_before, header);
             }
@@ -329,7 +328,7 @@ impl Group {
             hold.progress_clock = hold.progress_clock.max(is_member.then_some(absent_clock));
             (hold_id, hold.recipient_count) = (hold.id, hold.recipient_count.saturating_add(1));
         }
-        let (purged_after, purged_through) = (extras.purged_after, extras.purged_through);
+        let purged_through = extras.purged_through;
         if is_dormant {
             self.release_recent_messages(header);
         }
@@ -339,7 +338,6 @@ impl Group {
             last_sequence: self.last_sequence,
             purged_through,
             hold_id,
-            purged_after,
             absent_clock: Some(absent_clock),
         })
     }
@@ -369,8 +367,8 @@ impl Group {
     }
 
     /// Brings a recipient back, with one gap for all that is no longer retained. A trim must follow.
-    pub(in crate::state) fn restore_recipient(&mut self, archived: ArchivedRecipient) {
-        let ArchivedRecipient { mut recipient, last_sequence, purged_after, purged_through, hold_id, .. } = archived;
+    pub(in crate::state) fn restore_recipient(&mut self, archived: ArchivedRecipient, header: &Header) {
+        let ArchivedRecipient { mut recipient, last_sequence, purged_through, hold_id, .. } = archived;
         let is_member = recipient.get_open_interval().is_some();
         if self.lifecycle == Lifecycle::Retired {
             self.last_sequence = self.last_sequence.max(last_sequence);
@@ -383,10 +381,11 @@ impl Group {
         let last_missing = (recipient.iter_owed_ranges(0, self.last_sequence).rev())
             .find_map(|range| self.backlog.find_last_missing(range));
         recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
-        let extras = self.extras.get_or_insert_default();
-        if purged_through > extras.purged_through {
-            (extras.purged_after, extras.purged_through) = (purged_after, purged_through);
+        if header.is_upgraded() {
+            recipient.record_expiry_clock(header.clock);
         }
+        let extras = self.extras.get_or_insert_default();
+        extras.purged_through = extras.purged_through.max(purged_through);
         self.record_archive_exit(is_member, hold_id);
         self.insert_recipient(recipient);
     }

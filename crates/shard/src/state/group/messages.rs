@@ -207,29 +207,23 @@ impl Group {
         self.trim_messages();
     }
 
-    /// Returns [`Self::get_purged_bounds`] after a purge. They include an earlier purge's while one of its gaps is owed.
-    fn compute_purged_bounds(&self, kept_through: Sequence) -> (Sequence, Sequence) {
-        let (after, through) = self.get_purged_bounds();
-        let first_owed = self.iter_recipients().filter_map(|recipient| recipient.get_first_owed(self.last_sequence));
-        let Some(first) = first_owed.filter(|&first| first > kept_through).min() else { return (after, through) };
-        let is_earlier_owed = self.iter_recipients().any(|recipient| recipient.has_gap_within(after, through));
-        (if is_earlier_owed { after.min(first - 1) } else { first - 1 }, self.last_sequence)
-    }
-
     /// Drops the backlog and the history. The values of a compact group stay, because members that are not behind have them.
     /// A recipient that is owed a message up to `kept_through` loses nothing, because a gap can only precede its messages.
     /// The archived recipients must have been restored.
     pub(in crate::state) fn purge_messages(&mut self, kept_through: Sequence, header: &Header) {
-        let purged_bounds =
-            if header.is_upgraded() { self.compute_purged_bounds(kept_through) } else { (0, self.last_sequence) };
         let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
         let is_owed = |recipient: &&mut Recipient| recipient.get_first_owed(last_sequence) > Some(kept_through);
         for recipient in self.members.iter_mut().chain(extras.former_members.iter_mut()).filter(is_owed) {
+            if header.is_upgraded() {
+                recipient.record_purge(last_sequence);
+            }
             recipient.expire_messages(last_sequence, header.clock, header);
         }
         extras.hold.iter_mut().filter(|hold| hold.after >= kept_through).for_each(|hold| hold.after = last_sequence);
         extras.recent_after = None;
-        (extras.purged_after, extras.purged_through) = purged_bounds;
+        if !header.is_upgraded() {
+            extras.purged_through = last_sequence;
+        }
         self.release_history(last_sequence);
     }
 }

@@ -4,6 +4,8 @@ mod admins;
 pub(crate) mod backlog;
 mod compaction;
 mod expiry;
+mod gaps;
+mod idleness;
 mod keys;
 mod messages;
 mod predecessor;
@@ -14,6 +16,7 @@ mod tests;
 
 pub(crate) use admins::Admins;
 pub(crate) use expiry::{CLOCK_PRECISION_MILLIS, get_tick_millis};
+pub(crate) use idleness::ACK_DELAY_MILLIS;
 pub(crate) use keys::{KEY_ROW_BYTES, KeyOrigin};
 pub(crate) use messages::{StoredMessage, get_retained_size};
 pub(crate) use recipient::Recipient;
@@ -30,7 +33,7 @@ use listcast_wire::PeerId;
 use recipient::get_sort_key;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
 /// Receipts count this many ended memberships whose peers have acknowledged everything.
@@ -55,6 +58,7 @@ struct Extras {
     former_members: SortedSet<Recipient>,
     /// The messages of the latest memberships that were acknowledged to their end, and when that happened.
     completed_memberships: VecDeque<(SequenceRange, ClockMillis)>,
+    /// The last sequence at the last purge before the upgrade. Each recipient records the later ones.
     purged_through: Sequence,
     /// The history has the messages after this one.
     history_after: Sequence,
@@ -73,10 +77,10 @@ struct Extras {
     recent_after: Option<Sequence>,
     /// The ranges that the recipients of `hold` were owed when they were archived, unless it started before the upgrade.
     held_ranges: Option<range_counts::RangeCounts>,
-    /// No purge has dropped a message up to this one that is in a gap.
-    purged_after: Sequence,
     /// Whether no predecessor had the cluster's retention period. Format version 2 did not record that.
     has_only_own_periods: bool,
+    /// The recipients in memory that have reported an unacknowledged message.
+    idle_peers: BTreeMap<PeerId, idleness::Idleness>,
 }
 
 /// What a group adds to its shard's totals.
@@ -187,9 +191,11 @@ impl Group {
         self.extras.as_ref()?.compaction.as_deref()
     }
 
-    /// Returns the sequences after which and up to which a gap has the reason `purged`.
-    pub fn get_purged_bounds(&self) -> (Sequence, Sequence) {
-        (self.get_extras().purged_after, self.get_extras().purged_through)
+    /// Returns the ranges in which the gap of `recipient` has the reason `purged`, in order.
+    pub fn list_purged_ranges(&self, recipient: &Recipient) -> Vec<SequenceRange> {
+        let (ranges, through) = (recipient.get_purged_ranges(), self.get_extras().purged_through);
+        let through = ranges.first().map_or(through, |range| through.min(range.0.saturating_sub(1)));
+        (through > 0).then_some((1, through)).into_iter().chain(ranges.iter().copied()).collect()
     }
 
     /// Returns the number of current members, archived ones included.
@@ -260,6 +266,7 @@ impl Group {
     }
 
     pub(super) fn remove_recipient(&mut self, peer: PeerId) -> Option<Recipient> {
+        self.clear_idleness(peer);
         let key = get_sort_key(peer);
         self.members.remove(key).or_else(|| self.extras.as_mut()?.former_members.remove(key))
     }
@@ -269,7 +276,7 @@ impl Group {
     pub(super) fn restore_recipients(&mut self, recipients: impl Iterator<Item = ArchivedRecipient>, header: &Header) {
         let get_hold = |group: &Self| (group.get_extras().hold.is_some(), Vec::from_iter(group.iter_held_ranges()));
         let old_hold = get_hold(self);
-        recipients.for_each(|archived| self.restore_recipient(archived));
+        recipients.for_each(|archived| self.restore_recipient(archived, header));
         self.untrimmed_count = self.untrimmed_count.max(1);
         if header.is_upgraded() && get_hold(self) == old_hold { self.trim_if_due() } else { self.trim_messages() }
     }
@@ -349,6 +356,7 @@ impl Group {
         }
         let position = position.min(get_head_position(&recipient.intervals, last_sequence)).max(recipient.acknowledged);
         (recipient.acknowledged, recipient.progress_clock) = (position, clock);
+        recipient.trim_gap_details();
         let is_completed = |next: &&Interval| next.get_leave_position().is_some_and(|leave| leave <= position);
         let completed: Vec<Interval> = recipient.intervals.iter().take_while(is_completed).copied().collect();
         if !completed.is_empty() {
@@ -357,6 +365,7 @@ impl Group {
             memberships.extend(completed.iter().filter_map(|next| Some((next.get_overlap(0, last_sequence)?, clock))));
             memberships.drain(..memberships.len().saturating_sub(MAX_COMPLETED_MEMBERSHIP_COUNT));
         }
+        self.clear_idleness(peer);
         self.untrimmed_count = self.untrimmed_count.saturating_add(1);
     }
 

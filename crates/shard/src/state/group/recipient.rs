@@ -1,13 +1,18 @@
 //! What one peer is owed in one group.
 
+use super::gaps::GapDetails;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
 use crate::state::sorted_set::Keyed;
 use listcast_directory::Directory;
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Position, Sequence};
 use listcast_wire::{Endpoint, PeerId, PeerIndex};
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+/// The bit of a stored `progress_clock` which says that [`GapDetails`] follow. Format version 2 never sets it.
+const GAP_DETAILS_FLAG: u64 = MAX_COUNTER << 1;
 
 /// The index that a peer had at the last lookup. It is atomic only because a static value contains its type.
 #[derive(Debug, Default)]
@@ -20,7 +25,7 @@ impl Clone for IndexHint {
 }
 
 /// A peer that is a member, is still owed something, or left within the retention period.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Recipient {
     pub peer: PeerId,
     pub acknowledged: Position,
@@ -31,8 +36,43 @@ pub(crate) struct Recipient {
     pub progress_clock: ClockMillis,
     /// Empty once the peer has left and acknowledged everything. `acknowledged` is then the position of its leave.
     pub intervals: Intervals,
-    #[serde(skip)]
+    pub gap_details: Option<Box<GapDetails>>,
     pub index_hint: IndexHint,
+}
+
+impl Serialize for Recipient {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let get_fields =
+            |flag| (self.peer, self.acknowledged, self.expired_through, self.progress_clock | flag, &self.intervals);
+        match &self.gap_details {
+            Some(details) => (get_fields(GAP_DETAILS_FLAG), details).serialize(serializer),
+            None => (get_fields(0),).serialize(serializer),
+        }
+    }
+}
+
+struct RecipientVisitor;
+
+impl<'de> Visitor<'de> for RecipientVisitor {
+    type Value = Recipient;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a recipient")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Recipient, A::Error> {
+        let (peer, acknowledged, expired_through, flagged_clock, intervals): (_, _, _, u64, _) =
+            elements.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
+        let gap_details = if flagged_clock & GAP_DETAILS_FLAG == 0 { None } else { elements.next_element()? };
+        let (progress_clock, index_hint) = (flagged_clock & !GAP_DETAILS_FLAG, IndexHint::default());
+        Ok(Recipient { peer, acknowledged, expired_through, progress_clock, intervals, gap_details, index_hint })
+    }
+}
+
+impl<'de> Deserialize<'de> for Recipient {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, RecipientVisitor)
+    }
 }
 
 /// Has the order of [`PeerId`], and compares faster.
@@ -62,6 +102,7 @@ impl Recipient {
             expired_through: 0,
             progress_clock,
             intervals,
+            gap_details: None,
             index_hint: IndexHint::default(),
         }
     }
@@ -118,10 +159,10 @@ impl Recipient {
         self.intervals.iter().any(|next| next.get_overlap(after, through).is_some())
     }
 
-    /// Returns the number of the first intervals that ended before `log_index` and have no message left to deliver, and
-    /// no gap either unless `is_gap_outdated`.
-    pub(super) fn count_outdated_intervals(&self, log_index: u64, is_gap_outdated: bool) -> usize {
-        let after = self.acknowledged.sequence.max(if is_gap_outdated { self.expired_through } else { 0 });
+    /// Returns the number of the first intervals that ended before `log_index`, and whose messages are acknowledged or
+    /// at most `outdated_through`.
+    pub(super) fn count_outdated_intervals(&self, log_index: u64, outdated_through: Sequence) -> usize {
+        let after = self.acknowledged.sequence.max(outdated_through);
         self.intervals
             .iter()
             .take_while(|next| !has_sequence_after(next, after) && next.leave_index < log_index)
@@ -133,6 +174,7 @@ impl Recipient {
         let leaves = self.intervals.drain(..count).filter_map(|interval| interval.get_leave_position());
         self.acknowledged = leaves.fold(self.acknowledged, Position::max);
         self.intervals.shrink_to_fit();
+        self.trim_gap_details();
     }
 
     /// Returns whether another interval fits.

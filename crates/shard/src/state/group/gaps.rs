@@ -1,0 +1,65 @@
+//! Why and when the parts of a recipient's gap arose.
+
+use super::Recipient;
+use super::backlog::SequenceRange;
+use crate::state::entry::ClockMillis;
+use listcast_group::Sequence;
+use listcast_group::protocol::Interval;
+use serde::{Deserialize, Serialize};
+
+/// Past it, the two oldest purged ranges are merged, together with the expired messages between them.
+const MAX_PURGED_RANGE_COUNT: usize = 1024;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GapDetails {
+    /// The parts of the gap that purges have dropped, in order. The other parts have expired.
+    purged_ranges: Vec<SequenceRange>,
+    /// The last sequences of ended memberships, in order, each with a clock by which the gap had reached it.
+    expiry_clocks: Vec<(Sequence, ClockMillis)>,
+}
+
+impl Recipient {
+    pub(super) fn get_purged_ranges(&self) -> &[SequenceRange] {
+        self.gap_details.as_ref().map_or(&[], |details| &details.purged_ranges)
+    }
+
+    /// Must precede the purge of the owed messages up to `through`.
+    pub(super) fn record_purge(&mut self, through: Sequence) {
+        let Some(first) = self.get_first_owed(through) else { return };
+        let is_adjacent = self.get_purged_ranges().last().is_some_and(|range| !self.has_gap_within(range.1, first));
+        let ranges = &mut self.gap_details.get_or_insert_default().purged_ranges;
+        let first = ranges.pop_if(|_| is_adjacent).map_or(first, |previous| previous.0);
+        ranges.reserve_exact(1);
+        ranges.push((first, through));
+        if ranges.len() > MAX_PURGED_RANGE_COUNT {
+            ranges[0].0 = ranges.remove(0).0;
+        }
+    }
+
+    /// Must follow a rise of `expired_through`. The gap of a single membership is dated by `progress_clock`.
+    pub(super) fn record_expiry_clock(&mut self, clock: ClockMillis) {
+        let mut last_sequences = self.intervals.iter().map(Interval::get_last_sequence);
+        if self.intervals.len() > 1
+            && let Some(last) = last_sequences.rfind(|&last| last <= self.expired_through)
+            && last > self.get_expired_before(ClockMillis::MAX).max(self.acknowledged.sequence)
+        {
+            self.gap_details.get_or_insert_default().expiry_clocks.push((last, clock));
+        }
+    }
+
+    /// Returns a sequence up to which the gap is known to have arisen before `clock`.
+    pub(super) fn get_expired_before(&self, clock: ClockMillis) -> Sequence {
+        let mut expiry_clocks = self.gap_details.iter().flat_map(|details| &details.expiry_clocks);
+        expiry_clocks.rfind(|(_, expiry_clock)| *expiry_clock < clock).map_or(0, |(sequence, _)| *sequence)
+    }
+
+    /// Must follow a rise of `acknowledged`.
+    pub(super) fn trim_gap_details(&mut self) {
+        let after = self.acknowledged.sequence;
+        self.gap_details.take_if(|details| {
+            details.purged_ranges.retain(|&(_, last)| last > after);
+            details.expiry_clocks.retain(|&(last, _)| last > after);
+            details.purged_ranges.is_empty() && details.expiry_clocks.is_empty()
+        });
+    }
+}

@@ -1,0 +1,64 @@
+//! Adds up for how long the successive processes of a peer have left a message unacknowledged.
+
+use super::Group;
+use crate::state::entry::ClockMillis;
+use listcast_wire::{Incarnation, PeerId};
+use serde::{Deserialize, Serialize};
+
+/// A client library holds an ack back for up to 500 ms by default, so an application may be less idle than its node reports.
+pub(crate) const ACK_DELAY_MILLIS: u64 = 600;
+
+/// The idle times since a recipient's last progress or expiry.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Idleness {
+    /// The last process that has reported, and its idle time.
+    pub incarnation: Incarnation,
+    pub idle_millis: u64,
+    /// The sum over the earlier processes, without their ack delays.
+    earlier_millis: u64,
+}
+
+impl Idleness {
+    /// Returns the value after a report of the process `incarnation`, which is not an earlier one.
+    fn add_report(self, incarnation: Incarnation, idle_millis: u64) -> Self {
+        let ended_millis =
+            if incarnation == self.incarnation { 0 } else { self.idle_millis.saturating_sub(ACK_DELAY_MILLIS) };
+        Self { incarnation, idle_millis, earlier_millis: self.earlier_millis.saturating_add(ended_millis) }
+    }
+
+    /// Returns whether the idle time that the process `incarnation` reports completes `period_millis`.
+    pub fn is_stalled_after(self, incarnation: Incarnation, idle_millis: u64, period_millis: u64) -> bool {
+        let total_millis = self.add_report(incarnation, idle_millis).earlier_millis.saturating_add(idle_millis);
+        incarnation >= self.incarnation
+            && idle_millis >= ACK_DELAY_MILLIS
+            && total_millis >= period_millis + ACK_DELAY_MILLIS
+    }
+}
+
+impl Group {
+    pub fn find_idleness(&self, peer: PeerId) -> Option<Idleness> {
+        self.get_extras().idle_peers.get(&peer).copied()
+    }
+
+    /// Applies [`Entry::RecordIdleness`](crate::state::entry::Entry::RecordIdleness). Only the start of the first idle time
+    /// is progress.
+    pub(in crate::state) fn record_idleness(
+        &mut self,
+        (peer, incarnation): (PeerId, Incarnation),
+        idle_millis: u64,
+        clock: ClockMillis,
+    ) {
+        let previous = self.find_idleness(peer);
+        let Some(recipient) = self.find_recipient_mut(peer) else { return };
+        if previous.is_none() {
+            recipient.progress_clock = recipient.progress_clock.max(clock.saturating_sub(idle_millis));
+        }
+        let idleness = previous.unwrap_or_default().add_report(incarnation, idle_millis);
+        self.extras.get_or_insert_default().idle_peers.insert(peer, idleness);
+    }
+
+    /// Must follow the progress, the expiry and the removal of a recipient.
+    pub(super) fn clear_idleness(&mut self, peer: PeerId) {
+        self.extras.iter_mut().for_each(|extras| _ = extras.idle_peers.remove(&peer));
+    }
+}
