@@ -203,13 +203,15 @@ impl Admission {
                 self.provisional_generation_id =
                     directory.last_generation_id().filter(|_| directory.final_id().is_none());
             }
-            // The restored directory may have lost this process's admission, unless it has listed the process.
+            // The restored directory may have lost this process's admission, unless it has listed the process. Without
+            // an entry, only the leader knows whether the peer has been decommissioned since.
             record
                 if record.map_or(0, |record| record.incarnation).max(local.incarnation)
                     < directory.restored_version()
                     && self.listed_restored_version != directory.restored_version() =>
             {
-                self.needs_restart = true;
+                self.needs_restart |= record.is_some();
+                self.is_removed |= record.is_none();
             }
             Some(_) => self.fatal_error = Some(FatalError::Superseded),
             None if directory.is_decommissioned(&local_id) => self.fatal_error = Some(FatalError::Decommissioned),

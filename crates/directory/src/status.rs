@@ -22,6 +22,8 @@ pub struct ClusterStatus {
     pub unavailable_shard_count: usize,
     /// The shards with fewer live, complete replicas than `replica_target`.
     pub under_replicated_shard_count: usize,
+    /// The shards without a live, complete replica. Only their copies will show whether a part of the backlog is missing.
+    pub incomplete_shard_count: usize,
     /// The shards whose members or primary differ from their target.
     pub moving_shard_count: usize,
     /// The controllers, the leader first.
@@ -70,6 +72,16 @@ impl ClusterStatus {
         let awaited_peers = if lines.is_empty() { &[][..] } else { &self.awaited_peers };
         lines.extend(awaited_peers.iter().map(|peer| format!("waiting for {peer}")));
         lines
+    }
+
+    /// Returns what keeps a recovery from ending: [`Self::describe_waits`], or else the shards that may yet become one.
+    pub fn describe_recovery_waits(&self) -> Vec<String> {
+        match (self.describe_waits(), self.incomplete_shard_count) {
+            (waits, shard_count @ 1..) if waits.is_empty() => vec![format!(
+                "{shard_count} shards serve, but have yet to find a live copy of their whole backlog; repeat the command"
+            )],
+            (waits, _) => waits,
+        }
     }
 
     /// Returns whether the shards wait for hosts that a lower replica target would not need.

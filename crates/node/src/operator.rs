@@ -67,7 +67,7 @@ impl Node {
 
     /// Makes the controllers and all shards continue from the running nodes' disks, on the assertion that none of those
     /// was rolled back. Without `accepts_data_loss`, it is refused at the first step that could lose anything else.
-    /// Returns the status once every shard serves.
+    /// Returns the status once every shard serves, and has its whole backlog or has given up the rest.
     pub async fn recover_cluster(&self, accepts_data_loss: bool) -> Result<ClusterStatus, OperationError> {
         let (mut needs_restore, mut seen_summaries) = (accepts_data_loss, Vec::new());
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
@@ -82,7 +82,8 @@ impl Node {
                 progress_time = Instant::now();
             }
             if progress_time.elapsed() > PROGRESS_TIMEOUT {
-                let cause = status.map_or_else(|error| error.message, |status| status.describe_waits().join("; "));
+                let cause =
+                    status.map_or_else(|error| error.message, |status| status.describe_recovery_waits().join("; "));
                 return Err(OperationError::unknown(
                     ErrorCode::Unavailable,
                     format!("the cluster has not recovered: {cause}"),
@@ -90,7 +91,7 @@ impl Node {
             }
             if let Ok(status) = status {
                 let is_stable = change_time.elapsed() >= STABLE_TIME;
-                if is_stable && status.describe_waits().is_empty() && !needs_restore {
+                if is_stable && status.describe_recovery_waits().is_empty() && !needs_restore {
                     return Ok(status);
                 }
                 if is_stable && status.may_recovery_lose_data() && !accepts_data_loss {
@@ -111,7 +112,7 @@ impl Node {
     }
 }
 
-fn summarize_status(status: &ClusterStatus) -> [usize; 6] {
+fn summarize_status(status: &ClusterStatus) -> [usize; 7] {
     let blocked_shards = status.unavailable_shards.iter().filter(|shard| shard.recoverable_epoch.is_some());
     [
         usize::from(status.outage.is_some()),
@@ -119,6 +120,7 @@ fn summarize_status(status: &ClusterStatus) -> [usize; 6] {
         status.awaited_peers.len(),
         status.diverged_peers.len(),
         status.unavailable_shard_count,
+        status.incomplete_shard_count,
         blocked_shards.count(),
     ]
 }

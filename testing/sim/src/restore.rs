@@ -61,7 +61,7 @@ impl Simulation {
                 return Promise::Progress.fail(format!("the cluster has not recovered: {status:?}"));
             }
             let Ok(status) = status else { continue };
-            if !needs_restore && status.describe_waits().is_empty() {
+            if !needs_restore && status.describe_recovery_waits().is_empty() {
                 return Ok(());
             }
             for command in status.plan_recovery(true, true, needs_restore, self.get_wall_time()) {

@@ -59,6 +59,7 @@ pub(super) async fn get_status(state: SharedState) -> Result<impl IntoResponse, 
 /// | `controllers` | Each one's `peer_id`, `is_leader`, `is_voter` and `is_live` |
 /// | `live_peer_count`, `live_peers_by_site`, `directory_version` | The directory |
 /// | `shard_count`, `unavailable_shard_count`, `under_replicated_shard_count`, `moving_shard_count` | Shard health |
+/// | `incomplete_shard_count` | The shards of which no live replica has the whole backlog |
 /// | `unavailable_shards` | Each one's `reason` and `awaited_peers` |
 /// | `replica_target` | The replicas that each shard should have |
 /// | `live_storage_host_count`, `missing_host_count` | The storage hosts, and how many more a failover needs |

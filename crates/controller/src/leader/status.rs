@@ -144,6 +144,7 @@ impl StatusBuilder<'_> {
             let locations = Vec::from_iter(replicas.filter_map(|replica| directory.get_live_location(replica.index)));
             let extra_count = usize::from(assignment.is_some_and(|assignment| assignment.has_extra_replica(settings)));
             status.under_replicated_shard_count += usize::from(locations.len() < status.replica_target + extra_count);
+            status.incomplete_shard_count += usize::from(locations.is_empty());
             status.moving_shard_count += usize::from(assignment.is_some_and(|assignment| !is_settled(assignment)));
             let read_quorum = settings.get_read_quorum(members.len());
             tolerance.add_quorum(locations.iter().map(|location| (location.host, location.site)), read_quorum);

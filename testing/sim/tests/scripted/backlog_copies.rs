@@ -172,6 +172,15 @@ fn backlog_that_no_live_peer_has_is_reported_until_an_operator_gives_it_up() -> 
 }
 
 /// Returns whether the controllers have removed `peer`.
+#[test]
+fn forced_recovery_ends_only_after_it_has_given_up_the_missing_backlog() -> TestResult {
+    let (mut simulation, _) = stop_all_holders()?;
+    simulation.recover_cluster(SENDER)?;
+    simulation.advance_time(SECOND * 100)?;
+    assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards, []);
+    Ok(())
+}
+
 fn try_decommission(simulation: &mut Simulation, peer: PeerNumber) -> Result<bool, Violation> {
     let peer_id = simulation.get_peer_id(peer);
     simulation.submit_command(SENDER, OperatorCommand::Decommission { peer_id });

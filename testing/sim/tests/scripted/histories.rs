@@ -397,6 +397,20 @@ fn sends_through_images_of_running_nodes_are_delivered_or_within_a_gap_without_a
 }
 
 #[test]
+fn peer_that_is_paused_through_a_forced_recovery_and_its_decommission_exits() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    simulation.apply_fault(Fault::Pause(RECEIVER))?;
+    simulation.recover_cluster(0)?;
+    let peer_id = simulation.get_peer_id(RECEIVER);
+    simulation.submit_command(0, OperatorCommand::Decommission { peer_id });
+    simulation.advance_time(SECOND * 20)?;
+    // The simulator reports the exit of a decommissioned process as a violation.
+    let exit = simulation.apply_fault(Fault::Resume(RECEIVER)).and_then(|()| simulation.advance_time(SECOND * 30));
+    assert!(exit.as_ref().is_err_and(|exit| exit.details.contains("has been decommissioned")), "{exit:?}");
+    Ok(())
+}
+
+#[test]
 fn only_replica_acknowledges_no_send_whose_rollback_would_go_unnoticed() -> TestResult {
     let mut simulation = start_cluster(1, 2, |configuration| {
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1);
