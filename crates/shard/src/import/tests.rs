@@ -106,6 +106,15 @@ fn idempotency_key_of_a_retained_message_has_its_digest() {
 }
 
 #[test]
+fn receipts_cover_the_messages_from_before_a_possible_deletion() {
+    let mut storage = OldStorage::default();
+    storage.create_group(ADMIN, 1, &[MEMBER]).send_message(1).append_call(MEMBER, 1, (3u8, None::<()>));
+    let host = storage.convert_storage().0;
+    let group = host.iter_copies().next().unwrap().1.groups.get(&get_group_name()).unwrap();
+    assert_eq!((group.get_inherited_sequence(), group.get_receipt_floor()), (1, 0));
+}
+
+#[test]
 fn retry_from_before_a_possible_deletion_is_neither_acknowledged_nor_refused() {
     let mut storage = OldStorage::default();
     storage.create_group(ADMIN, 1, &[MEMBER]).send_message(1).append_call(MEMBER, 1, (3u8, None::<()>));

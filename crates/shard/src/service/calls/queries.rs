@@ -83,8 +83,8 @@ impl Server<'_> {
         limit: u32,
     ) -> Result<Response, Refusal> {
         let group = self.find_existing_group(name)?;
-        if sequence <= group.get_inherited_sequence() {
-            return Err(Refusal { reason: SequenceBeforeFirst, value: group.get_inherited_sequence() + 1 });
+        if sequence <= group.get_receipt_floor() {
+            return Err(Refusal { reason: SequenceBeforeFirst, value: group.get_receipt_floor() + 1 });
         }
         if sequence > group.last_sequence {
             return Err(Refusal { reason: SequenceNotFound, value: group.last_sequence });

@@ -63,6 +63,13 @@ impl Group {
         }
     }
 
+    /// Returns the sequence after which the group answers for receipts. A predecessor that [`Self::import_predecessor`] has
+    /// only assumed may be the group itself, and its recipients are all known.
+    pub fn get_receipt_floor(&self) -> Sequence {
+        let is_assumed = self.predates_upgrade() && self.get_predecessor().is_some_and(|next| next.admins.len() == 0);
+        if is_assumed { 0 } else { self.get_inherited_sequence() }
+    }
+
     /// Must follow a trim.
     pub(super) fn update_predecessor(&mut self) {
         let Some(extras) = &mut self.extras else { return };
