@@ -55,6 +55,10 @@ impl Sharing {
         self.workers.iter().any(|worker| !worker.releasing_groups.is_empty())
     }
 
+    pub fn find_holder(&self, group: &GroupName) -> Option<ConnectionId> {
+        self.assignments.get(group).map(|assignment| assignment.holder)
+    }
+
     pub fn list_groups(&self, id: ConnectionId) -> Vec<GroupName> {
         let assignments = self.assignments.iter().filter(|(_, assignment)| assignment.holder == id);
         assignments.map(|(group, _)| group.clone()).collect()

@@ -6,7 +6,7 @@ use crate::sharing::{SHARED_ID, Sharing};
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Protocol, Stream};
 use listcast_frames::{MessageItem, Reply, ServerItem, compute_event_cost, get_event_cost};
-use listcast_group::{ErrorCode, Event, EventRef, EventSink, OperationError, SubscribeOptions};
+use listcast_group::{ErrorCode, Event, EventRef, EventSink, GroupName, OperationError, SubscribeOptions};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use smallvec::SmallVec;
@@ -309,5 +309,13 @@ impl<S: Stream> EventSink for Dispatcher<S> {
 
     fn accepts_other_groups(&self) -> bool {
         self.subscribers.sharing.is_some() && self.has_subscriber_with_room()
+    }
+
+    fn find_holder(&self, group: &GroupName) -> Option<ConnectionId> {
+        self.subscribers.sharing.as_ref()?.find_holder(group)
+    }
+
+    fn is_subscribed(&self, holder: ConnectionId) -> bool {
+        self.subscribers.find_index(holder).is_some()
     }
 }

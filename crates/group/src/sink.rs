@@ -1,6 +1,6 @@
 //! The borrowed form in which a member hands events to a subscriber's buffer.
 
-use crate::{Event, EventId, GapReason, Sequence};
+use crate::{Event, EventId, GapReason, GroupName, Sequence};
 use bytes::Bytes;
 use listcast_wire::PeerId;
 
@@ -72,6 +72,16 @@ pub trait EventSink {
 
     /// Returns whether the last refusal holds only for that event's group. The member then pauses just that group.
     fn accepts_other_groups(&self) -> bool {
+        false
+    }
+
+    /// Returns the shared subscriber that gets the events of `group`.
+    fn find_holder(&self, _group: &GroupName) -> Option<SubscriberId> {
+        None
+    }
+
+    /// Returns whether a result of [`Self::find_holder`] is still subscribed.
+    fn is_subscribed(&self, _holder: SubscriberId) -> bool {
         false
     }
 }

@@ -119,6 +119,7 @@ impl Inbox {
         }
         if self.subscriber.is_some() {
             self.activity_time = Some(context.now);
+            self.holders.record_ack(key);
         }
         self.reports.queue_report(context, key, membership);
         self.acks.set_unsaved(membership, true);

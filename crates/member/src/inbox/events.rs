@@ -72,6 +72,7 @@ impl BlockedGroups {
 
 impl Inbox {
     pub(super) fn deliver_events(&mut self, context: &Context, outbox: &mut Outbox, sink: &mut dyn EventSink) {
+        self.update_holder_activity(context.now, sink);
         while let Some(key) = self.changed.pop_front() {
             if self.table.entries.get_mut(key).is_some_and(|membership| std::mem::take(&mut membership.is_changed)) {
                 // A changed group does not overtake those that wait.
@@ -147,7 +148,8 @@ impl Inbox {
             return false;
         };
         subscriber.is_full = false;
-        self.table.entries[key].update_rare_fields(|fields| fields.is_paused = true);
+        let holder = self.watch_holder(sink, key);
+        self.table.entries[key].update_rare_fields(|fields| (fields.is_paused, fields.awaited_holder) = (true, holder));
         if !self.can_buffer_multicast() {
             self.buffers.discard_through(key, u64::MAX);
         }
@@ -170,7 +172,9 @@ impl Inbox {
     /// Lets a paused group deliver again, after its last ack if `should_rewind`.
     pub fn resume_group(&mut self, group: &str, should_rewind: bool) {
         let Some(key) = self.table.find_key(group) else { return };
-        self.table.entries[key].update_rare_fields(|fields| (fields.is_paused, fields.is_resumed) = (false, true));
+        self.table.entries[key].update_rare_fields(|fields| {
+            (fields.is_paused, fields.awaited_holder, fields.is_resumed) = (false, None, true)
+        });
         if should_rewind {
             self.table.entries[key].rewind(None);
         }

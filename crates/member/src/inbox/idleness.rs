@@ -2,9 +2,47 @@
 
 use super::Inbox;
 use super::table::Key;
+use listcast_group::{EventSink, SubscriberId};
 use listcast_wire::Time;
+use rustc_hash::FxHashMap;
+
+/// The progress of the shared subscribers that have had no room for a group.
+#[derive(Default)]
+pub(super) struct HolderActivity {
+    ack_times: FxHashMap<SubscriberId, Option<Time>>,
+    /// The groups whose acks have advanced since the last flush.
+    acked_keys: Vec<Key>,
+}
+
+impl HolderActivity {
+    #[inline]
+    pub fn record_ack(&mut self, key: Key) {
+        if !self.ack_times.is_empty() && self.acked_keys.last() != Some(&key) {
+            self.acked_keys.push(key);
+        }
+    }
+}
 
 impl Inbox {
+    /// Returns the holder of a group, whose acks are recorded from now on. Any earlier ack may have been its own.
+    pub(super) fn watch_holder(&mut self, sink: &dyn EventSink, key: Key) -> Option<SubscriberId> {
+        let holder = sink.find_holder(&self.table.entries[key].name)?;
+        if !self.holders.ack_times.contains_key(&holder) {
+            self.holders.ack_times.retain(|&other, _| sink.is_subscribed(other));
+            self.holders.ack_times.insert(holder, self.activity_time);
+        }
+        Some(holder)
+    }
+
+    /// Attributes the acks since the last flush to the holders of their groups.
+    pub(super) fn update_holder_activity(&mut self, now: Time, sink: &dyn EventSink) {
+        for key in self.holders.acked_keys.drain(..) {
+            if let Some(holder) = self.table.entries.get(key).and_then(|next| sink.find_holder(&next.name)) {
+                self.holders.ack_times.entry(holder).and_modify(|time| *time = Some(now));
+            }
+        }
+    }
+
     /// Must follow each attempt to deliver the events of a group. `has_delivered` says that it has delivered one.
     pub(super) fn update_wait(&mut self, now: Time, key: Key, has_delivered: bool) {
         let membership = &mut self.table.entries[key];
@@ -46,6 +84,8 @@ impl Inbox {
         let is_blocked = self.subscriber.is_none_or(|subscriber| subscriber.is_full);
         if self.is_ignored(key) {
             Some(membership.progress_time)
+        } else if let Some(holder) = membership.get_rare_fields().awaited_holder {
+            own_time.max(self.holders.ack_times.get(&holder).copied().flatten())
         } else if is_blocked && !membership.get_rare_fields().is_paused {
             // A group that waits for its turn makes progress for as long as the subscriber does.
             own_time.max(self.activity_time)

@@ -3,7 +3,7 @@
 use super::events::BlockedQueue;
 use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass};
 use listcast_group::protocol::{Interval, Intervals};
-use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, get_head_position};
+use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, SubscriberId, get_head_position};
 use listcast_wire::{DirectoryVersion, Time};
 use std::sync::Arc;
 
@@ -55,6 +55,8 @@ pub(super) struct RareFields {
     pub needs_status: bool,
     /// Whether the sink has refused an event of this group alone, which then neither delivers nor fetches messages.
     pub is_paused: bool,
+    /// The shared subscriber for whose room it is paused.
+    pub awaited_holder: Option<SubscriberId>,
     /// Whether the pause has ended since the last flush.
     pub is_resumed: bool,
     /// Whether the primary has repeated a multicast that asks for a report, since the last late ack was confirmed.
@@ -301,7 +303,7 @@ impl Membership {
         self.delivered = Position::from_sequence(cursor.unwrap_or(0));
         self.cursor_state = cursor.map_or(CursorState::Absent, |_| CursorState::Unverified);
         self.announced_sequence = self.head;
-        self.update_rare_fields(|fields| (fields.is_paused, fields.cursor) = (false, 0));
+        self.update_rare_fields(|fields| (fields.is_paused, fields.awaited_holder, fields.cursor) = (false, None, 0));
         self.verify_cursor(false);
     }
 

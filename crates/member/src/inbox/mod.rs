@@ -75,6 +75,7 @@ pub(crate) struct Inbox {
     subscriber: Option<Subscriber>,
     /// When a subscriber last acknowledged something, or got an event of a group in which it was caught up.
     activity_time: Option<Time>,
+    holders: idleness::HolderActivity,
     /// Since when the subscription has lacked the next message of each group that is incomplete.
     wait_start_times: FxHashMap<Key, Time>,
     pub absence: AbsenceState,
@@ -104,6 +105,7 @@ impl Inbox {
             table: Default::default(),
             subscriber: None,
             activity_time: None,
+            holders: Default::default(),
             wait_start_times: FxHashMap::default(),
             absence: AbsenceState::default(),
             changed: VecDeque::new(),
@@ -137,6 +139,7 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.buffers) = (subscriber, Default::default(), Default::default());
+        self.holders = Default::default();
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {

@@ -171,6 +171,24 @@ fn acks_of_another_group_do_not_postpone_the_stall_of_a_paused_or_unsubscribed_o
 }
 
 #[test]
+fn paused_group_makes_progress_with_the_acks_of_its_own_holder_only() {
+    for (acked_number, expected_is_stalled) in [(2, false), (1, true)] {
+        let mut harness = Harness::new();
+        (0..3).for_each(|number| _ = harness.set_status(number, 3, &[Interval::open(1, 1)]));
+        harness.sink.refused_group = Some(get_group(0));
+        harness.push_statuses();
+        harness.read_events();
+        harness.advance_time(2 * RETENTION);
+        harness.ack(acked_number, 1, 0);
+        assert_eq!(request_report(&mut harness, SECOND).is_stalled(RETENTION_MILLIS), expected_is_stalled);
+        // A repeated ack is no progress.
+        harness.advance_time(RETENTION);
+        harness.ack(acked_number, 1, 0);
+        assert!(request_report(&mut harness, SECOND).is_stalled(RETENTION_MILLIS));
+    }
+}
+
+#[test]
 fn late_ack_is_confirmed_if_no_report_follows_and_a_prompt_one_is_not() {
     for kind in ["prompt", "polled", "gap"] {
         let mut harness = Harness::new();

@@ -47,6 +47,15 @@ impl EventSink for Sink {
     fn accepts_other_groups(&self) -> bool {
         self.refused_group.is_some()
     }
+
+    /// One holder has the groups 0 and 2, and another all others.
+    fn find_holder(&self, group: &GroupName) -> Option<SubscriberId> {
+        Some(SubscriberId([0, 2].map(get_group).contains(group).into()))
+    }
+
+    fn is_subscribed(&self, _: SubscriberId) -> bool {
+        true
+    }
 }
 
 pub struct Harness {

@@ -2,8 +2,8 @@
 
 use crate::harness::{DAY, Harness, OFFLINE_PEER};
 use crate::lifetime::rewrite_disk;
-use crate::operations::{SECOND, create_absent_peer, create_ack};
-use listcast_group::{GroupSettings, Operation};
+use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack, create_text_send};
+use listcast_group::{ErrorCode, GroupSettings, Operation, Response, SendOptions};
 
 /// The length and the encoding of the entries `Upgrade` and `FoldNames`. The latter has no effect on a new shard.
 const UPGRADE_ENTRY: [u8; 2] = [1, 11];
@@ -38,4 +38,26 @@ fn former_members_that_were_archived_before_the_upgrade_retain_only_what_they_ar
     assert_eq!(harness.describe_group("chat").retained_message_count, 1);
     harness.advance_time(DAY / 100);
     assert_eq!(harness.host.statistics().archived_recipients, 601);
+}
+
+#[test]
+fn archived_member_proves_that_a_key_from_before_the_upgrade_is_of_its_group() {
+    let settings = GroupSettings { retention_ms: Some(1000), ..GroupSettings::default() };
+    let send = create_text_send("x", SendOptions { idempotency_key: Some("a".into()), ..SendOptions::default() });
+    for (is_recreated, expected) in
+        [(false, Ok(Response::Sent { sequence: 1 })), (true, Err(ErrorCode::IdempotencyConflict))]
+    {
+        let mut harness = Harness::new(PERIOD);
+        harness.create_group("chat", &[OFFLINE_PEER][usize::from(is_recreated)..], settings);
+        harness.call_group("chat", send.clone()).unwrap();
+        if is_recreated {
+            harness.call_group("chat", Operation::Delete).unwrap();
+            harness.create_group("chat", &[OFFLINE_PEER], settings);
+            harness.send_text("chat", "x");
+        }
+        harness.advance_time(4 * SECOND);
+        repeat_upgrade(&mut harness);
+        assert_eq!(harness.host.statistics().archived_recipients, 1);
+        assert_eq!(harness.call_group("chat", send.clone()), expected);
+    }
 }

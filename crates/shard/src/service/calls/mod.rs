@@ -99,6 +99,9 @@ impl Server<'_> {
                 let Some(row) = self.poll_recipients(received).then(|| self.poll_row(received)).flatten() else {
                     return false;
                 };
+                if row.as_ref().is_ok_and(|row| !self.poll_key_origin(received, row)) {
+                    return false;
+                }
                 match row.map(|row| self.decide_call(received.caller, &received.call, row)) {
                     Ok(Ok((sequence, effect))) => self.log_call(received, Ok(sequence), effect),
                     Ok(Err(refusal)) => self.log_call(received, Err(refusal), None),

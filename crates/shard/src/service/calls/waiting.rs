@@ -5,6 +5,7 @@ use crate::service::Server;
 use crate::state::archive::Locator;
 use crate::state::call_history::CallStatus;
 use crate::state::entry::MAX_COUNTER;
+use crate::state::group::KeyOrigin;
 use crate::state::rows::{self, IndexedSend};
 use bytes::Bytes;
 use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
@@ -119,6 +120,18 @@ impl Server<'_> {
         let is_ready = received.prerequisites.locators.is_empty();
         self.service.calls.waiting.restoring_keys.extend((!is_ready).then(|| received.get_queue_key()));
         is_ready
+    }
+
+    /// Returns false while archived members are being restored, whose memberships may prove the origin of a key in `row`.
+    pub(super) fn poll_key_origin(&mut self, received: &mut ReceivedCall, row: &StoredRow) -> bool {
+        let (state, name) = (&*self.state, &received.call.group);
+        let (StoredRow::KeyedSend(sends), Some(group)) = (row, state.groups.get(name)) else { return true };
+        if sends.iter().all(|&send| group.find_key_origin(send, &state.header) != KeyOrigin::Unknown) {
+            return true;
+        }
+        received.prerequisites.locators = state.list_archived(name, Sequence::MAX);
+        received.prerequisites.locators.iter().for_each(|&locator| self.request_restore(locator, true));
+        self.poll_recipients(received)
     }
 
     fn list_needed_locators(&self, ReceivedCall { caller, call, .. }: &ReceivedCall) -> Vec<Locator> {
