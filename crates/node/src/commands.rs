@@ -87,7 +87,7 @@ impl EventLoop<'_> {
             Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),
             Command::Evacuate(reply) => {
                 callers.has_drain = true;
-                drop(reply.send(peer.evacuate_roles(now).map_err(crate::drain::refuse_drain)));
+                drop(reply.send(Ok(peer.evacuate_roles(now))));
             }
             Command::GetStatus(reply) => drop(reply.send(Ok(self.get_status()))),
             Command::GetDirectory(reply) => {

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OnceCell, oneshot, watch};
 
 /// A handle to a running peer. Clones are cheap. When the last clone and subscription are dropped, the node shuts down
 /// in the background.
@@ -31,6 +31,7 @@ struct SharedHandle {
     secret_file: PathBuf,
     inbox: Arc<Inbox>,
     lifecycle: watch::Receiver<Lifecycle>,
+    evacuation: OnceCell<()>,
 }
 
 #[derive(Clone)]
@@ -80,6 +81,7 @@ impl Node {
             secret_file,
             inbox: supervisor.inbox.clone(),
             lifecycle: supervisor.lifecycle.subscribe(),
+            evacuation: OnceCell::new(),
         };
         let task = Box::pin(supervisor.run(instance));
         if has_own_thread {
@@ -131,6 +133,11 @@ impl Node {
             Lifecycle::Stopped(result) => result,
             _ => Ok(()),
         }
+    }
+
+    /// Returns the cell that is set once a drain has moved the node's roles.
+    pub(crate) fn get_evacuation(&self) -> &OnceCell<()> {
+        &self.0.evacuation
     }
 
     pub(crate) fn wake_event_loop(&self) {

@@ -44,7 +44,7 @@ pub(crate) enum Command {
     CompleteQuery(u64, CommandResult),
     SetAddresses { seed_addresses: Vec<SocketAddr>, new_address: Option<SocketAddr> },
     CreateSession(Reply<SessionId>),
-    Evacuate(Reply<Option<listcast_peer::DrainProgress>>),
+    Evacuate(Reply<Result<Option<listcast_peer::DrainProgress>, String>>),
     GetStatus(Reply<PeerStatus>),
     GetClusterStatus(Reply<ClusterStatus>),
     GetDirectory(Reply<Directory>),
