@@ -7,7 +7,7 @@ So did `cluster recover` on a restored directory without `operator.token`.
 
 **Cause.** Commands that use HTTP connected once, and [bug 235](bug-235-recover-does-not-wait-for-its-node.md) added a wait to one of them. A directory without the token counted as one that no node has used.
 
-**Fix.** Each HTTP request repeats its first step, which fetches the challenge and has no effect, for as long as the client library would try to connect. The request itself is still sent once.
+**Fix.** A command that finds its node down repeats each attempt that had no effect, for as long as the client library would try to connect. That includes a refusal by the started node before its admission, which a first version of the fix missed.
 A directory that belongs to a cluster counts as used.
 
 **Cost.** With a stopped node, the error comes after `--timeout`.

@@ -58,15 +58,31 @@ impl ConnectionArguments {
         Ok(self.create_options(role)?.load_credentials().map_err(OperationError::from)?)
     }
 
-    /// Retries for as long as [`Self::connect_as`] does, and returns the node's challenge.
-    pub async fn wait_until_listening(&self, role: Role) -> anyhow::Result<String> {
+    /// Waits until the node's API answers, whether or not its peer is admitted.
+    pub async fn wait_until_listening(&self, role: Role) -> anyhow::Result<()> {
+        self.call_through_restart(role, async |_| Ok(())).await
+    }
+
+    /// Calls `send` with the node's challenge. If the node is down, repeats each attempt that has had no effect for as
+    /// long as [`Self::connect_as`] would, because a node listens before it is admitted.
+    async fn call_through_restart<T>(
+        &self,
+        role: Role,
+        send: impl AsyncFn(String) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         let (options, client, start_time) = (self.create_options(role)?, self.create_http_client()?, Instant::now());
+        let is_retryable =
+            |error: &OperationError| error.code == ErrorCode::Unavailable && error.outcome == Outcome::Refused;
+        let mut was_down = false;
         loop {
-            let attempt = async { fetch_challenge(&client, options.load_credentials()?.address).await };
-            match attempt.await {
+            let challenge = async { fetch_challenge(&client, options.load_credentials()?.address).await }.await;
+            was_down |= challenge.is_err();
+            match async { send(challenge?).await }.await {
                 Err(error)
-                    if error.code == ErrorCode::Unavailable && start_time.elapsed() < options.connect_timeout => {}
-                result => return Ok(result?),
+                    if was_down
+                        && error.downcast_ref().is_some_and(is_retryable)
+                        && start_time.elapsed() < options.connect_timeout => {}
+                result => return result,
             }
             tokio::time::sleep(CONNECT_RETRY_INTERVAL).await;
         }
@@ -76,7 +92,7 @@ impl ConnectionArguments {
         reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).timeout(self.timeout).build()
     }
 
-    /// Sends one HTTP request without fields. It is never retried: a repeated drain could stop a restarted node.
+    /// Sends one HTTP request without fields. It takes effect at most once: a repeated drain could stop a restarted node.
     pub async fn call_route<T: DeserializeOwned>(&self, method: Method, path: &str) -> anyhow::Result<T> {
         self.send_request(method, path, Vec::new()).await
     }
@@ -92,8 +108,20 @@ impl ConnectionArguments {
     }
 
     async fn send_request<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> anyhow::Result<T> {
-        let (role, has_effect) = (Role::required_for(method.as_str(), path), !method.is_safe());
-        let (client, challenge) = (self.create_http_client()?, self.wait_until_listening(role).await?);
+        let role = Role::required_for(method.as_str(), path);
+        let send = async |challenge| self.send_attempt(method.clone(), path, body.clone(), role, challenge).await;
+        self.call_through_restart(role, send).await
+    }
+
+    async fn send_attempt<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+        role: Role,
+        challenge: String,
+    ) -> anyhow::Result<T> {
+        let (client, has_effect) = (self.create_http_client()?, !method.is_safe());
         // The node may have moved, and a process at its old address may have relayed the challenge.
         let Credentials { address, token, .. } = self.load_credentials(role)?;
         let answer = ChallengeAnswer::new(&token, &challenge);
