@@ -19,6 +19,9 @@ const BURST_FACTOR: u64 = 4;
 const JITTER_PERCENT: u64 = 35;
 /// The time from a change to the compaction that frees its dead rows. It grows by as much for each GiB that is stored.
 const COMPACTION_DELAY: Duration = Duration::from_secs(1);
+/// The growth for each GiB while space is scarce, when sends may be refused until the compaction. Sampling a GiB takes
+/// about 0.2 ms of the caller's thread.
+const SCARCE_DELAY_PER_GIBIBYTE: Duration = Duration::from_millis(10);
 
 /// A replicated state machine that owns a range of a storage's keys.
 pub trait Partition {
@@ -123,10 +126,11 @@ impl Scheduler {
     }
 
     fn request_compaction(&mut self, now: Time, storage: &dyn Storage) {
-        if self.compaction_time.is_none()
-            && let used_bytes @ 1.. = storage.get_space().used_bytes
-        {
-            self.compaction_time = Some(now + COMPACTION_DELAY * (1 + (used_bytes >> 30) as u32));
+        let space = storage.get_space();
+        if space.used_bytes > 0 {
+            let delay_per_gibibyte = if space.is_scarce() { SCARCE_DELAY_PER_GIBIBYTE } else { COMPACTION_DELAY };
+            let time = now + COMPACTION_DELAY + delay_per_gibibyte * (space.used_bytes >> 30) as u32;
+            self.compaction_time = Some(self.compaction_time.map_or(time, |earlier| earlier.min(time)));
         }
     }
 

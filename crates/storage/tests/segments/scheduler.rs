@@ -112,6 +112,17 @@ fn files_follow_the_live_data_and_an_idle_storage_has_no_timer() {
 }
 
 #[test]
+fn compaction_of_a_large_storage_starts_within_seconds_once_its_space_is_scarce() {
+    let mut host = Host::new();
+    host.storage.get_disk().set_quota(Some(1000 << 30));
+    let compaction_delays = [500 << 30, 800 << 30].map(|unstaged_bytes| {
+        host.scheduler.run(host.now, 0, &mut host.storage, unstaged_bytes, host.machines.iter_mut());
+        (host.scheduler.poll_timeout().unwrap() - host.now).as_secs()
+    });
+    assert_eq!(compaction_delays, [501, 9]);
+}
+
+#[test]
 fn an_uncommitted_entry_drops_no_row_and_blocks_no_other_partition() {
     let mut host = Host::new();
     host.apply_entries(500, [true; 2]);
