@@ -32,6 +32,7 @@ pub(crate) struct DiskWatch {
 fn is_significant_change(previous: DiskReport, current: DiskReport) -> bool {
     let (previous_bytes, free_bytes) = (previous.space.get_free_bytes(), current.space.get_free_bytes());
     previous.is_stalled != current.is_stalled
+        || previous.are_writes_failing != current.are_writes_failing
         || current.live.has_shrunk_from(previous.live, current.space)
         || (previous_bytes == 0) != (free_bytes == 0)
         || previous_bytes.abs_diff(free_bytes) > (previous_bytes / 4).max(current.space.capacity_bytes / 1024)
@@ -39,7 +40,11 @@ fn is_significant_change(previous: DiskReport, current: DiskReport) -> bool {
 
 impl DiskWatch {
     pub fn create_report(&self, storage: &dyn Storage) -> DiskReport {
-        DiskReport { space: storage.get_space(), live: self.live, is_stalled: self.is_stalled }
+        // The failure may begin or end while the space is measured.
+        let were_writes_failing = storage.are_writes_failing();
+        let space = storage.get_space();
+        let are_writes_failing = were_writes_failing || storage.are_writes_failing();
+        DiskReport { space, live: self.live, is_stalled: self.is_stalled, are_writes_failing }
     }
 
     /// Records the size of the copies. A change of `copy_count` means that log entries have not caused its change.

@@ -148,6 +148,8 @@ pub(crate) struct DiskReport {
     pub live: LiveSize,
     /// Whether its reads or its checkpoints make no progress.
     pub is_stalled: bool,
+    /// Whether `space` is full because of a device error.
+    pub are_writes_failing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

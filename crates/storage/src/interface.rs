@@ -241,6 +241,9 @@ pub trait Storage: Send {
     /// and in a replay. A full storage may lag twice as far, because its checkpoint waits for the entries that free space.
     fn is_congested(&self) -> bool;
 
+    /// Returns whether a write is being repeated after an error other than a lack of space. The storage is then full.
+    fn are_writes_failing(&self) -> bool;
+
     /// Returns whether `region` has a lost block while the device fails reads of intact ones. Its rows are then probably
     /// not lost, and a second copy of them would be a hole again.
     fn are_reads_failing(&self, region: &Region) -> bool;

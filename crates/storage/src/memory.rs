@@ -40,6 +40,7 @@ struct DiskState {
     unavailable_bytes: u64,
     is_automatic: bool,
     is_full: bool,
+    are_writes_failing: bool,
     are_reads_deferred: bool,
 }
 
@@ -194,6 +195,11 @@ impl MemoryDisk {
         self.lock_state().is_full = is_full;
     }
 
+    /// Sets whether the storage reports device errors, which also make it full. The driver decides if writes complete.
+    pub fn set_writes_failing(&self, are_writes_failing: bool) {
+        self.lock_state().are_writes_failing = are_writes_failing;
+    }
+
     /// Sets the part of the capacity that another program has taken.
     pub fn set_unavailable_bytes(&self, byte_count: u64) {
         self.lock_state().unavailable_bytes = byte_count;
@@ -257,11 +263,15 @@ impl Backend for MemoryDisk {
         Progress { durable_count: *durable_count, checkpoint_count, segment_bytes, size_shift: engine.size_shift }
     }
 
+    fn are_writes_failing(&self) -> bool {
+        self.lock_state().are_writes_failing
+    }
+
     fn get_capacity_bytes(&self, _used_bytes: u64) -> (u64, u64) {
         let state = self.lock_state();
         let quota_bytes = state.quota_bytes.unwrap_or(1 << 50);
         (
-            if state.is_full {
+            if state.is_full || state.are_writes_failing {
                 state.engine.statistics.segment_bytes
             } else {
                 quota_bytes.saturating_sub(state.unavailable_bytes)

@@ -43,6 +43,8 @@ pub trait Backend: Send {
     fn get_progress(&self) -> Progress;
     /// Returns the present capacity, and the one without passing shortages.
     fn get_capacity_bytes(&self, used_bytes: u64) -> (u64, u64);
+    /// See [`Storage::are_writes_failing`].
+    fn are_writes_failing(&self) -> bool;
 }
 
 /// The sizes of the changes between two checkpoints.
@@ -299,6 +301,10 @@ impl<B: Backend> Storage for Store<B> {
 
     fn are_reads_failing(&self, region: &Region) -> bool {
         self.are_reads_failing && self.holes.overlaps_loss(region)
+    }
+
+    fn are_writes_failing(&self) -> bool {
+        self.backend.are_writes_failing()
     }
 
     fn is_congested(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use listcast_storage::{CrashOutcome, DiskImage, FileFault, MemoryDisk, MemoryStorage};
 use rand::RngExt;
+use std::time::Duration;
 
 use crate::Random;
 
@@ -24,6 +25,10 @@ pub enum DiskCondition {
     Small(u64),
     /// Every read of a file fails, and no byte changes.
     FailingReads,
+    /// The storage reports device errors, and its repeated writes complete.
+    FailingWrites,
+    /// Writes take this long.
+    Delayed(Duration),
 }
 
 /// What happens to the disk of a stopped process.
@@ -93,6 +98,7 @@ impl Volume {
             handle.set_full(matches!(condition, DiskCondition::AtQuota | DiskCondition::Full));
             handle.set_quota(if let DiskCondition::Small(bytes) = condition { Some(bytes) } else { self.quota_bytes });
             handle.set_reads_failing(condition == DiskCondition::FailingReads);
+            handle.set_writes_failing(condition == DiskCondition::FailingWrites);
         }
     }
 

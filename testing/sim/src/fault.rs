@@ -166,8 +166,10 @@ impl Simulation {
     }
 
     fn set_disk_condition(&mut self, peer: PeerNumber, condition: DiskCondition) {
-        self.history.was_disk_full |=
-            matches!(condition, DiskCondition::AtQuota | DiskCondition::Full | DiskCondition::Small(_));
+        self.history.was_disk_full |= matches!(
+            condition,
+            DiskCondition::AtQuota | DiskCondition::Full | DiskCondition::Small(_) | DiskCondition::FailingWrites
+        );
         let machine = &mut self.cluster.machines[peer];
         machine.disk_condition = condition;
         machine.volumes.iter().for_each(|volume| volume.set_condition(condition));

@@ -1,6 +1,7 @@
 //! The primary's view of one backup or learner: what it has, what to send it next, and whether it has stalled.
 
 use super::space::{Pause, is_over_capacity};
+use super::suspension::Suspension;
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
@@ -72,6 +73,7 @@ pub(super) struct Follower {
     pub extra_tail_bytes: u64,
     pub disk: Option<DiskReport>,
     pub pause: Pause,
+    pub suspension: Suspension,
     /// Whether the entries that it lacks would not fit on its disk.
     pub needs_snapshot: bool,
 }
@@ -120,6 +122,7 @@ impl Follower {
             extra_tail_bytes: 0,
             disk: None,
             pause: Pause::default(),
+            suspension: Suspension::default(),
             needs_snapshot: false,
         }
     }
@@ -155,6 +158,20 @@ impl Follower {
 
     pub fn is_disk_stalled(&self) -> bool {
         self.disk.is_some_and(|disk| disk.is_stalled)
+    }
+
+    pub fn are_writes_failing(&self) -> bool {
+        self.disk.is_some_and(|disk| disk.are_writes_failing)
+    }
+
+    /// Returns whether its latency can be compared with that of the others.
+    pub fn is_measured(&self) -> bool {
+        !self.is_stalled && self.durable_index > 0
+    }
+
+    /// A sample comes only at the end of a slow sync, so the running one counts too.
+    pub fn get_latency(&self, now: Time) -> Duration {
+        self.last_latency.max(self.get_waiting_time(now))
     }
 
     /// Sends nothing until the next probe.
@@ -221,6 +238,7 @@ impl Follower {
         {
             self.last_latency = now - sent_time;
             self.latency.add_sample(self.last_latency);
+            self.suspension.has_new_sample = true;
         }
         // A replica whose disk hangs still receives, so receiving is no progress.
         if durable_index > self.durable_index {

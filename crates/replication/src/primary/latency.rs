@@ -16,7 +16,7 @@ const SLOW_MARGIN: Duration = Duration::from_millis(100);
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(100);
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A report needs back-to-back measurements that are all slow for this long.
-const SLOW_DURATION: Duration = Duration::from_millis(1500);
+pub(super) const SLOW_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct LatencyCheck {
@@ -30,7 +30,13 @@ pub(super) struct LatencyCheck {
     outlier: Option<(Endpoint, Duration)>,
 }
 
-fn is_much_slower(latency: Duration, other_latency: Duration) -> bool {
+impl LatencyCheck {
+    pub fn is_outlier(&self, replica: Endpoint) -> bool {
+        self.outlier.is_some_and(|(outlier, _)| outlier == replica)
+    }
+}
+
+pub(super) fn is_much_slower(latency: Duration, other_latency: Duration) -> bool {
     latency > 2 * other_latency + SLOW_MARGIN
 }
 
@@ -52,10 +58,9 @@ impl Primary {
 
     fn compare_replicas(&mut self, environment: &mut Environment) {
         let (context, check) = (environment.context, &mut self.latency_check);
-        let followers = self.followers.iter().filter(|follower| !follower.is_stalled && follower.durable_index > 0);
-        // A sample comes only at the end of a slow sync, so the running one counts too.
-        let get_latency = |follower: &Follower| follower.last_latency.max(follower.get_waiting_time(context.now));
-        let mut latencies: Vec<_> = followers.map(|follower| (get_latency(follower), follower.endpoint)).collect();
+        let followers = self.followers.iter().filter(|follower| follower.is_measured());
+        let mut latencies: Vec<_> =
+            followers.map(|follower| (follower.get_latency(context.now), follower.endpoint)).collect();
         latencies.push((check.sync_latency, context.local));
         latencies.sort_unstable();
         // After an idle time, the latest samples may be those of the previous comparison.

@@ -8,6 +8,7 @@ mod recovery;
 mod replication;
 mod space;
 mod spares;
+mod suspension;
 
 pub use batching::LogHandle;
 
@@ -49,6 +50,7 @@ pub(crate) struct Primary {
     space: space::QuorumSpace,
     spares: spares::Spares,
     latency_check: latency::LatencyCheck,
+    drains: suspension::Drains,
     heartbeats: HeartbeatSender,
     /// The follower that expects another heartbeat.
     watcher: Option<Endpoint>,
@@ -91,6 +93,7 @@ impl Primary {
             space: space::QuorumSpace::default(),
             spares: spares::Spares::default(),
             latency_check: latency::LatencyCheck::default(),
+            drains: suspension::Drains::default(),
             heartbeats: HeartbeatSender::default(),
             watcher: None,
             local_durable_index: 0,
@@ -159,7 +162,7 @@ impl Primary {
             return;
         }
         if assignment.activation_count != self.assignment.activation_count {
-            self.proposal = None;
+            (self.proposal, self.drains) = Default::default();
             (self.next_report_time, self.phase_start) = (environment.context.now, environment.context.now);
             environment.host.statistics.activation_count += 1;
         }
@@ -220,6 +223,7 @@ impl Primary {
         let mut is_waiting = false;
         if let Some(copy) = copy.as_mut().filter(|_| self.start_index.is_some()) {
             self.replicate_entries(environment, copy);
+            self.review_suspensions(environment, copy);
             self.advance_reconfiguration(environment, copy);
             self.record_sole_position(environment);
             self.check_progress(environment, copy.commit_index);

@@ -176,15 +176,33 @@ impl Primary {
         self.find_follower(endpoint).map_or(self.is_local_complete, |follower| follower.is_complete)
     }
 
-    fn choose_members(&self, &Context { directory, local, .. }: &Context, ready: &[Endpoint]) -> Vec<Endpoint> {
+    /// Leaves the suspended followers out if they would delay the commits, unless only they are complete.
+    fn choose_members(&mut self, context: &Context, ready: &[Endpoint]) -> Vec<Endpoint> {
+        let members = self.select_members(context, ready, |_| true);
+        if !self.must_exclude_suspended(context, &members) {
+            return members;
+        }
+        let healthy_members = self.select_members(context, ready, |endpoint| !self.is_suspended(endpoint));
+        if healthy_members.iter().any(|&member| self.is_complete(member)) { healthy_members } else { members }
+    }
+
+    /// Takes the `ready` followers for which `is_eligible` holds, and the others only up to the floor.
+    fn select_members(
+        &self,
+        &Context { directory, local, .. }: &Context,
+        ready: &[Endpoint],
+        is_eligible: impl Fn(Endpoint) -> bool,
+    ) -> Vec<Endpoint> {
         let is_leaving = !self.assignment.target.contains(&local);
         let max_count = self.assignment.get_replica_count(directory.settings()).max(if is_leaving { 2 } else { 1 });
         let get_host = |endpoint: Endpoint| directory.get_peer(endpoint.index).map(|record| record.host);
         let mut members = vec![local];
         // A peer whose drain is ending stays only if the floor needs it.
         let min_count = max_count.min(directory.get_replica_floor());
-        let storage_peers =
-            ready.iter().filter(|&&next| is_storage_peer(directory, next)).map(|&endpoint| (endpoint, max_count));
+        let storage_peers = ready
+            .iter()
+            .filter(|&&next| is_storage_peer(directory, next) && is_eligible(next))
+            .map(|&endpoint| (endpoint, max_count));
         for (endpoint, max_count) in storage_peers.chain(ready.iter().map(|&endpoint| (endpoint, min_count))) {
             // A single replica promises no second host, and must be able to move within its own.
             let shares_host = directory.settings().replica_count > 1
@@ -240,14 +258,17 @@ impl Primary {
         // The preferred primary may share a host with this one, and then cannot join until this one has left.
         let blocks_target = !target.contains(local) && target.first().and_then(get_host) == get_host(local);
         let is_acceptable = |follower: &&Follower| {
-            let is_preferred = target.first() == Some(&follower.endpoint) && !self.is_slow(follower);
+            let is_preferred = target.first() == Some(&follower.endpoint)
+                && !self.is_slow(follower)
+                && !follower.suspension.is_active();
             let is_chosen = is_preferred || (blocks_target && target.contains(&follower.endpoint));
             (must_leave || (is_chosen && (follower.is_complete || !self.is_local_complete)))
                 && self.assignment.get_members().contains(&follower.endpoint)
                 && environment.is_up(follower.endpoint)
                 && (environment.host.is_stopping || !follower.is_disk_stalled())
         };
-        let successor = ready.iter().filter_map(|&endpoint| self.find_follower(endpoint)).find(is_acceptable)?;
+        let candidates = ready.iter().filter_map(|&endpoint| self.find_follower(endpoint)).filter(is_acceptable);
+        let successor = candidates.min_by_key(|follower| (!follower.is_complete, follower.suspension.is_active()))?;
         (self.is_activated() || must_leave).then_some(successor.endpoint)
     }
 

@@ -85,8 +85,11 @@ impl Primary {
         let counted_followers = self.followers.iter().enumerate().filter(|(_, follower)| is_counted(follower));
         let mut spaces: SmallVec<[(Space, usize); 8]> =
             counted_followers.filter_map(|(rank, follower)| Some((follower.disk?.space, rank))).collect();
-        spaces.sort_by_key(|(space, _)| get_excess_bytes(space));
-        let replica_count = self.assignment.get_replica_count(directory.settings()).min(1 + spaces.len());
+        // One whose writes fail has failed rather than filled, so the quorum does shrink, down to the floor.
+        let is_failing = |rank: usize| self.followers[rank].are_writes_failing();
+        spaces.sort_by_key(|(space, rank)| (is_failing(*rank), get_excess_bytes(space)));
+        let working_count = spaces.partition_point(|(_, rank)| !is_failing(*rank));
+        let replica_count = self.assignment.get_replica_count(directory.settings()).min(1 + working_count);
         let quorum = directory.settings().get_write_quorum(replica_count).max(directory.get_replica_floor());
         let (needed, unneeded) = spaces.split_at(spaces.len().min(quorum.saturating_sub(1)));
         // While too few followers receive the log, new data waits for those that receive a snapshot.

@@ -52,9 +52,13 @@ pub(super) fn resize_reserve_file(shared: &Shared) -> io::Result<()> {
     Ok(())
 }
 
+pub(super) fn is_lack_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Deletes the reserve file if `error` says that the file system is full.
 pub(super) fn release_reserve_file(directory: &Path, error: &io::Error) {
-    if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+    if is_lack_of_space(error) {
         drop(std::fs::remove_file(directory.join(RESERVE_FILE)));
     }
 }

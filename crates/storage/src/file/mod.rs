@@ -217,4 +217,8 @@ impl Backend for FileBackend {
     fn get_capacity_bytes(&self, used_bytes: u64) -> (u64, u64) {
         self.capacity.get_bytes(&self.shared, std::time::Instant::now(), used_bytes)
     }
+
+    fn are_writes_failing(&self) -> bool {
+        self.shared.are_writes_failing()
+    }
 }

@@ -1,6 +1,6 @@
 //! The state that the caller's thread, the log thread and the engine thread share.
 
-use super::capacity::{load_budget, release_reserve_file, remove_damaged_segments};
+use super::capacity::{is_lack_of_space, load_budget, release_reserve_file, remove_damaged_segments};
 use super::disk::Disk;
 use super::log_writer::FileIdentity;
 use crate::EngineStatistics;
@@ -106,6 +106,8 @@ pub(super) struct Shared {
     pub(super) durable_count: AtomicU64,
     /// The number of threads whose last write failed.
     pub(super) retrying_thread_count: AtomicU64,
+    /// Whether the latest write error was not a lack of space.
+    is_device_error: AtomicBool,
     /// The size of the state's segments.
     pub(super) state_bytes: AtomicU64,
     /// The size of the segments of the storage that was set aside as damaged.
@@ -129,6 +131,7 @@ impl Shared {
             is_log_truncated: AtomicBool::default(),
             durable_count: AtomicU64::default(),
             retrying_thread_count: AtomicU64::default(),
+            is_device_error: AtomicBool::default(),
             state_bytes: AtomicU64::default(),
             damaged_bytes: AtomicU64::default(),
             is_closing: AtomicBool::default(),
@@ -177,6 +180,7 @@ impl Shared {
     /// The storage is full from a thread's first error until it calls [`Shared::report_write_recovery`].
     pub(super) fn report_write_error(&self, error: &io::Error, is_first: bool) {
         self.observed.write_error_count.fetch_add(1, Ordering::Relaxed);
+        self.is_device_error.store(!is_lack_of_space(error), Ordering::Relaxed);
         release_reserve_file(&self.directory, error);
         remove_damaged_segments(self, 0);
         if error.kind() == io::ErrorKind::NotFound {
@@ -184,9 +188,13 @@ impl Shared {
         }
         if is_first {
             tracing::error!(directory = ?self.directory, %error, "a write failed; retrying until it succeeds");
-            self.retrying_thread_count.fetch_add(1, Ordering::Relaxed);
+            self.retrying_thread_count.fetch_add(1, Ordering::Release);
             (self.on_progress)();
         }
+    }
+
+    pub(super) fn are_writes_failing(&self) -> bool {
+        self.retrying_thread_count.load(Ordering::Acquire) > 0 && self.is_device_error.load(Ordering::Relaxed)
     }
 
     pub(super) fn report_write_recovery(&self) {

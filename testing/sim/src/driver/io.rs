@@ -107,6 +107,7 @@ impl Driver<'_> {
         let sync_latency = self.environment.configuration.sync_latency;
         let (min_latency, max_latency) = match self.machine.disk_condition {
             DiskCondition::Slow => (Duration::from_millis(10), Duration::from_secs(2)),
+            DiskCondition::Delayed(latency) => (latency, latency),
             DiskCondition::Full | DiskCondition::Stalled => return,
             _ => (sync_latency / 2, sync_latency * 2),
         };

@@ -137,13 +137,16 @@ fn failed_log_write_or_sync_is_not_durable_until_a_retry_succeeds() {
         Faults { is_full: true, ..Faults::default() },
     ];
     for faults in faults {
+        let is_device_error = !faults.is_full;
         fixture.set_faults(faults);
         let record_count = storage.append_record(b"record");
         storage.start_sync();
         wait_for_retry(&storage);
+        assert_eq!(storage.are_writes_failing(), is_device_error);
         assert_eq!(storage.get_durable_count(), record_count - 1);
         fixture.set_faults(Faults::default());
         wait_until(|| storage.get_durable_count() == record_count && storage.get_health() == StorageHealth::Healthy);
+        assert!(!storage.are_writes_failing());
     }
     drop(storage);
     assert_eq!(read_contents(&mut fixture.open_storage()).records, [b"record"; 3]);
