@@ -23,20 +23,20 @@
 The fix above left about half of them deadlocked. Each full backup has some 9 MiB of rows only in its log, and its start frees 0 to 3 MiB, the segments of its unfinished checkpoint. The primary has
 several MiB of sends that never committed. They fit neither the backup's log nor, after a snapshot, the checkpoint that makes it durable.
 
-**Fix.** A full backup needs room only for the shard's state and for the acks.
+**Fix.** A full backup needs room only for the changed records of the state and for the acks.
 
 - A follower beyond its capacity that lacks over 32 KiB of the earlier release's entries receives a snapshot without their rows. They become a hole, and it keeps every row that it has.
-- On a full disk whose last checkpoint is the earlier release's, a snapshot becomes durable as one record of the write-ahead log. The acks then commit, compactions drop the dead segments, and the checkpoint fits.
+- On a full disk whose last checkpoint is the earlier release's, a snapshot becomes durable as one record of the write-ahead log. That has the records that differ, and a digest of the whole state, which a replay verifies. The acks then commit, compactions drop the dead segments, and the checkpoint fits.
 - A primary on such a disk resigns to the best log instead of appending its suffix.
 - While too few followers receive the log, sends are judged by those that receive a snapshot. Before, the primary with the large disk accepted more of them.
 
 **Rejected.** Dropping committed rows from the full backups leaves one copy of confirmed data. Moving the log into segments piece by piece frees nothing. Cutting the primary's log back to a write quorum's
-cannot tell an uncommitted entry from one that a rolled-back disk has lost. Referring to the old copy's records from the logged snapshot is unsafe, because a replay stages them at other times.
+cannot tell an uncommitted entry from one that a rolled-back disk has lost. Logging the whole state was built first, and left a cluster with 40,000 groups deadlocked.
 
 **Cost.** The sends that had ended as unknown commit with their rows on fewer disks than a write quorum until the holes are filled, also if a retry is then told that they are saved. The shard counts as under-replicated
 meanwhile. The log has a new kind of record. A backup that is merely over its quota writes such a snapshot twice.
 
-**Limit.** The states of the backup's shards must fit into the rest of its log file and the space that its start frees, and each into 32 MiB. Otherwise the disk needs free space, as before.
+**Limit.** The changed records and the first acks must fit into the rest of the backup's log file and the space that its start frees, and a shard's records into 32 MiB. No run has exceeded that. Otherwise the disk needs free space, as before.
 
 **Tests.** `snapshot_on_a_disk_that_an_earlier_release_has_filled_is_durable_without_a_checkpoint_and_keeps_the_logged_rows` in `crates/replication/src/snapshot/tests.rs`, and
-`tests/regressions/histories/upgrade_ends_deadlock_of_full_disks.py`, which needs a build of 11f5469. That recovered in 12 of 12 runs with four sets of disk sizes, and in 0 of 3 without the fix.
+`tests/regressions/histories/upgrade_ends_deadlock_of_full_disks.py`, which needs a build of 11f5469. That recovered in 12 of 12 runs with four sets of disk sizes, and in 0 of 3 without the fix. It also recovered in 3 of 3 runs with 40,000 to 100,000 more groups.

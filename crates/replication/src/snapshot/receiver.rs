@@ -14,10 +14,11 @@ use bytes::Bytes;
 use listcast_directory::ShardId;
 use listcast_storage::{Partition, ReadId, ReadResult, Region, Row, Storage};
 use listcast_wire::{encode_into, take_decoded};
+use std::collections::BTreeSet;
 
 /// The limit on one record, and on the uncommitted rows.
 const MAX_BUFFERED_BYTES: usize = 128 << 20;
-/// A larger state becomes durable only with a checkpoint.
+/// A snapshot that changes more becomes durable only with a checkpoint.
 const MAX_LOGGED_STATE_BYTES: usize = 32 << 20;
 /// Each page of digests costs a round trip, so it takes several steps.
 const DIGEST_PAGE_BYTES: usize = 8 * STEP_BYTES.value;
@@ -232,16 +233,13 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         installed
     }
 
-    /// Returns a record of the write-ahead log that replaces `old_copy`, unless that is damaged or `state` is too large.
-    /// It refers to no record of `old_copy`, because those depend on when they were staged.
+    /// Returns a record of the write-ahead log that turns `old_copy` into `state`, unless it is damaged or differs too much.
     fn encode_snapshot(&self, old_copy: &ShardCopy<M>, state: &M, summary: &Summary, kept_index: u64) -> Option<Bytes> {
-        let (previous, mut bytes, mut next_cursor) = (old_copy.get_intact_position()?, Vec::new(), Some(0));
-        encode_into(&kept_index, &mut bytes);
-        while let Some(cursor) = next_cursor {
-            let keys;
-            (keys, next_cursor) = state.list_record_keys(cursor);
-            for key in keys {
-                let value = state.encode_record(&key);
+        let (previous, mut bytes) = (old_copy.get_intact_position()?, Vec::new());
+        encode_into(&(kept_index, compute_state_digest(state)), &mut bytes);
+        for key in iter_record_keys(&old_copy.state).chain(iter_record_keys(state)).collect::<BTreeSet<_>>() {
+            let value = state.encode_record(&key);
+            if value != old_copy.state.encode_record(&key) {
                 encode_into(&Item::Record(key, value), &mut bytes);
                 (bytes.len() <= MAX_LOGGED_STATE_BYTES).then_some(())?;
             }
@@ -253,15 +251,35 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         Some(encode_log_record(self.shard, SNAPSHOT_MARKER, &batch))
     }
 
-    /// Replaces `copy` by the snapshot in a record of the write-ahead log. Returns `None` if `bytes` are malformed.
+    /// Replaces `copy` by the snapshot in a record of the write-ahead log. Returns `None` if `bytes` are malformed, or if
+    /// the result differs from the state that was received.
     pub fn replay_snapshot(storage: &mut dyn Storage, copy: &mut ShardCopy<M>, mut bytes: &[u8]) -> Option<()> {
-        let kept_index: u64 = take_decoded(&mut bytes).ok().filter(|index| *index <= copy.get_last_index())?;
+        let (kept_index, digest): (u64, u64) = take_decoded(&mut bytes).ok()?;
         let mut receiver = Self { encoded_items: bytes.into(), ..Self::new(copy.shard, None) };
+        while copy.stage_change(storage) {}
+        for key in iter_record_keys(&copy.state) {
+            receiver.state.as_mut()?.restore_record(&key, &copy.state.encode_record(&key)).ok()?;
+        }
         let summary = receiver.decode_items(None)??;
         let state = receiver.take_state(&summary)?;
-        while copy.stage_change(storage) {}
+        (kept_index <= copy.get_last_index() && compute_state_digest(&state) == digest).then_some(())?;
         *copy = receiver.stage_copy(storage, state, summary, kept_index);
         copy.has_legacy_checkpoint = true;
         Some(())
     }
+}
+
+fn iter_record_keys(state: &impl StateMachine) -> impl Iterator<Item = Bytes> {
+    let mut next_cursor = Some(0);
+    let list_page = move || {
+        let keys;
+        (keys, next_cursor) = state.list_record_keys(next_cursor?);
+        Some(keys)
+    };
+    std::iter::from_fn(list_page).flatten()
+}
+
+fn compute_state_digest(state: &impl StateMachine) -> u64 {
+    let digests = iter_record_keys(state).map(|key| compute_digest(0, &key, &state.encode_record(&key)));
+    digests.map(u64::from_le_bytes).fold(0, u64::wrapping_add)
 }
