@@ -1,0 +1,15 @@
+# Bug 428: Expiry is late if many syncs take over a second (open)
+
+**Found by.** A model that attacked the fixes of full disks.
+
+**How it shows.** With 40% of the syncs delayed by 1.2 s, a message with a period of 20 s is retained for over 40 s. Nothing is lost.
+
+**Cause.** A tick whose commit takes a second more than twice as long as the previous one counts as an outage, and so does the step before it (bugs 411 and 425).
+
+**Why it stays.** An idle primary sees the same in two cases: one sync has taken 1.2 s, or the disk has stalled from just after the previous tick until 1.2 s after this one. Counting the second case expires messages early,
+which is worse. These options were considered, and none was built:
+
+- A higher limit than one second, or a comparison with the slowest recent commit. Both count repeated outages of that length, which is bug 411 again.
+- Ticks every 250 ms after a slow commit, which would bound the length of an outage. If each sync is slow with a fixed probability, they keep the disk in a slow sync nearly all the time, and delay the calls too.
+
+**Test.** tests/known_bugs/disks/intermittent_slow_syncs_delay_expiry.py, which is expected to fail.
