@@ -1,12 +1,14 @@
 //! A node's path to standard error. It drops lines instead of blocking, so a full pipe stops nothing.
 
 use std::io::{self, Write};
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::{thread, time::Duration};
+use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
+use std::thread;
+use std::time::{Duration, Instant};
 
 const MAX_LINE_COUNT: usize = 1024;
 const MAX_LINE_BYTES: usize = 8 << 10;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 enum Entry {
     Line(Vec<u8>),
@@ -39,8 +41,14 @@ impl LogQueue {
     /// Runs `finish` after the queued lines are written. Returns `None` if standard error blocks either of them.
     pub fn finish_with<T: Send + 'static>(self, finish: impl FnOnce() -> T + Send + 'static) -> Option<T> {
         let (sender, receiver) = sync_channel(1);
-        thread::spawn(move || drop(self.0.send(Entry::Finish(Box::new(move || drop(sender.send(finish())))))));
-        receiver.recv_timeout(EXIT_TIMEOUT).ok()
+        let mut entry = Entry::Finish(Box::new(move || drop(sender.send(finish()))));
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        // A blocking send would need another thread, and the host may be at its limit on threads.
+        while let Err(TrySendError::Full(unsent_entry)) = self.0.try_send(entry) {
+            (Instant::now() < deadline).then(|| thread::sleep(SEND_RETRY_INTERVAL))?;
+            entry = unsent_entry;
+        }
+        receiver.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()
     }
 }
 

@@ -1,19 +1,19 @@
 //! Gives an [`AbsenceDetector`] the wall clock, and stores its mark in the data directory.
 
+use crate::blocking::BlockingTask;
 use crate::data_directory::DataDirectory;
 use listcast_connection::{AbsenceDetector, CaughtUpMark};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use std::sync::Arc;
 use std::time::SystemTime;
-use tokio::task::JoinHandle;
 
 pub(crate) struct AbsenceTracker {
     /// The mark that was read or last written.
     stored_mark: Option<CaughtUpMark>,
     detector: AbsenceDetector,
     data_directory: Arc<DataDirectory>,
-    write_task: Option<JoinHandle<()>>,
+    write_task: Option<BlockingTask<()>>,
 }
 
 impl AbsenceTracker {
@@ -33,15 +33,15 @@ impl AbsenceTracker {
     /// Returns when no write is running.
     pub(crate) async fn finish(&mut self) {
         if let Some(task) = self.write_task.take() {
-            drop(task.await);
+            task.join().await;
         }
     }
 
     fn save_mark(&mut self, mark: CaughtUpMark) {
-        if self.write_task.as_ref().is_none_or(JoinHandle::is_finished) {
+        if self.write_task.as_ref().is_none_or(BlockingTask::is_finished) {
             self.stored_mark = Some(mark);
             let data_directory = self.data_directory.clone();
-            self.write_task = Some(tokio::task::spawn_blocking(move || {
+            self.write_task = Some(BlockingTask::start(move || {
                 if let Err(error) = data_directory.write_caught_up_mark(mark) {
                     tracing::warn!(%error, "cannot save that the node owes no long_absence");
                 }

@@ -1,6 +1,7 @@
 //! Resolution of the seeds and choice of the advertised address.
 
 use crate::NodeError;
+use crate::blocking::lookup_host;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
@@ -77,8 +78,8 @@ pub(crate) fn validate_seeds(seeds: &[String]) -> Result<Vec<String>, NodeError>
 
 /// Returns the addresses of `name` that a socket bound to `local_address` can send to. The list is not empty.
 async fn resolve_name(name: String, local_address: SocketAddr) -> io::Result<Vec<SocketAddr>> {
-    let addresses = tokio::net::lookup_host(name).await?;
-    let addresses: Vec<_> = addresses.filter(|address| is_reachable_family(local_address, address.ip())).collect();
+    let mut addresses = lookup_host(&name).await?;
+    addresses.retain(|address| is_reachable_family(local_address, address.ip()));
     if addresses.is_empty() {
         return Err(io::Error::other(format!("no address has the IP version of --listen {local_address}")));
     }

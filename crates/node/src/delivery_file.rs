@@ -1,6 +1,7 @@
 //! Stores the member's [`DeliveryRecord`]. The file is overwritten in place and never synced, because an old or damaged
 //! record only makes the checks after a restore less exact.
 
+use crate::blocking::BlockingTask;
 use crate::directory_file::{read_record, write_records};
 use crate::hints::MAX_EAGER_PEER_COUNT;
 use listcast_peer::{DeliveryRecord, Peer};
@@ -8,7 +9,6 @@ use listcast_wire::{Backoff, RateBudget, Time};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tokio::task::JoinHandle;
 
 const FILE_NAME: &str = "delivery.position";
 /// The time between two writes under steady deliveries, in a small and in a large cluster.
@@ -27,7 +27,7 @@ pub(crate) struct DeliveryWriter {
     path: PathBuf,
     budget: RateBudget,
     earliest_save_time: Time,
-    write_task: Option<JoinHandle<()>>,
+    write_task: Option<BlockingTask<()>>,
 }
 
 impl DeliveryWriter {
@@ -42,7 +42,7 @@ impl DeliveryWriter {
         if now >= self.earliest_save_time && peer.has_delivery_record_changed() {
             let is_small = peer.get_directory().is_none_or(|directory| directory.peer_count() <= MAX_EAGER_PEER_COUNT);
             let interval = if is_small { EAGER_INTERVAL } else { Backoff::add_jitter(LAZY_INTERVAL, now.0) };
-            if self.write_task.as_ref().is_none_or(JoinHandle::is_finished) {
+            if self.write_task.as_ref().is_none_or(BlockingTask::is_finished) {
                 self.write_task = Some(self.start_save(peer));
             } else {
                 self.earliest_save_time = now + BUSY_RETRY_DELAY;
@@ -58,17 +58,17 @@ impl DeliveryWriter {
     /// Saves the last change, and returns when no write is running.
     pub(crate) async fn finish(&mut self, peer: &mut Peer) {
         if let Some(task) = self.write_task.take() {
-            drop(task.await);
+            task.join().await;
         }
         if peer.has_delivery_record_changed() {
-            drop(self.start_save(peer).await);
+            self.start_save(peer).join().await;
         }
     }
 
     #[cold]
-    fn start_save(&self, peer: &mut Peer) -> JoinHandle<()> {
+    fn start_save(&self, peer: &mut Peer) -> BlockingTask<()> {
         let (path, record) = (self.path.clone(), listcast_wire::encode(&peer.take_delivery_record()));
-        tokio::task::spawn_blocking(move || {
+        BlockingTask::start(move || {
             let file = File::options().write(true).create(true).truncate(false).open(&path);
             if let Err(error) = file.and_then(|file| write_records(&file, [record])) {
                 tracing::debug!(?path, %error, "cannot save the delivery record");

@@ -2,6 +2,7 @@
 //! directory.
 
 use crate::NodeError;
+use crate::blocking::BlockingTask;
 use crate::data_directory::DataDirectory;
 use crate::directory_file::DirectoryFile;
 use listcast_peer::Peer;
@@ -9,7 +10,6 @@ use listcast_wire::{Backoff, DirectoryVersion, Time};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
-use tokio::task::JoinHandle;
 
 /// The interval between saves doubles from the minimum to the maximum, because a cluster changes most when it is new.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ pub(crate) struct HintWriter {
     generation_id: Option<u64>,
     earliest_save_time: Time,
     backoff: Backoff,
-    write_task: Option<JoinHandle<()>>,
+    write_task: Option<BlockingTask<()>>,
 }
 
 impl HintWriter {
@@ -66,7 +66,7 @@ impl HintWriter {
         }
         let delta_bytes = peer.count_applied_delta_bytes();
         if now >= self.earliest_save_time || delta_bytes >= self.saved_delta_bytes + MAX_UNSAVED_BYTES {
-            if self.write_task.as_ref().is_none_or(JoinHandle::is_finished) {
+            if self.write_task.as_ref().is_none_or(BlockingTask::is_finished) {
                 // The clock's low bits differ between the nodes of a machine, which then save at different times.
                 self.earliest_save_time =
                     now + Backoff::add_jitter(self.backoff.next_delay(MIN_INTERVAL, MAX_INTERVAL), now.0);
@@ -82,19 +82,19 @@ impl HintWriter {
     /// Saves once more, and returns when no write is running.
     pub(crate) async fn finish(&mut self, peer: &mut Peer) {
         if let Some(task) = self.write_task.take() {
-            drop(task.await);
+            task.join().await;
         }
         if let Some(task) = self.start_save(peer) {
-            drop(task.await);
+            task.join().await;
         }
     }
 
-    fn start_save(&self, peer: &Peer) -> Option<JoinHandle<()>> {
+    fn start_save(&self, peer: &Peer) -> Option<BlockingTask<()>> {
         let (directory, addresses) = (peer.get_directory()?.clone(), peer.get_remembered_addresses());
         let (data_directory, directory_file) = (self.data_directory.clone(), self.directory_file.clone());
         let stored_version = directory_file.lock().unwrap_or_else(PoisonError::into_inner).version();
         let deltas = stored_version.and_then(|version| peer.encode_deltas_after(version));
-        Some(tokio::task::spawn_blocking(move || {
+        Some(BlockingTask::start(move || {
             if let Err(error) = write_changed_hints(&data_directory, directory.cluster_id(), addresses) {
                 tracing::warn!(%error, "cannot save the cluster ID and peer addresses");
             }

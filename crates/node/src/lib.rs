@@ -34,6 +34,7 @@
 
 mod absence;
 mod address;
+mod blocking;
 mod commands;
 mod counters;
 mod data_directory;

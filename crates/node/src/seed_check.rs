@@ -2,6 +2,7 @@
 
 use crate::NodeError;
 use crate::address::validate_seeds;
+use crate::blocking::lookup_host;
 use crate::secret::{generate_random_bytes, read_secret};
 use bytes::Bytes;
 use listcast_transport::{ClusterSecret, Destination, Identity, Transport, TransportEvent};
@@ -10,7 +11,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
-use tokio::net::{UdpSocket, lookup_host};
+use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -53,8 +54,7 @@ pub async fn find_seed_in_cluster(
 /// Repeats a hello until `seed` answers. Returns it, and whether it belongs to a cluster.
 async fn ask_seed(seed: String, secret: Vec<u8>) -> Result<(String, bool), NodeError> {
     loop {
-        let addresses: Vec<_> = lookup_host(&seed).await.into_iter().flatten().collect();
-        for address in addresses {
+        for address in lookup_host(&seed).await.unwrap_or_default() {
             let identity = Identity::from_seed(generate_random_bytes()?);
             let mut transport = Transport::new(identity, ClusterSecret::from_bytes(&secret), generate_random_bytes()?);
             // Every cluster has another ID, and refuses the handshake.

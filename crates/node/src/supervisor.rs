@@ -1,6 +1,7 @@
 //! Owns a node's resources, and replaces its peer instance when that cannot continue.
 
 use crate::address::{Seeds, choose_advertised_address, choose_source_ip, validate_seeds};
+use crate::blocking::BlockingTask;
 use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
 use crate::delivery_file::read_delivery_record;
 use crate::directory_file::DirectoryFile;
@@ -276,7 +277,7 @@ fn recover_peer(
 pub(crate) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> Result<T, NodeError> + Send + 'static,
 ) -> Result<T, NodeError> {
-    tokio::task::spawn_blocking(function).await.unwrap_or(Err(NodeError::TaskFailed))
+    BlockingTask::start(function).join().await.unwrap_or(Err(NodeError::TaskFailed))
 }
 
 #[cfg(test)]

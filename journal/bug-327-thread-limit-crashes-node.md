@@ -1,0 +1,17 @@
+# Bug 327: A node at its thread limit panicked at the next change of the directory
+
+**Found by.** A model that tested the operator's procedures.
+
+**How it showed.** With `RLIMIT_NPROC` reached, a node exited with 101 when a peer joined.
+
+**Cause.** `tokio::task::spawn_blocking` panics if its pool has no thread and cannot start one, and the pool ends a thread after 10 idle seconds. The exit then panicked again, because it started a thread
+to flush the log. The fix of bug 315 had covered only the storage.
+
+**Fix.** Every blocking call of the node goes through `crates/node/src/blocking.rs`. If no thread can be started, the event loop writes the file itself, and the lookup of a host name fails and is repeated later.
+The exit needs no thread.
+
+**Rejected.** Keeping the pool's threads for good. An embedded node runs on its application's runtime.
+
+**Cost.** Each such write starts a thread, at most about ten times a second. At the limit, the event loop waits for these writes.
+
+**Test.** tests/regressions/histories/thread_limit_crashes_node.py.
