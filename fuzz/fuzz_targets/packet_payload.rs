@@ -25,6 +25,8 @@ mod receiver;
 mod redundancy;
 #[path = "../../crates/transport/src/replay.rs"]
 mod replay;
+#[path = "../../crates/transport/src/route.rs"]
+mod route;
 #[path = "../../crates/transport/src/send_queue.rs"]
 mod send_queue;
 #[path = "../../crates/transport/src/sender.rs"]
