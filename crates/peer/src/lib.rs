@@ -15,6 +15,7 @@ mod network;
 mod options;
 mod peer;
 mod queued_frames;
+mod short_pages;
 mod status;
 
 pub use counters::{add_counters, get_counter_help};

@@ -2,6 +2,7 @@
 
 use crate::message::Message;
 use crate::queued_frames::QueuedFrames;
+use crate::short_pages::shorten_page;
 use bytes::Bytes;
 use listcast_directory::control::{Recipient, Sender};
 use listcast_directory::{Context, Directory};
@@ -73,12 +74,21 @@ impl Network {
         {
             return false;
         }
+        if let Message::ToMember(ToMember::Reply { result: Ok(response), .. }) = &mut message {
+            shorten_page(response, self.transport.get_queued_bytes(), || self.queued_frames.count_reply_bytes());
+        }
         if !lane.is_reliable() || !QueuedFrames::is_repeatable(&message) {
             return self.send_message(context.now, directory, destination, lane, &message);
         }
         let frame = self.encode_value(&message);
         self.queued_frames.add_frame(to, &message, frame.clone());
         self.transport.send_frame(context.now, directory, destination, lane, frame).is_ok()
+    }
+
+    /// Returns whether `message` repeats a call of `from` whose reply is still on its way. A second reply could be ready only
+    /// after the first has left, and would then delay the caller's next one.
+    pub fn is_answered_call(&self, from: Endpoint, message: &ToShard) -> bool {
+        matches!(message, ToShard::Call(call) if self.queued_frames.has_reply(from, call.counter))
     }
 
     /// Frees the frames that the transport has delivered.
@@ -186,7 +196,7 @@ mod tests {
     use listcast_group::credit::Credit;
     use listcast_group::delivery::{FetchAnswer, GroupStatus, MessageBatch};
     use listcast_group::protocol::{self, Call};
-    use listcast_group::{Operation, Response};
+    use listcast_group::{MessageInfo, MessagePage, Operation, Response, StatePage};
     use listcast_transport::{ClusterSecret, Identity};
     use listcast_wire::{PeerId, PeerIndex};
 
@@ -258,6 +268,60 @@ mod tests {
                 assert_eq!(network.transport.statistics().frames_sent, 4);
             });
         }
+    }
+
+    #[test]
+    fn call_is_answered_only_while_its_reply_is_queued() {
+        run_with_network(|network, context| {
+            network.send_to_endpoint(context, get_endpoint(1), Lane::Bulk, create_reply(1));
+            let is_answered = |network: &Network, index, counter| matches!(create_call(counter), Message::ToShard(call) if network.is_answered_call(get_endpoint(index), &call));
+            let results = [(1, 1), (1, 2), (2, 1)].map(|(index, counter)| is_answered(network, index, counter));
+            assert_eq!(results, [true, false, false]);
+            network.transport.set_local_endpoint(Endpoint { incarnation: 2, ..get_endpoint(0) });
+            while network.transport.poll_event().is_some() {}
+            assert!(!is_answered(network, 1, 1));
+        });
+    }
+
+    #[test]
+    fn pages_to_many_slow_readers_are_shortened_instead_of_dropped() {
+        run_with_network(|network, context| {
+            let create_message = |sequence: u64| MessageInfo {
+                sequence,
+                sender: PeerId([0; 16]),
+                key: Some(sequence.to_string()),
+                payload: Bytes::from_static(&[0; 4096]),
+            };
+            let messages = Vec::from_iter((1..=256).map(create_message));
+            let mut lengths = Vec::new();
+            for (counter, index) in (0..495).zip((1..100).cycle()) {
+                let response = match counter % 2 {
+                    0 => Response::Messages(
+                        MessagePage { messages: messages.clone(), first_available_sequence: 1, next_after: None }
+                            .into(),
+                    ),
+                    _ => Response::State(
+                        StatePage { entries: messages.clone(), last_sequence: 256, next_after: None }.into(),
+                    ),
+                };
+                let reply = ToMember::Reply { counter, result: Ok(response), fan_out: None, credit: Credit::INITIAL };
+                assert!(network.send_to_endpoint(context, get_endpoint(index), Lane::Bulk, Message::ToMember(reply)));
+                let frame = network.transport.iter_unacknowledged_frames(get_endpoint(index)).last().unwrap();
+                let (page, next_after) = match listcast_wire::decode(frame).unwrap() {
+                    Message::ToMember(ToMember::Reply { result: Ok(Response::Messages(page)), .. }) => {
+                        (page.messages, page.next_after.map(|sequence| sequence.to_string()))
+                    }
+                    Message::ToMember(ToMember::Reply { result: Ok(Response::State(page)), .. }) => {
+                        (page.entries, page.next_after)
+                    }
+                    _ => panic!("the frame is no page"),
+                };
+                assert!(!page.is_empty() && messages.starts_with(&page));
+                assert_eq!(next_after, (page.len() < 256).then(|| page.len().to_string()));
+                lengths.push(page.len());
+            }
+            assert_eq!(lengths[..16], [256; 16]);
+        });
     }
 
     #[test]

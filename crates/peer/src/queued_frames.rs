@@ -33,6 +33,18 @@ impl QueuedFrames {
         self.frames.get(&(to, id)).is_some_and(|frame| !frame.is_unique())
     }
 
+    /// Returns whether the reply to the call `counter` is still on its way to `to`.
+    pub fn has_reply(&self, to: Endpoint, counter: u64) -> bool {
+        !self.frames.is_empty() && self.is_queued(to, MessageId::Reply(counter))
+    }
+
+    /// Returns the size of the replies that are on their way.
+    pub fn count_reply_bytes(&self) -> usize {
+        let replies =
+            self.frames.iter().filter(|((_, id), frame)| matches!(id, MessageId::Reply(_)) && !frame.is_unique());
+        replies.map(|(_, frame)| frame.len()).sum()
+    }
+
     /// Removes the parts of `message` that are still on their way to `to`. Returns whether anything is left.
     pub fn remove_copies(&self, to: Endpoint, message: &mut Message) -> bool {
         match message {

@@ -117,7 +117,7 @@ impl Peer {
 
     fn dispatch_message(&mut self, now: Time, source: Source, message: Message) {
         if let (Message::ToShard(message), Source::Admitted { endpoint }) = (&message, source)
-            && self.shed_message(now, endpoint, message)
+            && (self.network.is_answered_call(endpoint, message) || self.shed_message(now, endpoint, message))
         {
             return;
         }

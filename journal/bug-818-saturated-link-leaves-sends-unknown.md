@@ -1,0 +1,19 @@
+# 818: On a saturated link, a few sends end as unknown (open)
+
+**Who found it.** A model, testing the core on real processes.
+
+**How it shows.** Of 142,000 sends of 20 peers on 100 Mbit/s, 0 to 25 end as unknown.
+
+**Cause.** Measured with a log of each link's acknowledgments. The 100 links have windows of at least 8 KiB, which together exceed the queue, so 30% of the datagrams are lost and
+retransmission timeouts are frequent. Some nodes take those stalls for late acknowledgments, and stretch their timeout from 75 to up to 540 ms. Their links then get a quarter of the median rate for seconds,
+while the credit lets 400 kB wait in the transport, where a call can no longer be refused.
+
+**Tried.** Each figure is from one to three runs on a busy machine.
+
+| Change | Result |
+|---|---|
+| A congestion window that tolerates no loss | 0 and 14 unknown |
+| A sender keeps only one second of a shard's answers in flight | 13, 12 and 4 unknown. It removes them in a model of a steadily slow link, but a link that slows down later still catches the calls that had waited |
+| A window of at least 4 KiB that grows by at most an eighth per round trip | Loss falls to 12% in a model, and the longest delay from 6.6 to 5.7 s. On real processes, 0, 0 and 1 unknown |
+
+**Test.** Entry 818 of tests/known_bugs/scripts.toml, which is expected to fail. It passes if the processors, not the link, limit the rate.
