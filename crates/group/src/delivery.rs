@@ -102,6 +102,8 @@ pub struct Fetch {
     pub needs_commit: bool,
     /// Asks for [`FetchAnswer::fork_point`] in place of messages.
     pub fork_version: Option<DirectoryVersion>,
+    /// Whether the member has a backlog in this group and no room for live messages, so that they would cross its link twice.
+    pub declines_multicasts: bool,
 }
 
 /// The answer to a [`Fetch`].

@@ -19,6 +19,11 @@ const WINDOW_BYTES: usize = 1 << 20;
 /// The bounds on one group's share of the window.
 const MIN_SHARE_BYTES: usize = 16 << 10;
 const MAX_SHARE_BYTES: usize = 256 << 10;
+/// With more in the buffers, a group with a backlog declines multicasts. Shared answers evict them from `WINDOW_BYTES` on.
+const MAX_LIVE_BYTES: usize = WINDOW_BYTES - MAX_SHARE_BYTES;
+/// While any backlog makes answers this late, every small group that fetches declines multicasts. They would wait at their
+/// senders for the same link, and arrive after they have been fetched.
+const SLOW_ANSWER_DELAY: Duration = Duration::from_millis(250);
 /// The part of the window that an answer takes besides its messages.
 const STATUS_BYTES: usize = 512;
 const MAX_FETCHES_PER_FRAME: usize = 128;
@@ -104,6 +109,8 @@ pub(super) struct FetchQueue {
     resume_time: Option<Time>,
     in_flight_bytes: usize,
     fetch_count: u64,
+    /// An answer has recently ended at its size limit, if the current time is before this one.
+    backlog_end_time: Time,
     round_trip: RoundTripEstimator,
 }
 
@@ -228,9 +235,12 @@ impl Inbox {
         let Some(need) = self.find_need(key) else { return self.fetches.cancel_fetch(key) };
         let get_first = |need: Need| need.range.map(|(first, _)| first);
         let requested = self.fetches.pending.get(&key).and_then(|fetch| fetch.request);
-        if requested
-            .is_some_and(|(old, _)| !old.needs_commit && (need.needs_commit || get_first(old) != get_first(need)))
-        {
+        // A late multicast may bring the start of a backlog, whose answer still has the rest.
+        let is_obsolete = |old: Need| match old.range.zip(need.range).filter(|_| !old.is_hole) {
+            Some(((old_first, old_last), (first, _))) => !(old_first..=old_last).contains(&first),
+            None => get_first(old) != get_first(need),
+        };
+        if requested.is_some_and(|(old, _)| !old.needs_commit && (need.needs_commit || is_obsolete(old))) {
             self.fetches.cancel_fetch(key);
         }
         // A confirmation must not wait for the subscriber, nor a live message for a backlog.
@@ -366,6 +376,10 @@ impl Inbox {
         let share_bytes =
             (WINDOW_BYTES / queue.pending.len()).clamp(MIN_SHARE_BYTES, MAX_SHARE_BYTES).max(message_bytes);
         let max_bytes = (through - after).saturating_mul((message_bytes + STATUS_BYTES) as u64).min(share_bytes as u64);
+        let is_backlog = !need.is_hole && max_bytes == share_bytes as u64;
+        let is_link_slow = context.now < queue.backlog_end_time
+            && queue.round_trip.smoothed_time() >= context.get_round_trip(primary).smoothed_time() + SLOW_ANSWER_DELAY
+            && !self.table.entries[key].size_class.is_large();
         let byte_count = max_bytes as usize + STATUS_BYTES;
         let timeout = queue.round_trip.get_timeout().max(2 * context.get_round_trip(primary).get_timeout())
             + TRANSFER_TIME_PER_BYTE * (queue.in_flight_bytes + byte_count) as u32;
@@ -385,6 +399,7 @@ impl Inbox {
             max_bytes: max_bytes as u32,
             needs_commit: need.needs_commit,
             fork_version: need.fork_version,
+            declines_multicasts: is_link_slow || (is_backlog && self.buffers.get_byte_count() >= MAX_LIVE_BYTES),
         }
     }
 
@@ -400,6 +415,9 @@ impl Inbox {
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
+        if !batch.messages.is_empty() && requested.range.is_some_and(|(_, last)| batch.through < last) {
+            self.fetches.backlog_end_time = context.now + self.fetches.round_trip.get_timeout();
+        }
         self.fetches.pauses.remove(&primary);
         let was_unchecked = self.table.entries[key].is_unchecked();
         if let Some(fork_point) = fork_point {

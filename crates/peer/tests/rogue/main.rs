@@ -89,6 +89,7 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         max_bytes: 1000,
         needs_commit: true,
         fork_version: None,
+        declines_multicasts: false,
     }]);
     let answer = ask_shard(&mut harness, index, true, fetch);
     assert!(matches!(&answer, Some(ToMember::Answers(answers)) if answers[0].batch.messages.is_empty()), "{answer:?}");

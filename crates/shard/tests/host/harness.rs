@@ -192,7 +192,16 @@ impl Harness {
     pub fn fetch_range(&mut self, number: u8, after: u64, through: u64) {
         self.call_count += 1;
         let (id, report) = (self.call_count, create_report(get_group(), Position::default()));
-        let fetch = Fetch { id, report, after, through, max_bytes: 1 << 20, needs_commit: false, fork_version: None };
+        let fetch = Fetch {
+            id,
+            report,
+            after,
+            through,
+            max_bytes: 1 << 20,
+            needs_commit: false,
+            fork_version: None,
+            declines_multicasts: false,
+        };
         self.send_as_peer(number, ToShard::Fetches(vec![fetch]));
     }
 

@@ -108,6 +108,7 @@ impl Harness {
                 max_bytes: 1 << 20,
                 needs_commit: false,
                 fork_version: None,
+                declines_multicasts: false,
             };
             self.send_as_peer(number, ToShard::Fetches(vec![fetch]));
             self.advance_time(Duration::from_millis(20));

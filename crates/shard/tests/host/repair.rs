@@ -67,6 +67,7 @@ fn collected_fetch_of_messages_that_are_then_trimmed_is_dropped() {
     for number in LARGE_GROUP_PEERS.chain([CALLER]) {
         let fetch = listcast_group::delivery::Fetch {
             fork_version: None,
+            declines_multicasts: false,
             id: 0,
             report: report.clone(),
             after: 0,

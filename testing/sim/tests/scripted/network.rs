@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use listcast_group::ErrorCode;
 use listcast_sim::check::Violation;
-use listcast_sim::history::{Action, CallResult, PeerNumber};
+use listcast_sim::history::{Action, CallResult, Observation, PeerNumber};
 use listcast_sim::{DiskDamage, Fault, LinkQuality, Partition};
 
 use crate::load::{Latencies, LoadedCluster};
@@ -207,4 +207,35 @@ fn member_that_catches_up_slowly_receives_each_message_once() -> TestResult {
     assert!(bytes_per_message < 4096 * 5 / 4, "{bytes_per_message} bytes for each of {message_count} messages");
     simulation.heal_faults()?;
     simulation.check_convergence()
+}
+
+#[test]
+fn member_that_lags_in_many_groups_together_receives_each_message_once() -> TestResult {
+    for group_count in [16, 100] {
+        let mut simulation = start_cluster(1, 2, |configuration| configuration.group_count = 101)?;
+        for group in 1..=group_count {
+            let create = Action::Create { members: vec![RECEIVER], is_open: true };
+            assert!(matches!(simulation.complete_call(SENDER, group, create)?, CallResult::Acknowledged(_)));
+        }
+        let mut groups = (1..=group_count).cycle();
+        let mut send_messages = |simulation: &mut listcast_sim::Simulation, count: usize| {
+            groups.by_ref().take(count).try_for_each(|group| {
+                let send = simulation.create_send(SENDER, 4096, false);
+                simulation.start_call(SENDER, group, send, SECOND * 10).unwrap();
+                simulation.advance_time(MILLISECOND * 4)
+            })
+        };
+        simulation.apply_fault(Fault::Kill(RECEIVER))?;
+        send_messages(&mut simulation, 4000)?;
+        // The delay limits its fetches to little more than the groups' rate.
+        apply_faults(&mut simulation, [Fault::Start(RECEIVER), Fault::SetDelay(RECEIVER, MILLISECOND * 150)])?;
+        send_messages(&mut simulation, 4000)?;
+        let records = simulation.get_history().records.iter().filter(|record| record.peer == RECEIVER);
+        let message_count = records.filter(|record| matches!(record.observation, Observation::Message { .. })).count();
+        let bytes_per_message = simulation.get_counter(RECEIVER, "transport_bytes_received") / message_count as u64;
+        assert!(bytes_per_message < 4096 * 5 / 4, "{group_count} groups: {bytes_per_message} bytes per message");
+        simulation.heal_faults()?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
 }

@@ -58,6 +58,7 @@ impl Server<'_> {
         self.environment.statistics.fetch_count += fetches.len() as u64;
         for fetch in fetches {
             self.record_report(process, &fetch.report);
+            self.update_requested_omission(process.0.index, &fetch);
             let is_collected = self.share_fetch(process, &fetch) || self.collect_hole(process.1, &fetch);
             let queue = &mut self.service.reconciler.fetches;
             if !is_collected
