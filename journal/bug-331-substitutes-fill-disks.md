@@ -7,7 +7,8 @@
 **Cause.** A shard below its replica floor needs a substitute whatever its room, and the substitute filled its holes up to the last byte of its capacity.
 
 **Fix.** While a holder on another host is down and a write quorum of the others remains, a replica fills its holes only until a sixteenth of its capacity is free. It takes part in writes meanwhile.
-A drain, a replaced disk and a shard with fewer holders still fill the disk.
+A drain, a replaced disk and a shard with fewer holders still fill the disk, but only after 10 s. Without that delay, 4 of 10 runs still failed: a stopping holder is live like a draining one, and a new replica
+learns the holders only after its first ack.
 
 **Rejected.** A margin at the start of a copy. The floor needs the copy anyway, and the receiver would forget the margin at its restart.
 

@@ -41,6 +41,8 @@ const MIN_DELAYED_ITEM_COUNT: usize = 512;
 const UPDATE_DELAY_PER_ITEM: Duration = Duration::from_micros(20);
 /// The substitutes for an absent holder leave this fraction of the capacity to new data.
 const SUBSTITUTE_MARGIN_DIVISOR: u64 = 16;
+/// Every copy leaves that margin at first, because a holder that stops is live for up to this long.
+const MARGIN_DURATION: Duration = Duration::from_secs(10);
 
 struct Request {
     id: u64,
@@ -59,6 +61,7 @@ struct Request {
 struct Task {
     shard: ShardId,
     holes: Vec<Region>,
+    creation_time: Time,
     /// Whether the last response was prompt and had to stop early, so that parallel requests pay.
     is_large: bool,
     /// The holder that supplied rows last.
@@ -181,7 +184,9 @@ impl HoleFiller {
         while idle_count < self.tasks.len() && self.requests.len() < max_request_count {
             let mut replica = table.find_by_shard(self.tasks[0].shard).filter(|_| self.tasks[0].retry_time <= now);
             let is_in_margin = self.requests.len() >= max_substitute_count;
-            if replica.take_if(|replica| is_in_margin && replica.is_spare_substitute(environment)).is_some() {
+            let is_new = now < self.tasks[0].creation_time + MARGIN_DURATION;
+            if replica.take_if(|replica| is_in_margin && (is_new || replica.is_spare_substitute(environment))).is_some()
+            {
                 margin_check_time = Some(now + MAX_RETRY_DELAY);
             }
             let is_sent = replica.and_then(|replica| self.send_request(environment, replica)).is_some();
@@ -270,6 +275,7 @@ impl Task {
         Self {
             shard,
             holes,
+            creation_time: now,
             is_large: false,
             supplier: None,
             declined_regions: Vec::new(),
