@@ -54,6 +54,8 @@ So 200 kB was no bound before either. The means differ by 1.9 standard errors, w
 The system now meets the old test. After one retransmission, a neighbor that has sent nothing gets a probe of about 60 bytes instead of the segment, and its reply causes the retransmission.
 Seeds 1 to 40 send 77 to 198 kB, 125 on average, and seed 1 sends 196. Starting the probes at the fourth timeout changed nothing, because a large cluster backs off steeply.
 It costs a round trip at the end of a stall, so it is off while there is random loss. The receiver counts such a probe as a lost acknowledgment, as it did the segment.
+In the fleet scenarios with 1,000 peers, run before and after the day's changes, that sender sends 187 instead of 236 kB, and p99 is 2.2 instead of 2.0 s. After the loss of a site, all shards are available
+in 3.0 instead of 2.9 s. Detection takes no longer.
 
 ## Later changes
 
