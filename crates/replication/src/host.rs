@@ -224,16 +224,18 @@ impl<M: StateMachine> ReplicaHost<M> {
         let (table, environment) = (&mut self.table, &mut Environment { context, storage, host: &mut self.state });
         self.remote_reads.run_timers(environment, table);
         self.filler.run(environment, table, &mut self.touched);
-        let (mut copy_count, mut unstaged_bytes, mut live_bytes) = (0, 0, 0u64);
+        let (mut copy_count, mut unstaged_bytes, mut live_bytes, mut row_count) = (0, 0, 0u64, 0u64);
         for copy in table.iter_copies() {
             copy_count += 1;
             unstaged_bytes += copy.state.get_unstaged_bytes();
             live_bytes = live_bytes.saturating_add(copy.state.estimate_stored_bytes());
+            row_count = row_count.saturating_add(copy.state.get_row_count());
         }
         let seed = FxBuildHasher.hash_one((context.local_id, context.now.0));
         let Environment { storage, host, .. } = environment;
         let is_started = host.scheduler.run(context.now, seed, *storage, unstaged_bytes, table.iter_copies_mut());
         host.statistics.checkpoint_count += u64::from(is_started);
+        let live_bytes = storage.get_key_overhead().estimate_stored_bytes(live_bytes, row_count);
         host.disk_watch.record_live_bytes(live_bytes, copy_count, storage.get_space(), host.has_refused_share);
         let progress =
             (storage.get_durable_count(), host.scheduler.get_completed_count(*storage), storage.is_congested());

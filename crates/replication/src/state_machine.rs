@@ -60,6 +60,11 @@ pub trait StateMachine: Sized {
     /// Estimates the size of the records and the live rows.
     fn estimate_stored_bytes(&self) -> u64;
 
+    /// Returns the number of live rows whose keys [`Self::estimate_stored_bytes`] omits.
+    fn get_row_count(&self) -> u64 {
+        0
+    }
+
     /// Returns whether the rows take so long to copy that the shard should have one replica more than `settings` say.
     fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool;
 

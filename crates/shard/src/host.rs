@@ -277,7 +277,10 @@ impl ShardHost {
         }
         self.next_reclaim_time = context.now + RECLAIM_INTERVAL;
         let sizes = self.replicas.iter_copies().map(|(_, state, _)| state.sizes.history_group_bytes);
-        let history_bytes = sizes.fold(0, u64::saturating_add);
+        let message_counts = self.replicas.iter_copies().map(|(_, state, _)| state.sizes.message_count);
+        let key_overhead = self.environment.storage.get_key_overhead();
+        let history_bytes = key_overhead
+            .estimate_stored_bytes(sizes.fold(0, u64::saturating_add), message_counts.fold(0, u64::saturating_add));
         let is_scarce = |&hash: &u64| {
             let log = self.replicas.open_log(hash);
             log.is_some_and(|(log, _)| log.get_lasting_space(&*self.environment.storage).get_droppable_bytes() > 0)

@@ -264,6 +264,9 @@ pub trait Storage: Send {
     /// Returns how much the storage holds, and may hold.
     fn get_space(&self) -> Space;
 
+    /// Returns what keys add to the size of the rows.
+    fn get_key_overhead(&self) -> crate::KeyOverhead;
+
     /// Returns whether the storage can take more data.
     fn get_health(&self) -> StorageHealth {
         let space = self.get_space();

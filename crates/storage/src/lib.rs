@@ -18,6 +18,7 @@ mod image;
 mod import;
 mod integrity;
 mod interface;
+mod key_overhead;
 mod memory;
 mod region;
 mod scheduler;
@@ -33,6 +34,7 @@ pub use interface::{
     Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage, StorageError,
     StorageHealth,
 };
+pub use key_overhead::KeyOverhead;
 pub use memory::{CrashOutcome, MemoryDisk, MemoryStorage};
 pub use region::{KeyRange, Region};
 pub use scheduler::{Partition, Scheduler};

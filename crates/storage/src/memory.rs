@@ -259,8 +259,14 @@ impl Backend for MemoryDisk {
 
     fn get_progress(&self) -> Progress {
         let DiskState { engine, durable_count, .. } = &*self.lock_state();
-        let EngineStatistics { checkpoint_count, segment_bytes, .. } = engine.statistics;
-        Progress { durable_count: *durable_count, checkpoint_count, segment_bytes, size_shift: engine.size_shift }
+        let EngineStatistics { checkpoint_count, segment_bytes, key_overhead, .. } = engine.statistics;
+        Progress {
+            durable_count: *durable_count,
+            checkpoint_count,
+            segment_bytes,
+            key_overhead,
+            size_shift: engine.size_shift,
+        }
     }
 
     fn are_writes_failing(&self) -> bool {

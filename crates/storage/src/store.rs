@@ -23,6 +23,7 @@ pub struct Progress {
     pub durable_count: u64,
     pub checkpoint_count: u64,
     pub segment_bytes: u64,
+    pub key_overhead: crate::KeyOverhead,
     /// Multiplies the sizes that make checkpoints due by `2^size_shift`.
     pub size_shift: u32,
 }
@@ -339,6 +340,10 @@ impl<B: Backend> Storage for Store<B> {
         let is_confirmed = self.is_liveness_stale.take() != Some(true) && is_committed;
         self.backend.send_command(Command::FinishCompaction { is_confirmed });
         is_confirmed
+    }
+
+    fn get_key_overhead(&self) -> crate::KeyOverhead {
+        self.backend.get_progress().key_overhead
     }
 
     fn get_space(&self) -> Space {

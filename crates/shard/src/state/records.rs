@@ -269,6 +269,10 @@ impl StateMachine for ShardState {
         )
     }
 
+    fn get_row_count(&self) -> u64 {
+        self.sizes.message_count
+    }
+
     /// A cluster without replication gets none.
     fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool {
         let max_backlog_bytes = self.sizes.message_count.saturating_mul(settings.max_payload_bytes.into());

@@ -311,3 +311,22 @@ fn history_gives_way_to_groups_with_long_names() {
     }
     panic!("the history has not given way");
 }
+
+#[test]
+fn short_messages_in_many_groups_displace_their_history() {
+    for name_bytes in [8, 64, 255] {
+        let mut harness = Harness::new(DAY);
+        harness.disk.set_quota(Some(QUOTA_BYTES / 2));
+        let names: Vec<_> = (0..1000).map(|number| format!("{number:x<name_bytes$}")).collect();
+        for name in &names {
+            harness.create_group(name, &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+        }
+        for _ in 0..120 {
+            names.iter().for_each(|name| _ = harness.send_text(name, "x"));
+            harness.advance_time(10 * SECOND);
+        }
+        let retained_count: u64 = names.iter().map(|name| harness.describe_group(name).retained_message_count).sum();
+        let retained_bytes = retained_count * (name_bytes as u64 + 44) + 1000 * name_bytes as u64;
+        assert!(retained_count < 120_000 && retained_bytes > QUOTA_BYTES / 4, "{name_bytes}: {retained_count}");
+    }
+}

@@ -18,7 +18,7 @@ pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES, READABLE_VERSIONS};
 
 use crate::directory::Directory;
 use crate::segment::{BlockCache, FILE_PREFIX, SegmentId, SegmentWriter, get_file_name};
-use crate::{Liveness, MaintenanceRequest, Read, Region, Row, Space};
+use crate::{KeyOverhead, Liveness, MaintenanceRequest, Read, Region, Row, Space};
 use bytes::{Buf, BufMut, Bytes};
 use checkpoint::Checkpoint;
 use compaction::Compaction;
@@ -109,6 +109,8 @@ pub struct EngineStatistics {
     pub segment_bytes: u64,
     /// The part of `segment_bytes` that is state.
     pub state_bytes: u64,
+    /// What keys add to the rows at present.
+    pub key_overhead: KeyOverhead,
     /// The size of the segments that compactions wrote.
     pub compacted_bytes: u64,
     /// The size of the blocks that the scrub verified.
@@ -199,6 +201,8 @@ impl<D: Directory> Engine<D> {
         let [state_bytes, row_bytes]: [u64; 2] =
             self.manifest.tables.each_ref().map(|table| table.iter().map(|next| next.segment.get_file_bytes()).sum());
         (self.statistics.state_bytes, self.statistics.segment_bytes) = (state_bytes, state_bytes + row_bytes);
+        let row_segments = self.manifest.tables[Table::Rows as usize].iter().map(|next| &*next.segment);
+        self.statistics.key_overhead = row_segments.fold(KeyOverhead::default(), KeyOverhead::add_segment);
     }
 
     fn get_segment_names(&self) -> BTreeSet<String> {

@@ -210,6 +210,7 @@ impl Backend for FileBackend {
             durable_count: self.shared.durable_count.load(Ordering::Acquire),
             checkpoint_count: self.shared.observed.checkpoint_count.load(Ordering::Acquire),
             segment_bytes: self.shared.observed.row_bytes.load(Ordering::Relaxed),
+            key_overhead: *self.shared.key_overhead.lock(),
             size_shift: 0,
         }
     }

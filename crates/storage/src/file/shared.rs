@@ -110,6 +110,7 @@ pub(super) struct Shared {
     is_device_error: AtomicBool,
     /// The size of the state's segments.
     pub(super) state_bytes: AtomicU64,
+    pub(super) key_overhead: Mutex<crate::KeyOverhead>,
     /// The size of the segments of the storage that was set aside as damaged.
     pub(super) damaged_bytes: AtomicU64,
     /// The capacity by which data may be dropped, or 0 if it is unknown. It is at least what other programs
@@ -133,6 +134,7 @@ impl Shared {
             retrying_thread_count: AtomicU64::default(),
             is_device_error: AtomicBool::default(),
             state_bytes: AtomicU64::default(),
+            key_overhead: Mutex::default(),
             damaged_bytes: AtomicU64::default(),
             is_closing: AtomicBool::default(),
             observed: Arc::default(),
@@ -142,6 +144,7 @@ impl Shared {
     /// See [`Observed::store_statistics`].
     pub(super) fn store_statistics(&self, statistics: EngineStatistics) -> bool {
         self.state_bytes.store(statistics.state_bytes, Ordering::Relaxed);
+        *self.key_overhead.lock() = statistics.key_overhead;
         self.observed.store_statistics(statistics)
     }
 

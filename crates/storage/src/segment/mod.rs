@@ -166,6 +166,10 @@ impl Segment {
         &self.index.samples
     }
 
+    pub fn get_prefix_count(&self) -> usize {
+        self.index.filter.get_hash_count()
+    }
+
     /// `hash` comes from [`hash_key_prefix`].
     pub fn may_contain_prefix(&self, hash: u64) -> bool {
         self.index.filter.may_contain(hash)
