@@ -23,3 +23,6 @@ The commit rule and the floor are unchanged.
 - A new primary knows no suspension, so sends are slow for a few seconds after a failover, and during a drain.
 
 **Test.** `testing/sim/tests/scripted/slow_disks.rs`. With real processes on four hosts, the median send takes 20 ms (measured, one run).
+
+**Packet loss.** With 50% loss to and from the controllers' leader of four hosts, 17% of the sends failed before this fix, and 3.5% after it (measured, four runs of 2,880 sends each; the worst had 23% and 5.5%).
+Most of the remaining failures come in the first 40 s. The lossy host stays the leader, which probably slows each handover and activation. Moving that role was not tried.
