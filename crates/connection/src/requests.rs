@@ -233,11 +233,11 @@ impl<S: Stream> Dispatcher<S> {
 
     pub(crate) fn collect_notices(&mut self, peer: &mut Peer, now: Time) {
         while let Some(notice) = peer.poll_notice() {
-            self.handle_notice(now, notice);
+            self.handle_notice(peer, now, notice);
         }
     }
 
-    fn handle_notice(&mut self, now: Time, notice: Notice) {
+    fn handle_notice(&mut self, peer: &mut Peer, now: Time, notice: Notice) {
         match notice {
             Notice::AcksFlushed { token, result } => {
                 let is_local = matches!(self.requests.callers.get(&token), Some(Caller::Local(_)));
@@ -252,11 +252,7 @@ impl<S: Stream> Dispatcher<S> {
                     connection.writer.push_item(ServerItem::AckError { group, sequence, error });
                 }
             }
-            Notice::SubscriptionFailed { subscriber, error } => {
-                if self.subscribers.find_index(subscriber).is_some() {
-                    self.end_subscriptions(error);
-                }
-            }
+            Notice::SubscriptionFailed { subscriber, error } => self.fail_subscription(peer, subscriber, error),
         }
     }
 

@@ -190,7 +190,7 @@ impl<S: Stream> Dispatcher<S> {
             connection.writer.push_answer(subscriber.command_id.clone(), Ok(Reply::Done));
         }
         if is_shared {
-            peer.claim_read_positions(read_positions);
+            peer.claim_read_positions(id, read_positions);
             self.add_worker(peer, now, id, subscriber.client_id);
             peer.resume_subscriber(SHARED_ID);
         } else {
@@ -203,6 +203,19 @@ impl<S: Stream> Dispatcher<S> {
             length => self.write_absence_notice(length - 1),
         }
         Ok(())
+    }
+
+    /// Ends the subscription of `id` for an invalid cursor. Other shared subscribers get its groups.
+    pub(crate) fn fail_subscription(&mut self, peer: &mut Peer, id: ConnectionId, error: OperationError) {
+        let Some(index) = self.subscribers.find_index(id) else { return };
+        if self.subscribers.sharing.is_none() {
+            return self.end_subscriptions(error);
+        }
+        let command_id = self.subscribers.list[index].command_id.clone();
+        self.unsubscribe(peer, id);
+        if let Some(connection) = self.modify_connection(id) {
+            connection.writer.push_answer(command_id, Err(error));
+        }
     }
 
     /// Tells the subscribers that the member has ended their subscription.

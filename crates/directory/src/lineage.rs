@@ -87,9 +87,11 @@ impl Directory {
         generations.range(generations.len().saturating_sub(RECENT_GENERATION_COUNT)..).map(|&(_, id)| id).collect()
     }
 
-    /// Returns the first version of the generation that follows the last one which is among `generation_ids`.
+    /// Returns the first version of the generation that follows the last one which is among `generation_ids`. Without
+    /// any, that is the second generation, because no history forks before the first.
     pub fn find_fork_version(&self, generation_ids: &[u64]) -> Option<DirectoryVersion> {
-        let later = self.contents.lineage.generations.iter().rev().take_while(|(_, id)| !generation_ids.contains(id));
+        let generations = self.contents.lineage.generations.iter().skip(usize::from(generation_ids.is_empty()));
+        let later = generations.rev().take_while(|(_, id)| !generation_ids.contains(id));
         later.last().map(|&(first_version, _)| first_version)
     }
 

@@ -81,9 +81,8 @@ impl Member {
             if request.session.is_none() {
                 *sequence = self.inbox.extend_ack(&request.group, *sequence, *event_id);
             }
-            match self.inbox.limit_ack_call(&request.group, *sequence) {
-                Ok(limited_sequence) => *sequence = limited_sequence,
-                Err(error) => return self.calls.completions.push_back((token, Err(error))),
+            if let Err(error) = self.inbox.check_ack_call(&request.group, *sequence) {
+                return self.calls.completions.push_back((token, Err(error)));
             }
             self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id));
         }
@@ -105,8 +104,8 @@ impl Member {
 
     /// Takes the last sequences that a shared subscriber has read, which it drops as repeats. If a restore has given them
     /// to other messages, it gets a gap in their place.
-    pub fn claim_read_positions(&mut self, positions: Vec<(GroupName, Sequence)>) {
-        self.inbox.claim_read_positions(positions);
+    pub fn claim_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
+        self.inbox.claim_read_positions(worker, positions);
     }
 
     /// Starts from the `record` of an earlier process. Must precede the first directory update.

@@ -98,7 +98,7 @@ impl Inbox {
             _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.absence.confirm_event(),
             Some(key) => {
                 if self.needs_fork_check(ack.0) {
-                    self.claim_position(key, ack.0, false);
+                    self.claim_position(key, ack.0, None);
                 }
                 let membership = &self.table.entries[key];
                 let ack = (membership.limit_ack(ack.0), ack.1);
@@ -147,7 +147,7 @@ impl Inbox {
             }
             _ => {
                 let key = self.table.find_or_insert_key(&group);
-                self.claim_position(key, sequence, false);
+                self.claim_position(key, sequence, None);
                 let acks = self.acks.unverified.entry(key).or_default();
                 if sequence != acks.sequences[1] {
                     acks.sequences[0] = acks.sequences[0].max(sequence);

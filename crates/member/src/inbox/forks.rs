@@ -3,12 +3,13 @@
 //! The positions of this process are exact, so one beyond its fork point proves a loss. A cursor or an ack proves none,
 //! because the application may have it from a page. It counts as undone only if a loss is known.
 
-use super::Inbox;
+use super::acks::refuse_sequence;
 use super::history::DeliveryRecord;
 use super::table::Key;
+use super::{Inbox, Notice};
 use listcast_directory::Context;
 use listcast_group::delivery::GroupStatus;
-use listcast_group::{ErrorCode, GroupName, OperationError, Position, Sequence};
+use listcast_group::{ErrorCode, GroupName, OperationError, Position, Sequence, SubscriberId};
 use listcast_wire::{DirectoryVersion, Time};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -30,6 +31,13 @@ pub(super) struct ForkChecks {
     claimed_calls: FxHashMap<GroupName, Sequence>,
     /// The group of the last delivery, until that is sampled.
     pub delivered_key: Option<Key>,
+}
+
+/// Returns whether `fork_point` may be too high, because the shard no longer knows the age of the messages before it.
+fn may_fork_within_gap(fork_point: Position, status: &GroupStatus) -> bool {
+    let GroupStatus { expired_through, acknowledged, ref intervals, .. } = *status;
+    expired_through > acknowledged.sequence
+        && intervals.iter().all(|interval| interval.get_overlap(expired_through, fork_point.sequence).is_none())
 }
 
 impl Inbox {
@@ -61,6 +69,9 @@ impl Inbox {
                     self.forks.unchecked_count += 1;
                 }
             });
+            if self.table.entries[key].get_reused_range().is_some() {
+                self.table.entries[key].expect_membership();
+            }
             self.forks.unresolved_keys.insert(key);
             self.mark_changed(key);
         }
@@ -72,17 +83,17 @@ impl Inbox {
         self.history.may_have_lost(sequence) || self.forks.unchecked_count > 0
     }
 
-    /// Has a position of the application checked, unless this peer is known to have delivered it. `is_read` says that the
-    /// application has read that message from this peer.
-    pub(super) fn claim_position(&mut self, key: Key, sequence: Sequence, is_read: bool) {
-        let needs_check = self.history.fork_version.is_some() && (is_read || self.needs_fork_check(sequence));
+    /// Has a position of the application checked, unless this peer is known to have delivered it. That of a shared
+    /// `worker` is checked in no other way.
+    pub(super) fn claim_position(&mut self, key: Key, sequence: Sequence, worker: Option<SubscriberId>) {
+        let needs_check = self.history.fork_version.is_some() && (worker.is_some() || self.needs_fork_check(sequence));
         if self.history.is_record_outdated {
             self.forks.unresolved_keys.insert(key);
         }
         let membership = &mut self.table.entries[key];
         let reused_through = membership.get_reused_range().map_or(0, |(_, through)| through);
         let known_sequence = membership.get_delivered_sequence().max(reused_through);
-        let claim = Some((sequence, is_read));
+        let claim = Some((sequence, worker));
         if needs_check && sequence > known_sequence && claim > membership.get_rare_fields().claim {
             membership.update_rare_fields(|fields| fields.claim = claim);
             self.fetches.cancel_fetch(key);
@@ -91,17 +102,17 @@ impl Inbox {
     }
 
     /// Takes the last sequences that a shared subscriber has read. It drops the events up to them as repeats.
-    pub fn claim_read_positions(&mut self, positions: Vec<(GroupName, Sequence)>) {
+    pub fn claim_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
         if self.history.fork_version.is_some() {
             for (group, sequence) in positions {
                 let key = self.table.find_or_insert_key(&group);
-                self.claim_position(key, sequence, true);
+                self.claim_position(key, sequence, Some(worker));
             }
         }
     }
 
-    /// Returns the sequence that an ack call may cover, or a refusal while a lost history may have given it out.
-    pub fn limit_ack_call(&mut self, group: &GroupName, sequence: Sequence) -> Result<Sequence, OperationError> {
+    /// Refuses an ack call whose `sequence` a lost history may have given out, until its gap has been delivered.
+    pub fn check_ack_call(&mut self, group: &GroupName, sequence: Sequence) -> Result<(), OperationError> {
         if sequence > 0
             && self.history.may_have_lost(sequence)
             && self.forks.claimed_calls.get(group).is_none_or(|&claimed| claimed < sequence)
@@ -111,15 +122,23 @@ impl Inbox {
             }
             self.forks.claimed_calls.insert(group.clone(), sequence);
             let key = self.table.find_or_insert_key(group);
-            self.claim_position(key, sequence, false);
+            self.claim_position(key, sequence, None);
         }
-        let Some(key) = self.table.find_key(group.as_str()) else { return Ok(sequence) };
+        let Some(key) = self.table.find_key(group.as_str()) else { return Ok(()) };
         let membership = &self.table.entries[key];
         if sequence > 0 && self.history.may_have_lost(sequence) && membership.awaits_fork_point() {
             let message = format!("the ack {sequence} of group {group:?} is being checked after a restore; retry it");
             return Err(OperationError::refused(ErrorCode::Unavailable, message));
         }
-        Ok(membership.limit_ack(sequence))
+        let known_sequence = membership.limit_ack(sequence);
+        if known_sequence < sequence {
+            let message = format!(
+                "a restore may have given the sequences of group {group:?} after {known_sequence} to other messages, so the \
+                 ack {sequence} is refused; subscribe for their gap, or acknowledge a message from after the recovery"
+            );
+            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+        }
+        Ok(())
     }
 
     /// Returns the version whose fork point the group waits for.
@@ -134,9 +153,13 @@ impl Inbox {
         &mut self,
         context: &Context,
         key: Key,
-        fork_point: Position,
+        mut fork_point: Position,
         status: &GroupStatus,
     ) {
+        let last_sequence = status.last_sequence.max(fork_point.sequence);
+        if self.history.may_have_lost(0) && may_fork_within_gap(fork_point, status) {
+            fork_point.sequence = fork_point.sequence.min(status.acknowledged.sequence);
+        }
         let membership = &mut self.table.entries[key];
         let fields = membership.get_rare_fields();
         if fields.unchecked_version.is_some() {
@@ -152,17 +175,17 @@ impl Inbox {
             if was_member && status.intervals.is_empty() && self.history.may_have_lost(0) {
                 self.absence.raise_notice(context.now);
             }
-        } else if let Some((sequence, is_read)) = fields.claim {
+        } else if let Some((sequence, worker)) = fields.claim {
             let after = fork_point.sequence.max(membership.get_delivered_sequence()).max(status.acknowledged.sequence);
-            let exists = sequence <= status.last_sequence.max(fork_point.sequence);
-            if is_read && !exists {
-                self.history.mark_undone();
-            }
-            if sequence > after && (exists || is_read) {
+            let exists = sequence <= last_sequence;
+            if sequence > after && (exists || worker.is_some()) {
                 if self.history.may_have_lost(sequence) {
                     membership.extend_reused_range(after, sequence);
                 } else if self.forks.unchecked_count > 0 && context.now < self.forks.proof_deadline {
                     return;
+                } else if let Some(subscriber) = worker.filter(|_| !exists) {
+                    let error = refuse_sequence("cursor", &membership.name, sequence, last_sequence);
+                    self.notices.push_back(Notice::SubscriptionFailed { subscriber, error });
                 }
             }
             membership.update_rare_fields(|fields| fields.claim = None);

@@ -72,7 +72,7 @@ impl History {
             (self.fork_version, self.is_undone) = (fork_version, self.record.is_undone);
         }
         self.is_restored = self.index_floor > self.record.index_floor;
-        self.is_record_outdated = fork_version.is_some() || self.is_restored;
+        self.is_record_outdated = self.record.generation_ids.last() != self.generation_ids.last() || self.is_restored;
         directory.find_fork_version(&previous_ids)
     }
 

@@ -42,8 +42,8 @@ pub(super) struct RareFields {
     pub delivered_sequence: Sequence,
     /// The first version of a generation in which the positions and the status have yet to be checked.
     pub unchecked_version: Option<DirectoryVersion>,
-    /// The highest position of the application that waits for its fork point, and whether it has read that message.
-    pub claim: Option<(Sequence, bool)>,
+    /// The highest position of the application that waits for its fork point, and the shared subscriber that gave it.
+    pub claim: Option<(Sequence, Option<SubscriberId>)>,
     /// The application has the sequences after the first and up to the second from a lost history. The messages that now
     /// have them are a gap.
     reused_range: Option<(Sequence, Sequence)>,
@@ -196,6 +196,13 @@ impl Membership {
         self.update_rare_fields(|fields| fields.reused_range = Some((after.min(old_after), through.max(old_through))));
     }
 
+    /// Forgets the reused range of an ended membership if the name's sequences have skipped past it to `index_floor`.
+    pub fn discard_skipped_range(&mut self, index_floor: u64) {
+        if !self.has_intervals() && self.status_index >= index_floor {
+            self.update_rare_fields(|fields| _ = fields.reused_range.take_if(|(_, through)| *through < index_floor));
+        }
+    }
+
     /// Returns the part of an ack that covers no reused sequence whose gap has yet to be delivered.
     pub fn limit_ack(&self, sequence: Sequence) -> Sequence {
         let range = self.get_reused_range().filter(|&(_, through)| sequence <= through);
@@ -233,9 +240,10 @@ impl Membership {
         !self.has_status() || self.get_rare_fields().needs_status
     }
 
-    /// Returns whether the shard has confirmed that nothing is owed, or will be without a new join.
+    /// Returns whether the shard has confirmed that nothing is owed, or will be without a new join. A reused range must
+    /// outlast that, because the next membership may include it.
     pub fn has_ended(&self) -> bool {
-        self.intervals.is_empty() && self.can_deliver() && !self.lacks_status()
+        self.intervals.is_empty() && self.can_deliver() && !self.lacks_status() && self.get_reused_range().is_none()
     }
 
     /// Returns the highest sequence that a cursor or an ack may have, as far as this process knows.

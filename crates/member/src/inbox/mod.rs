@@ -54,7 +54,7 @@ pub enum Notice {
         /// The cause.
         error: OperationError,
     },
-    /// A cursor was beyond its group's last message, so the subscription has ended.
+    /// A cursor was beyond its group's last message, so the subscription has ended. The driver ends a shared one.
     SubscriptionFailed {
         /// Who gave it.
         subscriber: SubscriberId,
@@ -125,7 +125,7 @@ impl Inbox {
         self.replace_subscriber(Some(Subscriber { id, is_full: self.acks.is_draining }));
         for (group, cursor) in cursors {
             let key = self.table.find_or_insert_key(&group);
-            self.claim_position(key, cursor, false);
+            self.claim_position(key, cursor, None);
             self.table.entries[key].rewind(Some(cursor));
             self.mark_changed(key);
         }
@@ -330,6 +330,7 @@ impl Inbox {
         self.mark_changed(key);
         self.table.entries[key].verify_cursor(is_status_current);
         self.verify_acks(context, key);
+        self.table.entries[key].discard_skipped_range(self.history.index_floor);
         let membership = &self.table.entries[key];
         let (cursor, head) = (membership.delivered.sequence, membership.get_sequence_bound());
         let is_invalid = is_status_current

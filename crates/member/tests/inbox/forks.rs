@@ -4,11 +4,12 @@ use crate::harness::{Harness, SECOND, get_group};
 use listcast_directory::{Change, Delta};
 use listcast_group::delivery::BehindMask;
 use listcast_group::protocol::Interval;
-use listcast_group::{ErrorCode, Operation, Position, Request, Sequence};
-use listcast_member::Member;
+use listcast_group::{ErrorCode, Operation, Position, Request, Sequence, SubscriberId};
+use listcast_member::{Member, Notice};
 
 const JOIN_INDEX: u64 = 10;
 const FORK_INDEX: u64 = 1000;
+const WORKER: SubscriberId = SubscriberId(9);
 
 fn start_generation(harness: &mut Harness, generation_id: u64) {
     harness.directory.apply_changes(vec![Change::StartGeneration { generation_id }]).unwrap();
@@ -22,6 +23,7 @@ fn set_last_sequence(harness: &mut Harness, last_sequence: Sequence) {
 fn create_reader(last_sequence: Sequence) -> Harness {
     let mut harness = Harness::new();
     start_generation(&mut harness, 1);
+    harness.directory.apply_changes(vec![Change::SetFinalId { final_id: [1; 16] }]).unwrap();
     harness.publish_directory();
     set_last_sequence(&mut harness, last_sequence);
     harness.push_statuses();
@@ -64,6 +66,32 @@ fn get_saved_ack(harness: &mut Harness) -> Sequence {
     harness.read_events();
     assert!(!harness.member.has_unsaved_acks());
     harness.statuses[&get_group(0)].acknowledged.sequence
+}
+
+/// Submits an ack with an ID, and returns the code with which the member itself refuses it.
+fn submit_ack(harness: &mut Harness, sequence: Sequence) -> Option<ErrorCode> {
+    let request = Request::new(get_group(0), Operation::Ack { sequence, event_id: 0 });
+    harness.call_member(|member, context, _| member.submit_request(context, 7, request));
+    harness.member.poll_completion().map(|(_, result)| result.unwrap_err().code)
+}
+
+#[test]
+fn peer_that_has_never_subscribed_suspects_no_message_of_the_first_generation() {
+    let mut harness = create_reader(0);
+    accept_loss(&mut harness);
+    restart_process(&mut harness, false);
+    assert_eq!(submit_ack(&mut harness, 3), None);
+}
+
+#[test]
+fn cursor_of_a_lost_history_hides_no_gap_of_later_messages() {
+    let mut harness = create_reader(5);
+    // The shard takes the expired messages for ones from before the fork.
+    restart_shard(&mut harness, 3, 6);
+    harness.statuses.get_mut(&get_group(0)).unwrap().expired_through = 3;
+    accept_loss(&mut harness);
+    restart_process(&mut harness, true);
+    assert_eq!(read_from_cursor(&mut harness, Some(5)), ["Expired 1..=3", "Lost 4..=5", "6"]);
 }
 
 #[test]
@@ -153,10 +181,9 @@ fn repeated_ack_of_a_lost_history_drops_no_message_without_a_gap() {
         accept_loss(&mut harness);
         restart_process(&mut harness, true);
         if is_call {
-            let request = Request::new(get_group(0), Operation::Ack { sequence: 3, event_id: 0 });
-            harness.call_member(|member, context, _| member.submit_request(context, 7, request));
-            assert_eq!(harness.member.poll_completion().unwrap().1.unwrap_err().code, ErrorCode::Unavailable);
+            assert_eq!(submit_ack(&mut harness, 3), Some(ErrorCode::Unavailable));
             harness.read_events();
+            assert_eq!(submit_ack(&mut harness, 3), Some(ErrorCode::InvalidRequest));
             assert_eq!(read_from_cursor(&mut harness, None), ["1", "Lost 2..=3", "4"]);
         } else {
             harness.ack(0, 3, 0);
@@ -167,20 +194,41 @@ fn repeated_ack_of_a_lost_history_drops_no_message_without_a_gap() {
 }
 
 #[test]
-fn read_position_of_a_shared_subscriber_beyond_the_last_message_proves_the_loss() {
+fn read_position_of_a_shared_subscriber_gives_a_gap_after_a_recovery() {
     let mut harness = create_reader(0);
     restart_shard(&mut harness, 0, 3);
+    accept_loss(&mut harness);
     restart_process(&mut harness, true);
-    harness.call_member(|member, _, _| member.claim_read_positions(vec![(get_group(0), 5)]));
-    assert_eq!(read_from_cursor(&mut harness, None), ["Lost 1..=3"]);
+    harness.call_member(|member, _, _| member.claim_read_positions(WORKER, vec![(get_group(0), 2)]));
+    assert_eq!(read_from_cursor(&mut harness, None), ["Lost 1..=2", "3"]);
 }
 
 #[test]
-fn undone_membership_gives_long_absence() {
-    let mut harness = create_reader(3);
-    restart_shard(&mut harness, 0, 0);
-    harness.set_status(0, 0, &[]);
-    harness.publish_directory();
-    assert_eq!(harness.read_events(), ["confirmed"]);
-    assert!(harness.member.is_absence_notice_due());
+fn read_position_beyond_the_last_message_ends_only_its_subscriber() {
+    let mut harness = create_reader(0);
+    restart_shard(&mut harness, 0, 3);
+    restart_process(&mut harness, true);
+    harness.call_member(|member, _, _| member.claim_read_positions(WORKER, vec![(get_group(0), 1000)]));
+    assert_eq!(read_from_cursor(&mut harness, None), ["1", "2", "3"]);
+    assert!(matches!(harness.member.poll_notice(), Some(Notice::SubscriptionFailed { subscriber: WORKER, .. })));
+}
+
+#[test]
+fn undone_membership_gives_long_absence_and_keeps_its_reused_range() {
+    for is_recovered in [false, true] {
+        let mut harness = create_reader(3);
+        restart_shard(&mut harness, 0, 0);
+        harness.set_status(0, 0, &[]);
+        harness.publish_directory();
+        assert!(harness.read_events().is_empty() && harness.member.is_absence_notice_due());
+        if is_recovered {
+            accept_loss(&mut harness);
+            harness.publish_directory();
+            assert_eq!(harness.read_events(), ["confirmed"]);
+        } else {
+            harness.set_status(0, 4, &[Interval::open(1, FORK_INDEX + 1)]);
+            harness.push_statuses();
+            assert_eq!(harness.read_events(), ["joined 1001", "Lost 1..=3", "4"]);
+        }
+    }
 }

@@ -25,8 +25,8 @@ impl Peer {
     }
 
     /// Takes the last sequences that a shared subscriber has read, so that a restore cannot make it drop other messages.
-    pub fn claim_read_positions(&mut self, positions: Vec<(GroupName, Sequence)>) {
-        self.member.claim_read_positions(positions);
+    pub fn claim_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
+        self.member.claim_read_positions(worker, positions);
     }
 
     /// Starts from the `record` of an earlier run. Must precede the first input.
