@@ -146,3 +146,14 @@ def test_shared_subscribers_divide_the_groups_and_repeat_nothing(environment):
     second.call("close")
     send_round()
     wait_until(lambda: process_events([1, 2, 3]), "the first subscriber to get all groups")
+
+
+def test_backlog_names_the_peers_that_a_deleted_group_owes_messages(environment):
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 2)
+    client.call("delete", group=group)
+    assert get_error(client.start_call("show", group=group)) == ("refused", "group_not_found")
+    [holder] = client.call("backlog", group=group)["backlog_holders"]
+    assert (holder["peer_id"], holder["owed_message_count"]) == (environment.node.peer_id, 2)
+    client.call("purge", group=group)
+    assert get_error(client.start_call("backlog", group=group)) == ("refused", "group_not_found")

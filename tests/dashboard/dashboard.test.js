@@ -228,7 +228,7 @@ test("each member that is not up is marked", async () => {
   });
 });
 
-test("a listed group opens with its exact name, or is marked as deleted", async () => {
+test("a listed group opens with its exact name, and a deleted one shows who holds its backlog", async () => {
   for (const name of [" two  spaces", "gone"]) {
     runCommand(nodes[0], "group", "create", name, `--member=${nodes.at(-1).peer_id}`);
     await sendMessage(name);
@@ -240,6 +240,11 @@ test("a listed group opens with its exact name, or is marked as deleted", async 
   assert.equal(await button.innerText(), " two  spaces");
   await button.click();
   await page.getByRole("heading", { name: "Members of two spaces" }).waitFor();
+  await page.locator("#groups button", { hasText: "gone" }).click();
+  await page.getByRole("heading", { name: "Members of gone (deleted)" }).waitFor();
+  const holder = page.locator("#members tr", { hasText: "left" });
+  assert.match(await holder.innerHTML(), new RegExp(nodes.at(-1).peer_id));
+  assert.equal(await holder.locator("td").last().innerText(), "1");
 });
 
 test("group, site and host names stay text", async () => {

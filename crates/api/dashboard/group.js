@@ -33,6 +33,11 @@ export async function fetchGroup(name) {
   return { name, page, summary, livePeerIds };
 }
 
+export async function fetchDeletedGroup(name) {
+  const summary = await fetchJson(`${formatGroupPath(name)}/backlog`);
+  return { name: `${name} (deleted)`, page: { members: [] }, summary, livePeerIds: new Set() };
+}
+
 /** The peers that hold the backlog come from the summary, because they may be on no first page, or have left. */
 export function describeMembers({ name, page, summary, livePeerIds }) {
   const peers = new Map();
@@ -71,10 +76,9 @@ export function describeMembers({ name, page, summary, livePeerIds }) {
 
 /** A name is a button, because text that is copied may lose its spaces. */
 function createGroupName({ name, deleted }, inspectGroup) {
-  if (deleted) return [createElement("span", { class: "name" }, name), " (deleted)"];
   const button = createElement("button", { class: "name", type: "button" }, name);
-  button.addEventListener("click", () => inspectGroup(name));
-  return button;
+  button.addEventListener("click", () => inspectGroup(name, deleted));
+  return deleted ? [button, " (deleted)"] : button;
 }
 
 export function describeGroups({ groups }, inspectGroup) {

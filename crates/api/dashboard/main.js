@@ -3,7 +3,7 @@
 import { fetchJson, fetchRoute, setToken } from "./api.js";
 import { describePeers, describeShards, fetchPeers, summarizeCluster } from "./cluster.js";
 import { createElement, createFailure, replaceContent } from "./dom.js";
-import { describeGroups, describeMembers, fetchGroup, formatGroupPath } from "./group.js";
+import { describeGroups, describeMembers, fetchDeletedGroup, fetchGroup, formatGroupPath } from "./group.js";
 import { Poller } from "./poller.js";
 import { describeRates, recordMetrics } from "./rates.js";
 import { drawTrace } from "./tree.js";
@@ -90,9 +90,10 @@ async function showSnapshot(selector, title, createContent) {
   setTimeout(() => element.classList.add("stale"), MAX_SNAPSHOT_AGE_MS);
 }
 
-function inspectGroup(name) {
-  panels.set("#members", [new Poller(() => fetchGroup(name)), describeMembers]);
+function inspectGroup(name, isDeleted = false) {
+  panels.set("#members", [new Poller(() => (isDeleted ? fetchDeletedGroup : fetchGroup)(name)), describeMembers]);
   refreshPage();
+  if (isDeleted) return document.querySelector("#trace").replaceChildren();
   const createTree = async () => drawTrace(await fetchJson(`${formatGroupPath(name)}/trace`), status.value?.site);
   showSnapshot("#trace", "Path of a send from this node", createTree);
 }

@@ -175,8 +175,9 @@ impl<S: Stream> Dispatcher<S> {
             return Ok(Progress::Applied);
         }
         connection.has_unflushed_acks |= kind == Some(OperationKind::Ack);
-        let shown_hash =
-            request.filter(|request| request.operation == Operation::Describe).map(|request| request.group.get_hash());
+        let shown_hash = request
+            .filter(|request| matches!(request.operation, Operation::Describe | Operation::DescribeBacklog))
+            .map(|request| request.group.get_hash());
         let byte_count = match request {
             // The peer limits the number of waits, and they say nothing about the shard's progress.
             Some(request) if is_wait(request) => 0,
@@ -252,7 +253,10 @@ fn get_required_role(command: &Command) -> Role {
         Command::Request(request) | Command::RequestWithDeadline { request, .. }
             if matches!(
                 request.operation,
-                Operation::Describe | Operation::ListMembers { .. } | Operation::ListGroups(_)
+                Operation::Describe
+                    | Operation::DescribeBacklog
+                    | Operation::ListMembers { .. }
+                    | Operation::ListGroups(_)
             ) =>
         {
             Role::Monitor
@@ -277,7 +281,7 @@ fn append_cursors(
 
 /// Returns the ID that cursors belong to. The ID of `init` alone is the same after a restore of the founder's initial
 /// image, and the final ID does not exist before the second voter.
-fn format_cluster_id(peer: &Peer) -> Option<String> {
+pub(crate) fn format_cluster_id(peer: &Peer) -> Option<String> {
     let directory = peer.get_directory()?;
     Some(format!("{}-{:016x}", hex::encode(directory.cluster_id()), directory.first_generation_id()?))
 }

@@ -123,6 +123,13 @@ macro_rules! implement_operation_methods {
                     methods!(@extract response, Response::Group(info) => *info)
                 }
 
+                /// Like `describe_group`, also for a deleted group that still stores something, and with the absent
+                /// peers among the backlog's holders.
+                pub fn describe_backlog(&self, group: &GroupName) -> impl OperationFuture<GroupInfo> + use<> {
+                    let response = self.$submit(group.clone(), Operation::DescribeBacklog);
+                    methods!(@extract response, Response::Group(info) => *info)
+                }
+
                 /// Returns up to `limit` members whose peer IDs are greater than `after`.
                 pub fn list_members(
                     &self,

@@ -113,6 +113,9 @@ pub enum Operation {
     },
     /// Reads one page of the cluster's groups. See [`Request::list_groups`].
     ListGroups(Box<GroupQuery>),
+    /// Like [`Self::Describe`], also for a deleted group that still stores something. The backlog's holders include the
+    /// absent peers, which the shard has to read from its disk.
+    DescribeBacklog,
 }
 
 /// The fields of [`Operation::Send`] or [`Operation::SendWithOptions`].
@@ -146,6 +149,7 @@ impl Operation {
         matches!(
             self,
             Self::Describe
+                | Self::DescribeBacklog
                 | Self::ListMembers { .. }
                 | Self::ReadMessages { .. }
                 | Self::ReadState { .. }

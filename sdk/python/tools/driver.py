@@ -68,6 +68,9 @@ class Operations:
     def show(self, group):
         return self.client.describe_group(group)
 
+    def backlog(self, group):
+        return self.client.describe_backlog(group)
+
     def members(self, group, limit, after=None):
         return self.client.list_members(group, after=after, limit=limit)
 

@@ -135,6 +135,11 @@ export class Client {
     return this.#startCall("read", { op: "show", group }, options, {}, frames.decodeObject<GroupInfo>);
   }
 
+  /** Like `describeGroup`, also for a deleted group that still stores something, and with absent holders. */
+  describeBacklog(group: string, options: CallOptions = {}): Promise<GroupInfo> {
+    return this.#startCall("read", { op: "backlog", group }, options, {}, frames.decodeObject<GroupInfo>);
+  }
+
   /** Reads one page of a group's members. */
   listMembers(group: string, options: PageOptions = {}): Promise<MemberPage> {
     return this.#startCall("read", { op: "members", group }, options, PAGE_TYPES, frames.decodeObject<MemberPage>);

@@ -34,6 +34,7 @@ const operations: Record<string, (command: Command) => unknown> = {
   leave: ({ group, peer }) => client.leave(group, { peer }),
   set_admin: ({ group, peer, admin }) => client.setAdmin(group, peer, admin),
   show: ({ group }) => client.describeGroup(group),
+  backlog: ({ group }) => client.describeBacklog(group),
   members: ({ group, after, limit }) => client.listMembers(group, { after, limit }),
   send: ({ group, payload, ...fields }) => client.send(group, Buffer.from(payload, "base64"), convertOptions(fields)),
   ack: ({ group, sequence }) => client.ack(group, sequence),

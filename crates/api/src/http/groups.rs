@@ -131,6 +131,13 @@ pub(super) async fn describe_group(state: SharedState, target: GroupTarget) -> O
     submit_operation(&state, target, Operation::Describe).await
 }
 
+/// Reads the summary of a group, or of a deleted one that still stores something. The backlog's holders include absent peers.
+#[utoipa::path(get, path = "/v1/groups/{name}/backlog", params(GroupPath, TimeoutQuery),
+    responses((status = OK, body = GroupBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn describe_backlog(state: SharedState, target: GroupTarget) -> OperationResult {
+    submit_operation(&state, target, Operation::DescribeBacklog).await
+}
+
 /// Deletes a group. Saved messages are still delivered.
 #[utoipa::path(delete, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery),
     responses((status = OK, body = LastSequenceBody), (status = "default", body = ErrorBody)))]

@@ -53,6 +53,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
                 .patch(groups::update_group)
                 .delete(groups::delete_group),
         ),
+        ("/v1/groups/{name}/backlog", get(groups::describe_backlog)),
         ("/v1/groups/{name}/members", get(groups::list_members)),
         ("/v1/groups/{name}/members/{peer}", put(groups::add_member).delete(groups::remove_member)),
         ("/v1/groups/{name}/admins/{peer}", put(groups::add_admin).delete(groups::remove_admin)),

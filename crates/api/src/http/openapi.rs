@@ -68,6 +68,7 @@ static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock
         shards::recover_shard,
         groups::create_group,
         groups::describe_group,
+        groups::describe_backlog,
         groups::delete_group,
         groups::list_members,
         groups::add_member,

@@ -138,6 +138,7 @@ impl Fields<'_> {
                 is_admin: take_field(&mut self.admin, "admin")?,
             },
             OperationName::Show => Operation::Describe,
+            OperationName::Backlog => Operation::DescribeBacklog,
             OperationName::Members => Operation::ListMembers { after: self.take_after()?, limit: self.take_limit() },
             OperationName::Update => Operation::Update(self.take_update()),
             OperationName::Purge => Operation::Purge,

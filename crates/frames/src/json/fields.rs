@@ -18,6 +18,7 @@ pub(super) enum OperationName {
     Leave,
     SetAdmin,
     Show,
+    Backlog,
     Members,
     Update,
     Purge,

@@ -478,7 +478,7 @@ fn estimate_page_size(context: &Context, request: &Request, has_earlier_call: bo
         }
         Operation::ListMembers { limit, .. } | Operation::GetReceipts { limit, .. } => *limit as usize * ITEM_BYTES,
         // It lists all admins. One copy is no larger than the group, but a pipeline would multiply that.
-        Operation::Describe if has_earlier_call => MAX_PAGE_BYTES / 2,
+        Operation::Describe | Operation::DescribeBacklog if has_earlier_call => MAX_PAGE_BYTES / 2,
         Operation::ListGroups(query) => query.limit as usize * ITEM_BYTES,
         _ => 0,
     }

@@ -272,3 +272,17 @@ fn receipts_count_a_reader_that_is_removed_while_it_is_offline() {
     let Ok(Response::Receipts(receipts)) = harness.call_group("chat", read) else { panic!() };
     assert_eq!((receipts.owed_count, receipts.acknowledged_count), (1, 1));
 }
+
+#[test]
+fn backlog_of_a_deleted_group_names_its_archived_holders() {
+    let mut harness = Harness::new(DAY);
+    let members: Vec<_> = (0..300).map(crate::operations::create_absent_peer).collect();
+    harness.create_group("chat", &members, GroupSettings::default());
+    harness.send_text("chat", "x");
+    harness.call_group("chat", Operation::Delete).unwrap();
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(harness.host.statistics().archived_recipients, 300);
+    let Ok(Response::Group(info)) = harness.call_group("chat", Operation::DescribeBacklog) else { panic!("refused") };
+    assert_eq!(Vec::from_iter(info.backlog_holders.iter().map(|holder| holder.owed_message_count)), [1; 16]);
+    assert_eq!(harness.call_group("chat", Operation::Describe), Err(ErrorCode::GroupNotFound));
+}

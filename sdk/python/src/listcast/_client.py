@@ -168,6 +168,12 @@ class Client:
             "read", create_command(op="show", group=group), timeout, _frames.decode_group_info
         )
 
+    def describe_backlog(self, group: str, *, timeout: float | None = None) -> OperationFuture[GroupInfo]:
+        """Like `describe_group`, also for a deleted group that still stores something, and with absent holders."""
+        return self._driver.start_call(
+            "read", create_command(op="backlog", group=group), timeout, _frames.decode_group_info
+        )
+
     def list_members(
         self, group: str, *, after: str | None = None, limit: int = 1000, timeout: float | None = None
     ) -> OperationFuture[MemberPage]:

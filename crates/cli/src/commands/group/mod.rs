@@ -11,7 +11,8 @@ use anyhow::ensure;
 use arguments::{PeerArgument, SettingArguments, resolve_peers};
 use clap::builder::FalseyValueParser;
 use listcast_client::{
-    Client, CreateOptions, GroupInfo, GroupName, GroupSettings, GroupUpdate, Operation, PeerId, Response,
+    Client, CreateOptions, ErrorCode, GroupInfo, GroupName, GroupSettings, GroupUpdate, Operation, OperationError,
+    PeerId, Response,
 };
 use listcast_frames::json::ResponseBody;
 use std::path::PathBuf;
@@ -127,7 +128,7 @@ pub async fn run_group(command: GroupCommand, output: Output) -> anyhow::Result<
             };
             run_operation(target, output, create_operation).await
         }
-        GroupCommand::Show(target) => run_operation(target, output, |_| Operation::Describe).await,
+        GroupCommand::Show(target) => show_group(target, output).await,
         GroupCommand::Purge(target) => run_operation(target.prefer_operator(), output, |_| Operation::Purge).await,
         GroupCommand::Delete(target) => run_operation(target, output, |_| Operation::Delete).await,
         GroupCommand::Members(target) => members::print_members(target, output).await,
@@ -158,7 +159,24 @@ async fn run_operation(
 ) -> anyhow::Result<()> {
     let client = target.connect().await?;
     let response = client.submit(target.group.clone(), create_operation(&client)).await?;
-    let text = format_response(&target.group, &response);
+    print_response(&target.group, response, output)
+}
+
+/// A deleted group is refused like any that does not exist, but the error names the peers that hold its backlog.
+async fn show_group(target: GroupArguments, output: Output) -> anyhow::Result<()> {
+    let client = target.connect().await?;
+    let mut result = client.submit(target.group.clone(), Operation::Describe).await;
+    if let Err(OperationError { code: ErrorCode::GroupNotFound, message, .. }) = &mut result
+        && let Ok(info) = client.describe_backlog(&target.group).await
+    {
+        *message += &format!("; a deleted group of that name retains {} messages", info.retained_message_count);
+        info.backlog_holders.iter().for_each(|holder| *message += &format!(". The {}", members::format_holder(holder)));
+    }
+    print_response(&target.group, result?, output)
+}
+
+fn print_response(group: &GroupName, response: Response, output: Output) -> anyhow::Result<()> {
+    let text = format_response(group, &response);
     Ok(output.print_result(&ResponseBody::from(response), text)?)
 }
 

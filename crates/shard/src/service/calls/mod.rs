@@ -196,6 +196,7 @@ impl Server<'_> {
             (Operation::Update(_), _) => Ok(Response::Updated),
             (Operation::Purge, Ok(last_sequence)) => Ok(Response::Purged { last_sequence }),
             (Operation::Describe, _) => self.describe_group(name),
+            (Operation::DescribeBacklog, _) => self.describe_backlog(name),
             (&Operation::ListMembers { after, limit }, _) => self.list_members(name, after, limit),
             (&Operation::GetReceipts { sequence, after, limit, .. }, _) => {
                 self.get_receipts(name, sequence, after, limit)

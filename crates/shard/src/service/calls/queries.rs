@@ -2,7 +2,7 @@
 
 use crate::service::Server;
 use crate::state::entry::Entry;
-use crate::state::group::{Group, Recipient};
+use crate::state::group::{Group, Lifecycle, Recipient};
 use itertools::Itertools;
 use listcast_group::RefusalReason::{GroupNotFound, SequenceBeforeFirst, SequenceNotFound, TooManyAbsentPeers};
 use listcast_group::{
@@ -27,7 +27,19 @@ impl Server<'_> {
         if self.find_existing_group(name)?.needs_trim() {
             self.append_entry(Entry::ReleaseHistory { group: name.clone(), through: 0 });
         }
-        let group = self.find_existing_group(name)?;
+        Ok(self.summarize_group(self.find_existing_group(name)?))
+    }
+
+    pub(super) fn describe_backlog(&mut self, name: &GroupName) -> Result<Response, Refusal> {
+        match self.state.groups.get(name) {
+            Some(group) if group.lifecycle != Lifecycle::Live && group.get_sizes().get_stored_bytes() > 0 => {
+                Ok(self.summarize_group(group))
+            }
+            _ => self.describe_group(name),
+        }
+    }
+
+    fn summarize_group(&self, group: &Group) -> Response {
         let (sizes, settings) = (group.get_sizes(), group.get_settings());
         let count_owed = |recipient: &Recipient| {
             recipient
@@ -44,7 +56,7 @@ impl Server<'_> {
                 is_member: recipient.get_open_interval().is_some(),
                 is_live: recipient.find_live_endpoint(self.context.directory).is_some(),
             });
-        Ok(Response::Group(Box::new(GroupInfo {
+        Response::Group(Box::new(GroupInfo {
             member_count: group.get_member_count() as u32,
             last_sequence: group.last_sequence,
             retained_message_count: sizes.message_count,
@@ -57,7 +69,7 @@ impl Server<'_> {
             is_compact: group.is_compact,
             absent_member_count: group.get_archived_member_count() as u32,
             backlog_holders: holders.collect(),
-        })))
+        }))
     }
 
     pub(super) fn list_members(

@@ -148,6 +148,11 @@ impl Server<'_> {
                     .filter(|all| all.len() <= MAX_GROUP_MEMBERS)
                     .unwrap_or_default();
             }
+            Operation::DescribeBacklog => {
+                return Some(state.list_all_archived(name))
+                    .filter(|all| all.len() <= MAX_GROUP_MEMBERS)
+                    .unwrap_or_default();
+            }
             Operation::ListGroups(query) => {
                 return query.member.into_iter().flat_map(|peer| state.archive.iter_peer_locators(peer)).collect();
             }
