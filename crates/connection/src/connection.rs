@@ -212,10 +212,15 @@ impl<S: Stream> Connection<S> {
         true
     }
 
-    /// Returns whether the deadline has passed. Input that this node has yet to read postpones a heartbeat's.
+    /// Returns whether the deadline has passed. A sign of life that this node has yet to see postpones a heartbeat's: unread
+    /// input, or room for output if nothing is read for the lack of that.
     pub fn has_expired(&mut self, now: Time, read_ahead_bytes: usize) -> bool {
         let is_due = |connection: &Self| connection.get_deadline().is_some_and(|deadline| deadline <= now);
-        if is_due(self) && self.can_read(read_ahead_bytes) && self.stream.poll_state().has_input {
+        let is_alive = |connection: &mut Self| match connection.can_read(read_ahead_bytes) {
+            true => connection.stream.poll_state().has_input,
+            false => connection.is_output_full() && connection.write_stream(now),
+        };
+        if is_due(self) && is_alive(self) {
             self.input_time = now;
         }
         is_due(self)

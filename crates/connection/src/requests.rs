@@ -195,10 +195,11 @@ impl<S: Stream> Dispatcher<S> {
         if let Some(Ok(_)) = result {
             self.requests.success_times.insert(call.target, now);
         }
+        use ErrorCode::{InvalidRequest, Overloaded, PayloadTooLarge, Unavailable};
         // The peer gives these errors by itself, at a timeout or a limit, while the shard is silent.
         let is_shard_answer = !matches!(
             result,
-            None | Some(Err(OperationError { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }))
+            None | Some(Err(OperationError { code: Unavailable | Overloaded | PayloadTooLarge | InvalidRequest, .. }))
         );
         let Some(connection) = self.modify_connection(call.connection_id) else { return };
         match result {

@@ -154,7 +154,9 @@ impl Node {
     /// [`NodeError::UnsavedAcks`] if an ack may be unsaved that no [`Self::flush_acks`] has reported.
     pub async fn shutdown(&self) -> Result<(), NodeError> {
         self.0.inbox.request_stop(StopMode::Drain);
-        self.wait_until_stopped().await
+        self.wait_until_stopped().await?;
+        // The node may have stopped earlier, and its subscription returns the buffered events after that.
+        if self.0.inbox.has_unapplied_acks() { Err(NodeError::UnsavedAcks) } else { Ok(()) }
     }
 
     /// Stops the node without telling any other peer, as a crash would.

@@ -128,6 +128,12 @@ struct Queue {
     has_dropped_ack: bool,
 }
 
+impl Queue {
+    fn has_unapplied_acks(&self) -> bool {
+        self.has_dropped_ack || self.commands.iter().any(|command| matches!(command, Command::Ack { .. }))
+    }
+}
+
 impl Inbox {
     /// Enqueues `command`, or answers it with an error if the queue is full or the node has stopped.
     pub(crate) fn push_command(&self, command: Command) {
@@ -136,10 +142,11 @@ impl Inbox {
         let is_overloaded = queue.queued_bytes >= command.get_queue_limit()
             || (matches!(command, Command::FlushAcks(..)) && std::mem::take(&mut queue.has_dropped_ack));
         if queue.is_closed || is_overloaded {
-            queue.has_dropped_ack |= is_ack && is_overloaded;
+            queue.has_dropped_ack |= is_ack;
+            let is_closed = queue.is_closed;
             drop(queue);
             let overloaded_error = OperationError::refused(ErrorCode::Overloaded, "the node's command queue is full");
-            return command.reject(if is_overloaded { overloaded_error } else { create_stopped_error() });
+            return command.reject(if is_closed { create_stopped_error() } else { overloaded_error });
         }
         queue.queued_bytes += command.estimate_bytes();
         queue.commands.push_back(command);
@@ -191,13 +198,16 @@ impl Inbox {
 
     /// Returns whether an ack is queued, or was dropped and no flush has reported that.
     pub(crate) fn has_unapplied_acks(&self) -> bool {
-        let queue = self.queue.lock();
-        queue.has_dropped_ack || queue.commands.iter().any(|command| matches!(command, Command::Ack { .. }))
+        self.queue.lock().has_unapplied_acks()
     }
 
     /// Rejects the queued commands and all later ones.
     pub(crate) fn close(&self) {
-        let queue = std::mem::replace(&mut *self.queue.lock(), Queue { is_closed: true, ..Queue::default() });
+        let queue = {
+            let queue = &mut *self.queue.lock();
+            let has_dropped_ack = queue.has_unapplied_acks();
+            std::mem::replace(queue, Queue { is_closed: true, has_dropped_ack, ..Queue::default() })
+        };
         queue.commands.into_iter().for_each(|command| command.reject(create_stopped_error()));
     }
 

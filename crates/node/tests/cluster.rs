@@ -265,6 +265,16 @@ async fn shutdown_reports_an_ack_error_unless_a_flush_has() {
 }
 
 #[tokio::test]
+async fn shutdown_reports_an_ack_that_followed_an_earlier_stop() {
+    let cluster = TestCluster::start(3).await;
+    let (node, group) = (&cluster.nodes[0], cluster.create_group("room").await);
+    send_messages(node, &group, 1..=1).await;
+    run_with_timeout(node.shutdown()).await.unwrap();
+    node.ack(&group, 1);
+    assert!(matches!(run_with_timeout(node.shutdown()).await, Err(listcast_node::NodeError::UnsavedAcks)));
+}
+
+#[tokio::test]
 async fn peer_without_its_stored_directory_refuses_restored_controllers() {
     let mut cluster = TestCluster::start(3).await;
     let copy_directory = |source: &Path, destination: &Path| {

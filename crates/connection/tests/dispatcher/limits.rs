@@ -57,6 +57,29 @@ fn timeouts_of_a_silent_shard_delay_no_other_command() {
 }
 
 #[test]
+fn sends_that_the_node_refuses_by_itself_are_no_progress_of_a_silent_shard() {
+    for (field, length, code) in [("payload", 5464, "payload_too_large"), ("idempotency_key", 256, "invalid_request")] {
+        let mut node = Node::start();
+        node.create_group("room", 0);
+        let client = node.connect();
+        node.is_disk_stalled = true;
+        let send = json!({"op": "send", "group": "room", "payload": "AAAA".repeat(1365)}).to_string();
+        let mut refused_send = create_send("room");
+        refused_send[field] = json!("A".repeat(length));
+        assert_eq!(node.call(&client, refused_send.clone())["code"], code);
+        // The unresolved sends exceed the window after 70 steps.
+        for step in 0..100 {
+            client.write_command(refused_send.clone());
+            (0..15).for_each(|_| client.write_frame(Frame::message(send.clone(), OpCode::Data(Data::Text), true)));
+            client.write_command(json!({"op": "flush_acks", "id": step}));
+            node.run_step();
+            (0..3).for_each(|_| node.flush());
+            assert_eq!(client.take_fields("result", "id"), [step], "{code}");
+        }
+    }
+}
+
+#[test]
 fn waits_end_with_their_connection() {
     for is_http in [false, true] {
         let mut node = Node::start();
@@ -208,4 +231,18 @@ fn close_frame_behind_waiting_requests_frees_the_subscription_if_the_output_fail
     client.socket.borrow_mut().is_broken = true;
     node.run_for(SECOND);
     assert!(!node.peer.has_subscriber());
+}
+
+#[test]
+fn output_that_the_client_has_read_during_a_pause_of_the_node_counts_as_a_heartbeat() {
+    let mut node = Node::start();
+    create_large_group(&mut node);
+    let client = node.connect();
+    node.call(&client, json!({"op": "heartbeat", "timeout_ms": 2000}));
+    request_unread_results(&client, 1000);
+    node.run_for(SECOND);
+    client.socket.borrow_mut().is_full = false;
+    node.now = node.now + 3 * SECOND;
+    node.flush();
+    assert_eq!(node.dispatcher.statistics().connections, 1);
 }
