@@ -6,8 +6,8 @@
 
 **Cause.** Closing a socket discards its unread bytes, and the only trace is a pending error. A blocked write consumed it, so the empty queue counted as read.
 
-**Fix.** The queue of a closed socket counts only if no write can have consumed the error: none of the output is running or has failed, and the log has another socket.
+**Fix.** The queue of a closed socket no longer counts. A first fix trusted it while `listen` had no write of its own running or failed, which left [bug 765](bug-765-listen-acks-unread-shared-socket.md).
 
-**Cost.** Otherwise, the lines that were read in the last 10 ms before the close are printed again by the next run.
+**Cost.** The lines that were read in the last 10 ms before the close are printed again by the next run.
 
 **Test.** `listen_acknowledges_nothing_of_a_full_socket_whose_reader_exits` in crates/cli.

@@ -25,7 +25,6 @@ pub struct LinePrinter {
     unwritten_bytes: VecDeque<u8>,
     /// The size of the write that has started and not completed.
     writing_byte_count: u64,
-    has_write_failed: bool,
     is_line_incomplete: bool,
     written_byte_count: u64,
     read_byte_count: u64,
@@ -45,7 +44,6 @@ impl LinePrinter {
             max_write_bytes: if measure_unread_output()?.is_buffered { ATOMIC_WRITE_BYTES } else { usize::MAX },
             unwritten_bytes: VecDeque::new(),
             writing_byte_count: 0,
-            has_write_failed: false,
             is_line_incomplete: false,
             written_byte_count: 0,
             read_byte_count: 0,
@@ -98,7 +96,9 @@ impl LinePrinter {
         let poll_interval = self.progress_time.elapsed().clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         tokio::select! {
             result = self.stdout.flush(), if self.writing_byte_count > 0 => {
-                self.complete_write(result)?;
+                let byte_count = std::mem::take(&mut self.writing_byte_count);
+                result?;
+                self.written_byte_count += byte_count;
                 self.progress_time = Instant::now();
             }
             () = time::sleep(poll_interval) => {}
@@ -109,9 +109,7 @@ impl LinePrinter {
     /// Fails with `BrokenPipe` if the reader has exited.
     pub fn ack_read_events(&mut self) -> anyhow::Result<()> {
         let unread = measure_unread_output()?;
-        let is_count_unknown = unread.is_socket_closed && (self.writing_byte_count > 0 || self.has_write_failed);
-        let read_byte_count =
-            if is_count_unknown { 0 } else { self.written_byte_count.saturating_sub(unread.byte_count) };
+        let read_byte_count = self.written_byte_count.saturating_sub(unread.byte_count);
         if read_byte_count > self.read_byte_count {
             (self.read_byte_count, self.progress_time) = (read_byte_count, Instant::now());
         }
@@ -140,17 +138,10 @@ impl LinePrinter {
     /// Acknowledges the last lines that have been read, also if the reader has exited.
     pub async fn finish(&mut self) -> anyhow::Result<()> {
         // The reader may have read a part of the last write. Without a reader, that write does not block.
-        if measure_unread_output()?.is_reader_closed {
-            let result = self.stdout.flush().await;
-            drop(self.complete_write(result));
+        if measure_unread_output()?.is_reader_closed && self.stdout.flush().await.is_ok() {
+            self.written_byte_count += std::mem::take(&mut self.writing_byte_count);
         }
         ignore_broken_pipe(self.ack_read_events())
-    }
-
-    fn complete_write(&mut self, result: io::Result<()>) -> io::Result<()> {
-        let byte_count = std::mem::take(&mut self.writing_byte_count);
-        self.has_write_failed |= result.is_err();
-        result.map(|()| self.written_byte_count += byte_count)
     }
 
     fn get_end_offset(&self) -> u64 {

@@ -13,30 +13,23 @@ pub struct UnreadOutput {
     pub is_buffered: bool,
     /// Whether the reader has closed its end, and so will never read them.
     pub is_reader_closed: bool,
-    /// Whether the reader has closed a socket. `byte_count` then holds only if no write has consumed the socket's error.
-    pub is_socket_closed: bool,
 }
 
 pub fn measure_unread_output() -> io::Result<UnreadOutput> {
     let stdout = io::stdout();
-    let file = fstat(&stdout)?;
-    let file_type = FileType::from_raw_mode(file.st_mode);
+    let file_type = FileType::from_raw_mode(fstat(&stdout)?.st_mode);
     let poll_status = || {
         let mut descriptors = [PollFd::new(&stdout, PollFlags::empty())];
         poll(&mut descriptors, Some(&Timespec::default())).map(|_| descriptors[0].revents())
     };
     let is_reader_closed = poll_status()?.intersects(PollFlags::ERR | PollFlags::HUP);
-    let mut is_socket_closed = false;
     let byte_count = match file_type {
         FileType::Fifo => rustix::io::ioctl_fionread(&stdout)?,
         #[cfg(target_os = "linux")]
         FileType::Socket => {
             let byte_count = get_send_queue_bytes()?;
-            // Closing a socket discards its unread bytes, and reports that as an error to one write, possibly the log's.
-            let status = poll_status()?;
-            is_socket_closed = status.contains(PollFlags::HUP);
-            let is_log_socket = || fstat(io::stderr()).is_ok_and(|log| log.st_ino == file.st_ino);
-            if status.contains(PollFlags::ERR) || (is_socket_closed && is_log_socket()) { u64::MAX } else { byte_count }
+            // Closing a socket discards its unread bytes. Any writer may have consumed the error that reports that.
+            if poll_status()?.intersects(PollFlags::ERR | PollFlags::HUP) { u64::MAX } else { byte_count }
         }
         _ => 0,
     };
@@ -44,7 +37,6 @@ pub fn measure_unread_output() -> io::Result<UnreadOutput> {
         byte_count,
         is_buffered: matches!(file_type, FileType::Fifo | FileType::Socket),
         is_reader_closed,
-        is_socket_closed,
     })
 }
 

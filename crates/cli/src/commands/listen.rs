@@ -120,19 +120,41 @@ pub fn format_event(event: &Event, output: Output) -> String {
     }
 }
 
-/// `a=5,b=6` is a cursor of the group `a=5,b`. It is refused if only `a` exists, before any message repeats.
+/// `a=5,b=6` is a cursor of the group `a=5,b`. It is refused if only `a` or `b` exists, before any message repeats.
 async fn refuse_cursor_lists(client: &Client, cursors: &[(GroupName, Sequence)]) -> anyhow::Result<()> {
+    let is_known = async |group: &GroupName| match client.describe_backlog(group).await {
+        Err(error) if error.code == ErrorCode::GroupNotFound => Ok(false),
+        result => result.map(|_| true),
+    };
     for (group, _) in cursors {
-        if let Some(Ok((first_group, _))) = group.as_str().split_once([',', ' ']).map(|(first, _)| parse_cursor(first))
-            && client.describe_group(group).await.is_err_and(|error| error.code == ErrorCode::GroupNotFound)
-        {
-            ensure!(
-                client.describe_group(&first_group).await.is_err(),
-                "--cursor names the group {group:?}, which does not exist; give one --cursor per group"
-            );
+        let names = split_cursor_list(group.as_str());
+        if names.len() > 1 && !is_known(group).await? {
+            for name in names.iter().filter_map(|name| name.parse().ok()) {
+                ensure!(
+                    !is_known(&name).await?,
+                    "--cursor names the group {group:?}, which does not exist; give one --cursor per group"
+                );
+            }
         }
     }
     Ok(())
+}
+
+/// Splits `text` at each `=` that a number and a separator follow.
+fn split_cursor_list(text: &str) -> Vec<&str> {
+    let (mut names, mut start) = (Vec::new(), 0);
+    for (index, _) in text.match_indices('=') {
+        let number = text[index + 1..].trim_start();
+        let separator = number.trim_start_matches(|character: char| character.is_ascii_digit());
+        let rest =
+            separator.trim_start_matches(|character: char| character.is_whitespace() || ",;:|&".contains(character));
+        if separator.len() < number.len() && rest.len() < separator.len() {
+            names.push(&text[start..index]);
+            start = text.len() - rest.len();
+        }
+    }
+    names.push(&text[start..]);
+    names
 }
 
 fn parse_cursor(text: &str) -> anyhow::Result<(GroupName, Sequence)> {

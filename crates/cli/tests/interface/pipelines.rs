@@ -166,3 +166,42 @@ async fn listen_acknowledges_nothing_of_a_full_socket_whose_reader_exits() {
     await_in_time(process.wait()).await.unwrap();
     assert_eq!(get_cursor(&cluster).await, 0);
 }
+
+#[tokio::test]
+async fn listen_refuses_a_list_of_cursors_whatever_its_separator_and_first_group() {
+    let cluster = start_cluster(1).await;
+    create_backlog(&cluster, 1, 1).await;
+    for list in ["absent=1,room=1", "my room=1,room=1", "room=1;other=0", "room=1\nother=0", "room=1 , other=0"] {
+        let output = run_on_node(&cluster, &["listen", "--count", "1", "--no-ack", "--cursor", list]).await;
+        assert_failure(&output, 1, "one --cursor per group");
+        assert!(output.stdout.is_empty(), "{list:?}");
+    }
+    run_json(&cluster, &["group", "create", "room=1,other"]).await;
+    run_json(&cluster, &["listen", "--count", "1", "--cursor", "room=1,other=0"]).await;
+}
+
+#[tokio::test]
+async fn show_names_the_backlog_holders_of_a_deleted_group() {
+    let cluster = start_cluster(1).await;
+    create_backlog(&cluster, 2, 1).await;
+    run_json(&cluster, &["group", "delete", "room"]).await;
+    let holder = format!("former member {} is owed 2 messages", cluster.get_peer_id(0).await.unwrap());
+    assert_failure(&run_on_node(&cluster, &["group", "show", "room"]).await, 3, &holder);
+}
+
+#[tokio::test]
+async fn listen_acknowledges_nothing_of_a_closed_socket_whose_error_another_writer_has_taken() {
+    let cluster = start_cluster(1).await;
+    create_backlog(&cluster, 1, 4000).await;
+    let (reader, writer) = UnixStream::pair().unwrap();
+    let stdout = OwnedFd::from(writer.try_clone().unwrap());
+    let mut process = create_node_command(&cluster, &["listen"]).stdout(stdout).spawn().unwrap();
+    wait_until(async || rustix::io::ioctl_fionread(&reader).unwrap() > 4000).await;
+    let process_id = process.id().unwrap().to_string();
+    get_stdout(run_command(Command::new("sh").args(["-c", "kill -STOP $0", &process_id])).await);
+    drop(reader);
+    wait_until(async || writer.take_error().unwrap().is_some()).await;
+    get_stdout(run_command(Command::new("sh").args(["-c", "kill -CONT $0", &process_id])).await);
+    await_in_time(process.wait()).await.unwrap();
+    assert_eq!(get_cursor(&cluster).await, 0);
+}
