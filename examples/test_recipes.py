@@ -5,6 +5,7 @@ import re
 import sqlite3
 import sys
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 import listcast
 import pytest
@@ -74,7 +75,7 @@ def test_concurrent_handlers_apply_each_effect_once_through_crashes_and_rejoins(
 
 
 def test_follower_yields_only_exact_states_through_skips_and_a_rejoin(node):
-    recipe, history = {}, {}
+    recipe, history, received_sequences = {}, {}, set()
     exec(read_recipe("groups.md", "Compact groups"), recipe)
 
     async def run_follower():
@@ -83,6 +84,12 @@ def test_follower_yields_only_exact_states_through_skips_and_a_rejoin(node):
             async def set_keys(indexes, value):
                 sends = {str(index): client.send("state", value, key=str(index)) for index in indexes}
                 history.update({await send: (key, value) for key, send in sends.items()})
+
+            async def receive_event():
+                event = await subscription.receive()
+                if isinstance(event, listcast.Message):
+                    received_sequences.add(event.sequence)
+                return event
 
             async def check_states():
                 async for sequence, state in states:
@@ -94,12 +101,18 @@ def test_follower_yields_only_exact_states_through_skips_and_a_rejoin(node):
 
             await client.create_group("state", members=[client.peer_id], is_open=True, is_compact=True)
             await set_keys(range(1500), b"initial")
-            states = recipe["follow_state"](client, await client.subscribe(), "state")
+            subscription = await client.subscribe()
+            # This event would make the follower read the state again, instead of the changes.
+            assert isinstance(await subscription.receive(), listcast.Joined)
+            states = recipe["follow_state"](client, SimpleNamespace(receive=receive_event), "state")
             await check_states()
-            # The follower falls more than its buffers behind, so it skips changes that the next round replaces.
+            # The follower is absent, so it skips the changes that the second round replaces.
+            subscription.close()
             await set_keys(range(1500), b"first".ljust(4000))
             await set_keys(range(0, 1500, 2), b"second".ljust(4000))
+            subscription = await client.subscribe()
             await check_states()
+            assert len(received_sequences & set(range(1501, 3001))) == 750
             await client.leave("state")
             await set_keys([1], b"")
             await client.join("state")

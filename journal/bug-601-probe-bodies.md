@@ -11,3 +11,5 @@
 **Cost.** The head of a request is limited to 32 KiB.
 
 **Test.** `body_of_a_probe_is_refused_before_it_is_complete` in crates/cli/tests/interface/http_limits.rs.
+
+**Without the fix.** The test failed with a limit of 16 MiB. The limit of a connection's buffer had no test. `head_of_a_request_is_refused_at_its_limit` is new, and failed without it.

@@ -11,3 +11,5 @@
 **Cost.** A literal `%` in a query must be written `%25`.
 
 **Test.** `query_that_is_not_utf8_is_refused` in crates/cli/tests/interface/http_limits.rs.
+
+**Without the fix.** The test failed without either of the two checks.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `every_refused_page_of_cursors_is_reported_as_one` in crates/frames/tests/codecs.rs.
+
+**Without the fix.** The test failed when either refusal lost the mark.

@@ -11,3 +11,5 @@
 **Cost.** Under a hard limit of 4,096, a node takes 1,024 WebSockets and 256 HTTP connections.
 
 **Test.** `connections_with_a_token_leave_descriptors_to_the_storage` in crates/cli/tests/interface/http_limits.rs.
+
+**Without the fix.** The test failed without the shares of the limit. The raise of the soft limit had no test. `node_raises_its_soft_limit_of_descriptors` is new, and failed without it.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `null_restores_the_default_history` in crates/frames/tests/codecs.rs.
+
+**Without the fix.** The test failed when null was read as absent.

@@ -11,3 +11,5 @@
 **Cost.** A monitor that reads receipts needs another token.
 
 **Test.** `monitor_token_reads_no_receipts` in crates/cli/tests/interface/http_limits.rs, and `monitor_token_leaves_connections_to_the_application_and_reads_no_receipts` in crates/connection/tests/dispatcher/limits.rs.
+
+**Without the fix.** The test of each interface failed when receipts needed only `monitor.token`.

@@ -11,3 +11,5 @@
 **Cost.** `json::decode_command` has a second parameter.
 
 **Test.** `self_names_the_local_peer` in crates/frames/tests/codecs.rs.
+
+**Without the fix.** The test failed when either `set_admin` or `groups` did not resolve `self`.

@@ -11,3 +11,5 @@
 **Cost.** An ack with `"id": null` is now answered.
 
 **Test.** `null_is_an_id` in crates/frames/tests/codecs.rs.
+
+**Without the fix.** The test failed when null was read as absent.

@@ -13,3 +13,5 @@
 **Cost.** Two more statements per transaction. The SQLite example keeps its cursor, because its loop is sequential.
 
 **Test.** `test_concurrent_handlers_apply_each_effect_once_through_crashes_and_rejoins` in examples/test_recipes.py. It replaces the original script, which passes on a change of wording alone.
+
+**Without the fix.** The test failed in both modes when each message raised the floor to its predecessor, which is one cursor per group.

@@ -11,3 +11,5 @@
 **Cost.** Some files that were accepted are refused.
 
 **Test.** `line_that_may_or_may_not_list_a_peer_is_refused` and `commented_peers_are_not_listed` in crates/cli.
+
+**Without the fix.** The test of ambiguous lines failed when the parser took the peer behind a `#`.

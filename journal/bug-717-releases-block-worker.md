@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_many_releases_scan_the_buffered_events_once` in sdk/python/tests. The other two libraries have the same change, and no test of its cost.
+
+**Without the fix.** The test failed when each release scanned the buffer.

@@ -11,3 +11,5 @@
 **Cost.** One read of the group's summary per run of skips. A follower that never catches up never has an exact state.
 
 **Test.** `test_follower_yields_only_exact_states_through_skips_and_a_rejoin` in examples/test_recipes.py compares each yielded state with the history. It replaces the original script, which passes on a change of wording alone.
+
+**Without the fix.** The test passed although the recipe ignored skips, because its first event was a `joined`, so the follower read the state again and followed no change. Now the test takes that event first, and asserts that the follower has applied 750 changes and skipped 750. It failed with that recipe.

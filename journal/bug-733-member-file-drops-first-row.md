@@ -11,3 +11,5 @@
 **Cost.** A file with two rows of column names is refused.
 
 **Test.** `first_row_is_not_taken_for_a_header` in crates/cli.
+
+**Without the fix.** The test passed although any number of lines could be headers, because `Ada` has only hex digits and was refused as a damaged ID. With `Eve` it failed.

@@ -12,3 +12,5 @@ value.
 **Cost.** It also logs replaced values, which a reader cannot tell from removals.
 
 **Test.** `tail_logs_the_removal_that_it_misses_in_a_compact_group` in crates/cli.
+
+**Without the fix.** The test failed when `tail` logged no skip in a compact group.

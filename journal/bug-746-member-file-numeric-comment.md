@@ -11,3 +11,5 @@
 **Cost.** None known.
 
 **Test.** `line_that_may_or_may_not_list_a_peer_is_refused` in crates/cli.
+
+**Without the fix.** The test failed without the condition on the peer's column.

@@ -241,7 +241,7 @@ mod tests {
         let peer = "ab".repeat(16);
         let members = parse_member_list(&format!("name,peer\nAda,self\nBob,{peer}")).unwrap();
         assert_eq!(members, [None, Some(PeerId([0xab; 16]))]);
-        let error = parse_member_list(&format!("name,peer\nAda,#N/A\nBob,{peer}")).unwrap_err();
+        let error = parse_member_list(&format!("name,peer\nEve,#N/A\nBob,{peer}")).unwrap_err();
         assert!(error.to_string().starts_with("line 2"));
     }
 

@@ -113,3 +113,26 @@ async fn monitor_token_reads_no_receipts() {
     let monitor = HttpClient::with_token_file(&cluster, 0, "monitor.token");
     assert_refused(&monitor.call("GET /v1/groups/room/receipts/1", "").await.1, "forbidden");
 }
+
+#[tokio::test]
+async fn head_of_a_request_is_refused_at_its_limit() {
+    let cluster = start_cluster(1).await;
+    let mut stream = await_in_time(TcpStream::connect(cluster.get_node(0).unwrap().api_address)).await.unwrap();
+    let head = format!("{:x<1$}", "GET /livez HTTP/1.1\r\nPadding: ", 32 << 10);
+    stream.write_all(head.as_bytes()).await.unwrap();
+    assert_eq!(read_status(&mut stream).await, "431");
+}
+
+#[tokio::test]
+async fn node_raises_its_soft_limit_of_descriptors() {
+    let cluster = start_cluster(1).await;
+    let mut command = tokio::process::Command::new("sh");
+    let script = r#"ulimit -n 512 && ulimit -Sn 128 && exec "$0" "$@" --log off"#;
+    command.args(["-c", script, crate::support::EXECUTABLE]).kill_on_drop(true);
+    crate::connections::prepare_restart(&cluster, &mut command).await;
+    let node = command.spawn().unwrap();
+    wait_until(async || cluster.get_text(0, "/healthz").await.is_ok()).await;
+    let limits = std::fs::read_to_string(format!("/proc/{}/limits", node.id().unwrap())).unwrap();
+    let line = limits.lines().find_map(|line| line.strip_prefix("Max open files")).unwrap();
+    assert_eq!(line.split_whitespace().next(), Some("512"));
+}
