@@ -2,10 +2,12 @@
 
 import signal
 import time
+from contextlib import ExitStack
 
 import pytest
 
-from cluster import TIMEOUT, wait_until
+from cluster import TIMEOUT, Cluster, wait_until
+from conftest import Environment
 from driver import DRIVER_COMMANDS, get_result
 from test_consumers import start_consumer
 from test_scenarios import receive_sequences, send_messages
@@ -24,6 +26,14 @@ def start_workers(environment):
 def ack_messages(client, *indexes):
     for index in indexes:
         client.call("ack_message", index=index)
+
+
+def disconnect_clients(environment, client):
+    """Returns once the node and `client` have noticed. No client reconnects until `proxy.is_accepting` is set."""
+    environment.proxy.is_accepting = False
+    environment.proxy.disconnect()
+    wait_until(lambda: client.call("connection_state") == "connecting", "the client's disconnect")
+    wait_until(lambda: environment.node.get_metric("stream_subscribers") == 0, "the node's disconnect")
 
 
 def test_ack_message_continues_after_ack_durably(environment):
@@ -212,3 +222,81 @@ def test_closing_worker_keeps_its_groups_through_a_reconnect(environment):
     get_result(closing)
     send_messages(second, environment.group, 1)
     assert receive_sequences(second, 1) == [4]
+
+
+def test_worker_that_closes_while_disconnected_waits_for_its_handlers(environment):
+    first, second = start_workers(environment)
+    disconnect_clients(environment, first)
+    closing = first.start_call("close")
+    first.call("connection_state")
+    environment.proxy.is_accepting = True
+    wait_until(lambda: closing.done() or environment.node.get_metric("stream_subscribers") == 2, "the reconnect")
+    assert not closing.done()
+    ack_messages(first, 1, 2, 3)
+    get_result(closing)
+    send_messages(second, environment.group, 1)
+    assert receive_sequences(second, 1) == [4]
+
+
+@pytest.mark.parametrize("subscribes_offline", [False, True])
+def test_next_shared_subscription_waits_for_running_handlers_through_a_reconnect(environment, subscribes_offline):
+    client, other_group = environment.connect_member(), f"{environment.group}-other"
+    send_messages(client, environment.group, 3)
+    client.call("subscribe", shared=True)
+    assert receive_sequences(client, 3) == [1, 2, 3]
+    if subscribes_offline:
+        disconnect_clients(environment, client)
+    client.call("unsubscribe")
+    subscribing = client.start_call("subscribe", shared=True)
+    if not subscribes_offline:
+        get_result(subscribing)
+        disconnect_clients(environment, client)
+    environment.proxy.is_accepting = True
+    get_result(subscribing)
+    # It exceeds the time for which the node keeps the groups of a disconnected subscriber.
+    time.sleep(3)
+    client.call("create", group=other_group, members=[environment.node.peer_id], open=False)
+    assert client.call("receive", count=1)[0]["group"] == other_group
+    ack_messages(client, 1, 2, 3)
+    send_messages(client, environment.group, 1)
+    assert client.start_call("receive", count=1).result(45)["result"][0]["sequence"] == 4
+
+
+@pytest.mark.parametrize("op", ["unsubscribe", "close"])
+def test_closing_worker_keeps_only_the_groups_of_its_running_handlers(environment, op):
+    first, second = environment.connect_member(), environment.connect_client()
+    groups = [f"{environment.group}-{index}" for index in range(6)]
+    send_messages(first, environment.group, 1)
+    for group in groups[:3]:
+        first.call("create", group=group, members=[environment.node.peer_id], open=False)
+    first.call("subscribe", shared=True)
+    first.call("receive", count=5)
+    first.start_call(op)
+    first.call("connection_state")
+    second.call("subscribe", shared=True)
+    for group in groups[3:]:
+        second.call("create", group=group, members=[environment.node.peer_id], open=False)
+    for group in [environment.group, *groups]:
+        send_messages(second, group, 1)
+    # The first worker's handler has 60 s.
+    events = second.start_call("receive", count=9).result(45)["result"]
+    assert sorted(event["group"] for event in events if event["type"] == "message") == groups
+
+
+def test_acks_that_no_shard_could_save_outlast_an_orderly_restart_without_their_worker(tmp_path):
+    """All clients run at once, because each node waits 7 s for its shard."""
+    with Cluster(tmp_path, node_count=1) as cluster, ExitStack() as exit_stack:
+        environments = [Environment(cluster, command, exit_stack) for command in DRIVER_COMMANDS.values()]
+        workers = [start_workers(environment) for environment in environments]
+        cluster.nodes[0].stop(signal.SIGTERM)
+        for environment, (first, _) in zip(environments, workers, strict=True):
+            ack_messages(first, 1, 2, 3)
+            environment.node.process.send_signal(signal.SIGTERM)
+        for environment, (first, _) in zip(environments, workers, strict=True):
+            environment.node.process.wait(TIMEOUT)
+            first.kill()
+        cluster.nodes[0].start()
+        for environment, (_, second) in zip(environments, workers, strict=True):
+            environment.node.start()
+            send_messages(second, environment.group, 1)
+            assert receive_sequences(second, 1) == [4]

@@ -25,7 +25,7 @@ MUTATIONS = {
         "repeated or skipped",
         {
             "typescript": ("inbox.js", "const cursors = Object.fromEntries(page)", "const cursors = {}"),
-            "python": ("_inbox.py", '"cursors": page} |', '"cursors": {}} |'),
+            "python": ("_inbox.py", '"cursors": page, ', '"cursors": {}, '),
         },
     ),
     "timeout_always_refused": (
@@ -56,8 +56,8 @@ MUTATIONS = {
         scenarios.test_slow_reader_buffers_a_bounded_amount_and_gets_its_results,
         "beyond its window",
         {
-            "typescript": ("inbox.js", "credit: this.#windowBytes", "credit: null"),
-            "python": ("_inbox.py", '"credit": self._window_bytes', '"credit": None'),
+            "typescript": ("inbox.js", "? 0 : this.#windowBytes", "? 0 : null"),
+            "python": ("_inbox.py", '"credit": credit', '"credit": None'),
         },
     ),
 }

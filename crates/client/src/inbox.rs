@@ -33,13 +33,14 @@ pub(crate) struct Inbox {
     unsent_releases: Vec<GroupName>,
     /// The groups whose running handlers delay the `unsubscribe` of a closed shared subscription.
     pub draining_groups: FxHashSet<GroupName>,
-    /// Whether a closed subscription has to get those groups back on a new connection.
+    /// Whether a closed subscription has to subscribe without credit, so that the node asks it for all its groups.
     is_resubscribe_due: bool,
     /// The groups whose buffered events are still to be dropped, in one pass for many releases.
     discarded_groups: FxHashSet<GroupName>,
     /// The progress of the previous subscription, which acks apply to until this one has started.
     previous_groups: FxHashMap<GroupName, GroupProgress>,
-    /// Lets the node tell this subscription's own dead connection from another subscriber.
+    /// Lets the node tell this subscription's own dead connection from another subscriber. Successive shared
+    /// subscriptions have the same one, so that each gets the groups of the previous one.
     subscriber_id: u64,
     /// Bounded by `window_bytes` plus one batch of the node.
     events: VecDeque<InboxItem>,
@@ -60,6 +61,8 @@ impl Inbox {
     pub fn new(id: u64, options: SubscribeOptions, is_shared: bool, window_bytes: u64, previous: Option<Self>) -> Self {
         let create_progress = |(group, cursor)| (group, GroupProgress::with_cursor(cursor));
         let mut groups: FxHashMap<_, _> = options.cursors.into_iter().map(create_progress).collect();
+        let previous_id =
+            previous.as_ref().filter(|inbox| is_shared && inbox.is_shared).map(|inbox| inbox.subscriber_id);
         let (draining_groups, mut previous_groups) = previous
             .map(|inbox| {
                 (
@@ -91,7 +94,7 @@ impl Inbox {
             is_resubscribe_due: false,
             discarded_groups: FxHashSet::default(),
             previous_groups,
-            subscriber_id: rand::random(),
+            subscriber_id: previous_id.unwrap_or_else(rand::random),
             events: VecDeque::new(),
             groups,
             window_bytes: window_bytes.max(2),
@@ -118,10 +121,10 @@ impl Inbox {
     /// Ends the subscription at the application's request.
     pub fn close(&mut self, error: OperationError) {
         if self.is_shared {
-            let held =
-                self.groups.iter().filter(|(_, progress)| matches!(self.phase, Phase::Active) || progress.is_inherited);
+            let held = self.groups.iter().filter(|(_, progress)| self.has_started || progress.is_inherited);
             let unprocessed = held.filter(|(_, progress)| !progress.is_processed());
             self.draining_groups = unprocessed.map(|(group, _)| group.clone()).collect();
+            self.is_resubscribe_due = !self.draining_groups.is_empty();
         }
         self.handle_error(error);
     }
@@ -140,7 +143,7 @@ impl Inbox {
             }
         }
         self.unsent_releases.clear();
-        self.is_resubscribe_due = self.has_started && !self.draining_groups.is_empty();
+        self.is_resubscribe_due = !self.draining_groups.is_empty();
         if self.is_shared {
             self.discard_events(|_| true);
         }
@@ -241,8 +244,9 @@ impl Inbox {
         if matches!(self.phase, Phase::Unsent) || std::mem::take(&mut self.is_resubscribe_due) {
             return self.write_subscribe(queued_frames);
         }
-        let credit = Command::Credit { byte_count: std::mem::take(&mut self.consumed_bytes) };
-        for command in self.unsent_releases.drain(..).map(Command::Release).chain([credit]) {
+        let credit =
+            (!self.has_ended()).then(|| Command::Credit { byte_count: std::mem::take(&mut self.consumed_bytes) });
+        for command in self.unsent_releases.drain(..).map(Command::Release).chain(credit) {
             binary::encode_command(binary::NO_ID, &command, frame);
         }
     }
@@ -331,7 +335,10 @@ impl Inbox {
         if !self.has_ended() {
             self.phase = Phase::Requested;
         }
-        self.has_requested_takeover |= self.takeover;
+        let takeover = self.takeover && !self.has_started && !self.has_ended();
+        self.has_requested_takeover |= takeover;
+        // Without credit, no group resumes before its release, which waits for the handlers of a closed subscription.
+        let has_handlers = self.groups.values().any(|progress| progress.is_inherited && !progress.is_processed());
         // Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
         let mut cursors = self.groups.iter().filter_map(|(group, progress)| Some((group.clone(), progress.cursor?)));
         let last_page = loop {
@@ -342,13 +349,17 @@ impl Inbox {
             binary::encode_command(binary::NO_ID, &Command::Cursors(page), frames.push_back_mut(Vec::new()));
         };
         let command = Command::Subscribe {
-            options: SubscribeOptions { cursors: last_page, takeover: self.takeover && !self.has_started },
+            options: SubscribeOptions { cursors: last_page, takeover },
             subscriber_id: Some(self.subscriber_id),
-            credit: Some(self.window_bytes),
+            credit: Some(if has_handlers || self.has_ended() { 0 } else { self.window_bytes }),
             is_shared: self.is_shared,
             cluster_id: None,
         };
-        binary::encode_command(self.id, &command, frames.push_back_mut(Vec::new()));
+        let frame = frames.push_back_mut(Vec::new());
+        binary::encode_command(self.id, &command, frame);
+        if has_handlers && !self.has_ended() {
+            binary::encode_command(binary::NO_ID, &Command::Credit { byte_count: self.window_bytes }, frame);
+        }
     }
 
     /// Returns false for an event that the application has received already.
@@ -358,7 +369,7 @@ impl Inbox {
             Some(progress) => progress,
             None => self.groups.entry(group.clone()).or_default(),
         };
-        // After a disconnect, the group resumes without a release, and the earlier handlers may have failed.
+        // A group that the node no longer had with this subscriber comes without a release.
         if progress.is_inherited {
             *progress = GroupProgress::default();
         }

@@ -127,6 +127,7 @@ impl<S: Stream> Dispatcher<S> {
     /// Passes the connections' commands to `peer`, flushes it, and buffers its events and results.
     pub fn flush(&mut self, peer: &mut Peer, now: Time) {
         self.resume_time = None;
+        self.apply_handover_record(peer, now);
         if !self.input_queue.is_empty() {
             for id in mem::take(&mut self.input_queue) {
                 if let Some(resume_time) = self.read_commands(peer, now, id) {
@@ -145,10 +146,11 @@ impl<S: Stream> Dispatcher<S> {
         }
         self.update_absence_notice(peer, now);
         self.resume_subscribers(peer);
-        self.subscribers.reservations.end_overdue(peer, now);
         if self.subscribers.sharing.is_some() {
             self.advance_sharing(peer, now);
         }
+        let has_successor = self.subscribers.sharing.as_ref().is_some_and(|sharing| sharing.has_active_worker());
+        self.subscribers.reservations.end_overdue(peer, now, has_successor);
         peer.flush(now, self);
         // A local shard's notice arrives in the flush.
         self.update_absence_notice(peer, now);
@@ -213,8 +215,8 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Ends everything that waits for a peer which has stopped. The connections may go on with its replacement.
     pub fn handle_peer_stopped(&mut self, peer: &Peer, now: Time) {
+        self.create_handover_record(peer, now);
         self.end_subscriptions(OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted"));
-        self.subscribers.reservations.handle_peer_stopped();
         self.interrupt_requests(now);
         self.stopped_peer_id = Some(peer.peer_id());
         if peer.has_unsaved_acks() {

@@ -17,6 +17,7 @@ mod absence;
 mod commands;
 mod connection;
 mod dispatcher;
+mod handover;
 mod order;
 mod reader;
 mod requests;
@@ -30,6 +31,7 @@ mod writer;
 
 pub use absence::{AbsenceDetector, CaughtUpMark};
 pub use dispatcher::Dispatcher;
+pub use handover::HandoverRecord;
 pub use requests::{create_interrupted_error, reject_request};
 pub use subscription::EventQueue;
 

@@ -4,6 +4,9 @@
 //! again after its last ack. So a group keeps its order, and an orderly move repeats nothing.
 //!
 //! A worker drops the events of a group that it releases, so it gets none between the request and its answer.
+//!
+//! A worker that subscribes with an ID and without credit is asked for all its groups, and gets none until it grants some. A
+//! library does that while the handlers of a closed subscription run.
 
 use crate::subscription::Subscribers;
 use crate::{ConnectionId, Dispatcher, Stream};
@@ -32,6 +35,8 @@ pub(crate) struct Sharing {
 
 struct Worker {
     id: ConnectionId,
+    /// Whether it can get groups.
+    is_active: bool,
     /// The groups that it holds and has not been asked to release.
     group_count: usize,
     /// The groups that had an event for which it had no room.
@@ -57,6 +62,10 @@ impl Sharing {
 
     pub fn find_holder(&self, group: &GroupName) -> Option<ConnectionId> {
         self.assignments.get(group).map(|assignment| assignment.holder)
+    }
+
+    pub fn has_active_worker(&self) -> bool {
+        self.workers.iter().any(|worker| worker.is_active)
     }
 
     pub fn list_groups(&self, id: ConnectionId) -> Vec<GroupName> {
@@ -93,22 +102,36 @@ impl Sharing {
         groups.filter(|group| !self.assignments.contains_key(group)).for_each(|group| peer.resume_group(group));
     }
 
-    /// Adds a worker that holds `groups`, and returns the groups that the workers should release.
-    fn add_worker(&mut self, now: Time, id: ConnectionId, groups: Vec<GroupName>) -> Vec<(ConnectionId, GroupName)> {
+    /// Adds a worker that holds `groups`, and returns the groups that it should release.
+    fn add_worker(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        groups: Vec<GroupName>,
+        takes_groups: bool,
+    ) -> Vec<(ConnectionId, GroupName)> {
         let (group_count, assignment) = (groups.len(), Assignment { holder: id, release_deadline: None });
         self.assignments.extend(groups.into_iter().map(|group| (group, assignment)));
         if let Some(worker) = self.workers.iter_mut().find(|worker| worker.id == id) {
             // The handlers of the connection's previous subscription may still run, and its unread events are dropped.
             worker.group_count += group_count;
+            worker.is_active &= takes_groups;
             let mut releases: Vec<_> = worker.releasing_groups.iter().map(|group| (id, group.clone())).collect();
             releases.extend(self.begin_releases(now, |_, worker| worker.id == id));
             return releases;
         }
         let (paused_groups, releasing_groups) = Default::default();
-        self.workers.push(Worker { id, group_count, paused_groups, releasing_groups });
-        let max_group_count = self.assignments.len().div_ceil(self.workers.len());
+        self.workers.push(Worker { id, is_active: false, group_count, paused_groups, releasing_groups });
+        if takes_groups { Vec::new() } else { self.begin_releases(now, |_, worker| worker.id == id) }
+    }
+
+    /// Lets the worker at `index` get groups, and returns the groups that the workers should release for that.
+    fn activate_worker(&mut self, now: Time, index: usize) -> Vec<(ConnectionId, GroupName)> {
+        self.workers[index].is_active = true;
+        let worker_count = self.workers.iter().filter(|worker| worker.is_active).count();
+        let max_group_count = self.assignments.len().div_ceil(worker_count);
         // Workers at that maximum release a group too, if the new one would otherwise be two below it.
-        let full_worker_count = self.assignments.len() - max_group_count.saturating_sub(1) * self.workers.len();
+        let full_worker_count = self.assignments.len() - max_group_count.saturating_sub(1) * worker_count;
         self.workers.sort_by_key(|worker| std::cmp::Reverse(worker.group_count));
         self.begin_releases(now, |index, worker| {
             worker.group_count + usize::from(index >= full_worker_count) > max_group_count
@@ -137,12 +160,13 @@ impl Sharing {
         releases
     }
 
-    /// Returns `None` if every worker has yet to answer a release of `group`.
+    /// Returns `None` if every active worker has yet to answer a release of `group`.
     fn assign_group(&mut self, group: &GroupName) -> Option<Assignment> {
         if let Some(&assignment) = self.assignments.get(group) {
             return Some(assignment);
         }
-        let candidates = self.workers.iter_mut().filter(|worker| !worker.releasing_groups.contains(group));
+        let candidates =
+            self.workers.iter_mut().filter(|worker| worker.is_active && !worker.releasing_groups.contains(group));
         let worker = candidates.min_by_key(|worker| worker.group_count)?;
         worker.group_count += 1;
         let assignment = Assignment { holder: worker.id, release_deadline: None };
@@ -164,12 +188,17 @@ fn find_worker_index(workers: &[Worker], id: ConnectionId) -> usize {
 }
 
 impl<S: Stream> Dispatcher<S> {
-    pub(crate) fn add_worker(&mut self, peer: &mut Peer, now: Time, id: ConnectionId, client_id: Option<u64>) {
+    pub(crate) fn add_worker(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        id: ConnectionId,
+        client_id: Option<u64>,
+        takes_groups: bool,
+    ) {
         let Subscribers { sharing, reservations, .. } = &mut self.subscribers;
         let groups = client_id.map(|client_id| reservations.take_groups(peer, client_id)).unwrap_or_default();
-        let sharing = sharing.get_or_insert_default();
-        sharing.resume_unassigned_groups(peer);
-        let releases = sharing.add_worker(now, id, groups);
+        let releases = sharing.get_or_insert_default().add_worker(now, id, groups, takes_groups);
         self.write_releases(releases);
         if self.subscribers.is_draining {
             self.request_all_releases(now);
@@ -227,9 +256,15 @@ impl<S: Stream> Dispatcher<S> {
         sharing.workers.iter().any(can_resume).then_some(sharing.earliest_resume_time)
     }
 
-    /// Resumes paused groups, and moves those whose release is overdue.
+    /// Activates the workers that have got credit, resumes paused groups, and moves those whose release is overdue.
     pub(crate) fn advance_sharing(&mut self, peer: &mut Peer, now: Time) {
         let Some(mut sharing) = self.subscribers.sharing.take() else { return };
+        while let Some(index) =
+            sharing.workers.iter().position(|worker| !worker.is_active && self.subscribers.takes_groups(worker.id))
+        {
+            sharing.resume_unassigned_groups(peer);
+            self.write_releases(sharing.activate_worker(now, index));
+        }
         while let Some((deadline, group)) = sharing.release_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             if sharing.assignments.get(&group).is_some_and(|assignment| assignment.release_deadline == Some(deadline)) {
                 sharing.move_group(peer, &group);

@@ -4,7 +4,7 @@ use crate::absence::AbsenceNotice;
 use crate::reservations::Reservations;
 use crate::sharing::{SHARED_ID, Sharing};
 use crate::writer::CommandId;
-use crate::{ConnectionId, Dispatcher, Protocol, Stream};
+use crate::{ConnectionId, Dispatcher, HandoverRecord, Protocol, Stream};
 use listcast_frames::{MessageItem, Reply, ServerItem, compute_event_cost, get_event_cost};
 use listcast_group::{ErrorCode, Event, EventRef, EventSink, GroupName, OperationError, SubscribeOptions};
 use listcast_peer::Peer;
@@ -48,6 +48,11 @@ impl Subscriber {
         let credit = credit.and_then(|credit| credit.try_into().ok()).unwrap_or(i64::MAX);
         Self { id, credit, is_blocked: false, queue: None, command_id, client_id }
     }
+
+    /// One without a `subscriber_id` continues no earlier subscription, so it has no reason to wait for its credit.
+    fn takes_groups(&self) -> bool {
+        self.credit > 0 || self.client_id.is_none()
+    }
 }
 
 #[derive(Default)]
@@ -58,6 +63,10 @@ pub(crate) struct Subscribers {
     /// `Some` while the subscribers are shared ones.
     pub sharing: Option<Box<Sharing>>,
     pub reservations: Reservations,
+    /// Whether the last subscription was shared, so that its unsaved acks belong in a handover record.
+    pub was_last_shared: bool,
+    /// The record of the previous peer, until this one serves.
+    pub handover_record: Option<Box<HandoverRecord>>,
     /// Whether the node stops, so that no shared subscriber gets another group.
     pub is_draining: bool,
 }
@@ -66,6 +75,17 @@ impl Subscribers {
     pub fn add_credit(&mut self, id: ConnectionId, byte_count: u64) {
         if let Some(index) = self.find_index(id) {
             self.list[index].credit = self.list[index].credit.saturating_add_unsigned(byte_count);
+        }
+    }
+
+    pub fn takes_groups(&self, id: ConnectionId) -> bool {
+        self.find_index(id).is_some_and(|index| self.list[index].takes_groups())
+    }
+
+    /// Keeps the groups of the subscriber at `index` for its return, if it is shared and has a `subscriber_id`.
+    pub fn reserve_groups(&mut self, now: Time, index: usize) {
+        if let Some((client_id, sharing)) = self.list[index].client_id.zip(self.sharing.as_ref()) {
+            self.reservations.reserve_groups(now, client_id, sharing.list_groups(self.list[index].id));
         }
     }
 
@@ -131,9 +151,8 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Ends the subscription of a connection that has broken. A shared subscriber with an ID may return for its groups.
     pub(crate) fn disconnect_subscriber(&mut self, peer: &mut Peer, now: Time, id: ConnectionId) {
-        let client_id = self.subscribers.find_index(id).and_then(|index| self.subscribers.list[index].client_id);
-        if let Some((client_id, sharing)) = client_id.zip(self.subscribers.sharing.as_ref()) {
-            self.subscribers.reservations.reserve_groups(now, client_id, sharing.list_groups(id));
+        if let Some(index) = self.subscribers.find_index(id) {
+            self.subscribers.reserve_groups(now, index);
         }
         self.unsubscribe(peer, id);
     }
@@ -164,11 +183,12 @@ impl<S: Stream> Dispatcher<S> {
         let (id, own_previous_id) =
             (subscriber.id, self.subscribers.list.iter().find(|other| is_same_client(other)).map(|other| other.id));
         if is_shared && self.subscribers.sharing.is_some() {
-            if let Some(index) = own_previous_id.and_then(|previous_id| self.subscribers.find_index(previous_id)) {
+            let dead_id = own_previous_id.filter(|previous_id| *previous_id != id);
+            if let Some(index) = dead_id.and_then(|previous_id| self.subscribers.find_index(previous_id)) {
                 let Subscriber { id: previous_id, ref command_id, .. } = self.subscribers.list[index];
                 let command_id = command_id.clone();
                 self.disconnect_subscriber(peer, now, previous_id);
-                if let Some(connection) = self.modify_connection(previous_id).filter(|_| previous_id != id) {
+                if let Some(connection) = self.modify_connection(previous_id) {
                     connection.writer.push_answer(command_id, Err(create_taken_over_error()));
                 }
             }
@@ -189,9 +209,10 @@ impl<S: Stream> Dispatcher<S> {
         if let Some(connection) = self.modify_connection(subscriber.id) {
             connection.writer.push_answer(subscriber.command_id.clone(), Ok(Reply::Done));
         }
+        self.subscribers.was_last_shared = is_shared;
         if is_shared {
             peer.claim_read_positions(id, read_positions);
-            self.add_worker(peer, now, id, subscriber.client_id);
+            self.add_worker(peer, now, id, subscriber.client_id, subscriber.takes_groups());
             peer.resume_subscriber(SHARED_ID);
         } else {
             self.subscribers.reservations.clear_groups();

@@ -303,6 +303,11 @@ impl Member {
         self.inbox.has_unsaved_acks() || !self.ack_calls.is_empty()
     }
 
+    /// Returns the acks that are not known to be replicated, other than unresolved calls.
+    pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
+        self.inbox.list_unsaved_acks()
+    }
+
     /// Returns the state of `long_absence`, which the driver writes to the subscribers.
     pub fn get_absence_state(&mut self) -> &mut AbsenceState {
         &mut self.inbox.absence

@@ -44,6 +44,7 @@ mod drain;
 mod error;
 mod event_loop;
 mod handle;
+mod handover_file;
 mod hints;
 mod inbox;
 mod init;

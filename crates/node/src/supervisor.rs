@@ -7,6 +7,7 @@ use crate::delivery_file::read_delivery_record;
 use crate::directory_file::DirectoryFile;
 use crate::event_loop::{EventLoop, Exit};
 use crate::handle::Lifecycle;
+use crate::handover_file::{take_handover_record, write_handover_record};
 use crate::inbox::Inbox;
 use crate::poller::{Poller, Readiness};
 use crate::rotation::Secrets;
@@ -150,12 +151,23 @@ impl Supervisor {
     /// The body of the node's task.
     pub(crate) async fn run(mut self, instance: PeerInstance) {
         let inbox_guard = InboxGuard(self.inbox.clone());
+        if let Some(record) = take_handover_record(&self.data_directory.path) {
+            self.dispatcher.restore_handover_record(record);
+        }
         let result = self.run_instances(instance).await.and_then(|()| {
             let has_lost_acks = self.dispatcher.has_unreported_ack_error() || self.inbox.has_unapplied_acks();
             if has_lost_acks && !self.inbox.is_abort_requested() { Err(NodeError::UnsavedAcks) } else { Ok(()) }
         });
         if let Err(error) = &result {
             tracing::error!(%error, "the node has stopped");
+        }
+        if let Some(record) = self.dispatcher.take_handover_record().filter(|_| !self.inbox.is_abort_requested()) {
+            let data_directory = self.data_directory.clone();
+            let write_record = move || {
+                write_handover_record(&data_directory.path, &record);
+                Ok(())
+            };
+            drop(run_blocking(write_record).await);
         }
         let deadline = self.poller.get_time() + CLOSE_TIMEOUT;
         while !self.write_last_output() && self.poller.get_time() < deadline {

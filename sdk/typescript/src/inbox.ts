@@ -28,6 +28,8 @@ export class Inbox {
   readonly #discardedGroups = new Set<string | undefined>();
   readonly #acksMembershipEvents: boolean;
   #phase: "unsent" | "requested" | "active" = "unsent";
+  /** Whether a closed subscription has to subscribe without credit, so that the node asks it for all its groups. */
+  #isResubscribeDue = false;
   readonly #fields: Record<string, unknown>;
   readonly #acks: AckTable;
   /** A queue of two stacks, bounded by the window plus one batch of the node. */
@@ -50,7 +52,11 @@ export class Inbox {
     this.#windowBytes = limits.subscriptionWindowBytes;
     this.#acksMembershipEvents = limits.acksMembershipEvents;
     // `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
-    this.#fields = { ...fields, subscriber_id: randomInt(2 ** 48 - 1), credit: this.#windowBytes };
+    this.#fields = { ...fields, subscriber_id: randomInt(2 ** 48 - 1) };
+    // Successive shared subscriptions have the same one, so that each gets the groups of the previous one.
+    if (previous && this.#fields.shared && previous.#fields.shared) {
+      this.#fields.subscriber_id = previous.#fields.subscriber_id;
+    }
     this.#acks = acks;
     for (const group of previous && this.#fields.shared ? previous.drainingGroups : []) {
       const progress = this.ackedGroups.get(group) ?? new GroupProgress();
@@ -77,8 +83,7 @@ export class Inbox {
     this.#dropDiscardedEvents();
     if (this.error === undefined || this.drainingGroups.size > 0) this.#writeReleases(connection);
     if (this.error !== undefined) {
-      // A closed subscription has to get the groups of its running handlers back on a new connection.
-      if (this.#phase === "unsent" && this.hasStarted && this.drainingGroups.size > 0) this.#writeSubscribe(connection);
+      if (this.#isResubscribeDue && this.drainingGroups.size > 0) this.#writeSubscribe(connection);
       return;
     }
     if (this.#phase === "unsent") {
@@ -91,6 +96,7 @@ export class Inbox {
 
   handleDisconnect(): void {
     this.#phase = "unsent";
+    this.#isResubscribeDue = this.isClosed;
     // A disconnect cancels the release, but not the timeout of a closed subscription's handlers.
     for (const group of this.releasingGroups) {
       const progress = this.groups.get(group);
@@ -152,14 +158,17 @@ export class Inbox {
   beginDrain(): void {
     if (this.error === undefined && this.#fields.shared) {
       for (const [group, progress] of this.groups) {
-        if ((this.#phase === "active" || progress.isInherited) && !progress.isProcessed) this.drainingGroups.add(group);
+        if ((this.hasStarted || progress.isInherited) && !progress.isProcessed) this.drainingGroups.add(group);
       }
     }
   }
 
   close(): void {
     this.beginDrain();
-    this.isClosed ||= this.error === undefined;
+    if (this.error === undefined) {
+      this.isClosed = this.#isResubscribeDue = true;
+      this.#fields.takeover = false;
+    }
     this.handleError(new RefusedError("unavailable", "the subscription is closed"));
   }
 
@@ -222,6 +231,7 @@ export class Inbox {
     this.#discardEvents(({ group }) => group !== undefined);
     this.#consumedBytes = 0;
     this.#phase = "requested";
+    this.#isResubscribeDue = false;
     this.hasRequestedTakeover ||= Boolean(this.#fields.takeover);
     let page: [string, number][] = [];
     // Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
@@ -231,7 +241,11 @@ export class Inbox {
       page = [];
     }
     const cursors = Object.fromEntries(page);
-    connection.writeFrame(JSON.stringify({ op: "subscribe", id: this.id, cursors, ...this.#fields }));
+    // Without credit, no group resumes before its release, which waits for the handlers of a closed subscription.
+    const hasHandlers = [...this.groups.values()].some((progress) => progress.isInherited && !progress.isProcessed);
+    const credit = hasHandlers || this.isClosed ? 0 : this.#windowBytes;
+    connection.writeFrame(JSON.stringify({ op: "subscribe", id: this.id, cursors, credit, ...this.#fields }));
+    if (hasHandlers && !this.isClosed) connection.writeFrame(`{"op":"credit","credit":${this.#windowBytes}}`);
   }
 
   #removeGroup({ group, event_id }: LeftConfirmed): void {
@@ -246,7 +260,7 @@ export class Inbox {
       if (this.#acksMembershipEvents) this.#acks.recordAck("long_absence", 0, 0);
       return true;
     }
-    // After a disconnect, the group resumes without a release, and the earlier handlers may have failed.
+    // A group that the node no longer had with this subscriber comes without a release.
     if (this.groups.get(event.group)?.isInherited) this.groups.delete(event.group);
     const progress = this.getOrCreateProgress(event.group);
     if (event.type === "message" || event.type === "gap") {

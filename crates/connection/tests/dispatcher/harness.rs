@@ -1,10 +1,10 @@
 //! The node and its clients.
 
 use listcast_auth::Role;
-use listcast_connection::{ConnectionId, Dispatcher, Protocol, Stream, StreamState};
+use listcast_connection::{ConnectionId, Dispatcher, HandoverRecord, Protocol, Stream, StreamState};
 use listcast_directory::ClusterSettings;
 use listcast_peer::{Peer, PeerOptions, create_cluster};
-use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
+use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};
 use listcast_wire::Time;
 use serde_json::{Value, json};
 use std::io::{self, Cursor, ErrorKind};
@@ -117,6 +117,8 @@ pub struct Node {
     /// While it is set, the shard answers nothing.
     pub is_disk_stalled: bool,
     disk: MemoryDisk,
+    controller_disk: MemoryDisk,
+    options: PeerOptions,
     clients: Vec<Client>,
 }
 
@@ -135,16 +137,38 @@ impl Node {
             expected_cluster_id: None,
             random_seed: [0; 32],
         };
-        let (mut controller, shards) = (MemoryStorage::new(), MemoryStorage::open(Default::default()));
+        let mut controller = MemoryStorage::new();
         create_cluster(&mut controller, options.identity_seed, [0; 16], settings);
-        let controller = MemoryStorage::open_automatic(controller.get_disk().capture_image(CrashOutcome::KEEP_ALL));
-        let disk = shards.get_disk();
-        let peer = Peer::new(Time(0), options, Box::new(shards), Box::new(controller)).unwrap();
-        let (dispatcher, now, is_disk_stalled, clients) = Default::default();
-        let mut node = Self { dispatcher, peer, now, is_disk_stalled, disk, clients };
+        let controller = controller.get_disk().capture_image(CrashOutcome::KEEP_ALL);
+        Self::open(Time(0), options, Default::default(), controller, None)
+    }
+
+    fn open(
+        now: Time,
+        options: PeerOptions,
+        shards: DiskImage,
+        controller: DiskImage,
+        record: Option<HandoverRecord>,
+    ) -> Self {
+        let (shards, controller) = (MemoryStorage::open(shards), MemoryStorage::open_automatic(controller));
+        let (disk, controller_disk) = (shards.get_disk(), controller.get_disk());
+        let peer = Peer::new(now, options.clone(), Box::new(shards), Box::new(controller)).unwrap();
+        let (dispatcher, is_disk_stalled, clients) = Default::default();
+        let mut node = Self { dispatcher, peer, now, is_disk_stalled, disk, controller_disk, options, clients };
+        record.into_iter().for_each(|record| node.dispatcher.restore_handover_record(record));
         node.run_for(10 * SECOND);
         assert!(node.peer.is_ready());
         node
+    }
+
+    /// Stops the node with what its disks have synced, and starts it again with its handover record.
+    pub fn restart(&mut self) {
+        self.dispatcher.handle_peer_stopped(&self.peer, self.now);
+        let record = self.dispatcher.take_handover_record();
+        let [shards, controller] =
+            [&self.disk, &self.controller_disk].map(|disk| disk.capture_image(CrashOutcome::default()));
+        let random_seed = [self.now.0 as u8 | 1; 32];
+        *self = Self::open(self.now, PeerOptions { random_seed, ..self.options.clone() }, shards, controller, record);
     }
 
     pub fn connect(&mut self) -> Client {

@@ -177,3 +177,72 @@ fn stopping_node_issues_sessions_while_it_waits_for_releases() {
     node.run_for(2 * SECOND);
     assert_eq!(node.call(&holder, json!({"op": "session"}))["type"], "result");
 }
+
+#[test]
+fn groups_wait_for_their_holder_while_no_other_worker_is_subscribed() {
+    for does_return in [true, false] {
+        let (mut node, holder) = start_holder();
+        let other = node.subscribe(json!({"shared": true, "subscriber_id": 2}));
+        [holder, other].iter().for_each(|worker| worker.socket.borrow_mut().has_ended = true);
+        node.run_for(100 * SECOND);
+        let other = node.subscribe(json!({"shared": true, "subscriber_id": 2}));
+        assert_eq!(other.take_fields("message", "sequence").len(), 0);
+        let successor =
+            if does_return { node.subscribe(json!({"shared": true, "subscriber_id": 1})) } else { other.clone() };
+        node.run_for(2 * SECOND);
+        // A holder that returns is asked for one of its two groups.
+        assert_eq!(successor.take_fields("message", "sequence").len(), if does_return { 3 } else { 6 });
+        assert_eq!(other.take_items(), [Value::Null; 0]);
+    }
+}
+
+#[test]
+fn worker_without_credit_is_asked_for_its_groups_and_gets_none_until_it_grants_some() {
+    for does_reconnect in [false, true] {
+        let (mut node, mut holder) = start_holder();
+        if does_reconnect {
+            holder.socket.borrow_mut().has_ended = true;
+            holder = node.connect();
+        }
+        holder.write_command(json!({"op": "subscribe", "shared": true, "subscriber_id": 1, "credit": 0}));
+        let other = node.subscribe(json!({"shared": true}));
+        assert_eq!(holder.take_fields("release", "group").len(), 2);
+        holder.write_command(create_ack("a", 2));
+        holder.write_command(create_release("a"));
+        node.create_group("c", 1);
+        node.run_for(SECOND);
+        assert_eq!(other.take_fields("message", "sequence"), [3, 1]);
+        holder.write_command(json!({"op": "credit", "credit": 1 << 20}));
+        holder.write_command(create_release("b"));
+        node.run_for(SECOND);
+        assert_eq!(holder.take_fields("message", "group"), ["b"; 3]);
+    }
+}
+
+#[test]
+fn unsaved_acks_of_a_worker_outlast_restarts() {
+    let (mut node, holder) = start_holder();
+    node.is_disk_stalled = true;
+    node.dispatcher.begin_drain(node.now);
+    for (group, sequence) in [("a", 3), ("b", 2)] {
+        holder.write_command(create_ack(group, sequence));
+        holder.write_command(create_release(group));
+    }
+    node.run_for(8 * SECOND);
+    assert!(node.peer.has_unsaved_acks());
+    node.restart();
+    assert_eq!(node.subscribe(json!({"shared": true})).take_fields("message", "sequence"), [3]);
+}
+
+#[test]
+fn unreleased_groups_wait_for_their_holder_after_a_restart() {
+    let (mut node, _) = start_holder();
+    node.dispatcher.begin_drain(node.now);
+    node.run_for(8 * SECOND);
+    node.restart();
+    node.restart();
+    let other = node.subscribe(json!({"shared": true}));
+    assert_eq!(other.take_fields("message", "sequence").len(), 0);
+    node.run_for(2 * SECOND);
+    assert_eq!(other.take_fields("message", "sequence").len(), 6);
+}

@@ -245,6 +245,22 @@ impl Inbox {
         self.acks.group_count > 0 || self.absence.has_unsaved_acks()
     }
 
+    pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
+        let mut acks = Vec::new();
+        for (key, membership) in self.table.entries.iter().filter(|(_, membership)| membership.is_unsaved) {
+            if membership.saved < membership.acknowledged {
+                let Position { sequence, event_id } = membership.acknowledged;
+                acks.push((membership.name.clone(), sequence, event_id));
+            }
+            if let Some(unverified) = self.acks.unverified.get(&key) {
+                acks.extend(
+                    unverified.sequences.map(|sequence| (membership.name.clone(), sequence, unverified.event_id)),
+                );
+            }
+        }
+        acks
+    }
+
     /// Ends the flushes whose round is complete or whose timeout has passed, and starts the next round.
     pub(super) fn advance_flushes(&mut self, context: &Context) {
         if self.acks.targets.is_empty() && !self.absence.has_unsaved_acks() {

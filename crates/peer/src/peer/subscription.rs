@@ -115,6 +115,11 @@ impl Peer {
         self.member.has_unsaved_acks()
     }
 
+    /// Returns the acks that are not known to be replicated, as arguments of [`Self::record_ack`].
+    pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
+        self.member.list_unsaved_acks()
+    }
+
     /// Returns the next result of an ack or a subscription.
     pub fn poll_notice(&mut self) -> Option<Notice> {
         self.notices.pop_front().or_else(|| self.member.poll_notice())

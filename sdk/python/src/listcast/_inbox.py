@@ -57,7 +57,13 @@ class Inbox:
         self._phase: Literal["unsent", "requested", "active"] = "unsent"
         self._window_bytes = max(limits.subscription_window_bytes, 2)
         # `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
-        self._options = options | {"subscriber_id": secrets.randbits(63), "credit": self._window_bytes}
+        # Successive shared subscriptions have the same one, so that each gets the groups of the previous one.
+        self._subscriber_id: int = (
+            previous._subscriber_id if previous and previous._is_shared and self._is_shared else secrets.randbits(63)
+        )
+        self._options = options | {"subscriber_id": self._subscriber_id}
+        # Whether a closed subscription has to subscribe without credit, so that the node asks it for all its groups.
+        self._is_resubscribe_due = False
         # Bounded by the window plus one batch of the node.
         self._events: deque[Event | LeftConfirmed] = deque()
         self._consumed_bytes = 0
@@ -72,8 +78,8 @@ class Inbox:
         if self.error is None or self.draining_groups:
             self._write_releases(connection)
         if self.error is not None:
-            # A closed subscription has to get the groups of its running handlers back on a new connection.
-            if self._phase == "unsent" and self.has_started and self.draining_groups:
+            if self._is_resubscribe_due and self.draining_groups:
+                self._is_resubscribe_due = False
                 self._write_subscribe(connection)
             return
         if self._phase == "unsent":
@@ -86,7 +92,7 @@ class Inbox:
         self.is_credit_due = False
 
     def handle_disconnect(self) -> None:
-        self._phase = "unsent"
+        self._phase, self._is_resubscribe_due = "unsent", self.is_closed
         # A disconnect cancels the release, but not the timeout of a closed subscription's handlers.
         for group in self.releasing_groups:
             if self.error is None and (progress := self.groups.get(group)) and not progress.is_inherited:
@@ -150,12 +156,14 @@ class Inbox:
             self.draining_groups = {
                 group
                 for group, progress in self.groups.items()
-                if (self._phase == "active" or progress.is_inherited) and not progress.is_processed
+                if (self.has_started or progress.is_inherited) and not progress.is_processed
             }
 
     def close(self) -> None:
         self.begin_drain()
-        self.is_closed |= self.error is None
+        if self.error is None:
+            self.is_closed = self._is_resubscribe_due = True
+            self._options["takeover"] = False
         self.handle_error(RefusedError("unavailable", "the subscription is closed"))
 
     def take_event(self) -> Event | None:
@@ -183,7 +191,7 @@ class Inbox:
                 self._acks.record_ack("long_absence", 0)
             return event
         progress = self.groups[event.group]
-        # After a disconnect, the group resumes without a release, and the earlier handlers may have failed.
+        # A group that the node no longer had with this subscriber comes without a release.
         if progress.is_inherited:
             progress = self.groups[event.group] = GroupProgress()
         if isinstance(event, (Message, Gap)):
@@ -240,9 +248,13 @@ class Inbox:
         cursors = ((group, progress.cursor) for group, progress in self.groups.items() if progress.cursor is not None)
         while len(page := dict(itertools.islice(cursors, PAGE_CURSOR_COUNT))) == PAGE_CURSOR_COUNT:
             connection.write_frame(encode_command({"op": "cursors", "cursors": page}))
-        connection.write_frame(
-            encode_command({"op": "subscribe", "id": self.command_id, "cursors": page} | self._options)
-        )
+        # Without credit, no group resumes before its release, which waits for the handlers of a closed subscription.
+        has_handlers = any(progress.is_inherited and not progress.is_processed for progress in self.groups.values())
+        credit = 0 if has_handlers or self.is_closed else self._window_bytes
+        command = {"op": "subscribe", "id": self.command_id, "cursors": page, "credit": credit}
+        connection.write_frame(encode_command(command | self._options))
+        if has_handlers and not self.is_closed:
+            connection.write_frame(encode_command({"op": "credit", "credit": self._window_bytes}))
 
 
 def get_event_cost(event: Event | LeftConfirmed) -> int:
