@@ -115,7 +115,12 @@ impl LogHistory {
 
     /// Returns the index of the last entry that a release with format version 1 or 2 has appended, or 0.
     pub fn get_legacy_index(&self) -> u64 {
-        self.0.iter().rfind(|end| is_same_era(end.epoch, 0)).map_or(0, |end| end.index)
+        self.get_era_end(0).index
+    }
+
+    /// Returns the last position in the era of `epoch`, or the default one.
+    pub fn get_era_end(&self, epoch: Epoch) -> LogPosition {
+        self.0.iter().rfind(|end| is_same_era(end.epoch, epoch)).copied().unwrap_or_default()
     }
 
     pub fn is_valid(&self) -> bool {

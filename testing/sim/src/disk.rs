@@ -117,11 +117,16 @@ impl Volume {
         self.handle.iter().for_each(MemoryDisk::scrub_files);
     }
 
-    pub fn save_backup(&mut self) {
-        self.backup = match &self.handle {
+    /// Returns what a power loss would leave now.
+    pub fn copy_image(&self) -> DiskImage {
+        match &self.handle {
             Some(handle) => handle.capture_image(CrashOutcome::default()),
             None => self.image.clone(),
-        };
+        }
+    }
+
+    pub fn save_backup(&mut self) {
+        self.backup = self.copy_image();
     }
 
     pub fn apply_damage(&mut self, random: &mut Random, damage: DiskDamage) {

@@ -72,6 +72,17 @@ pub struct Machine {
 }
 
 impl Machine {
+    /// Returns the cluster file with the directory of `peer`, if that has one.
+    pub fn create_cluster_file(&self, peer: &Peer) -> Option<ClusterFile> {
+        let directory = peer.get_directory()?;
+        Some(ClusterFile {
+            cluster_id: peer.get_cluster_id(),
+            remembered_addresses: peer.get_remembered_addresses(),
+            directory: directory.get_position().filter(|_| !self.is_probe).map(|_| directory.clone()),
+            delivery_record: self.cluster_file.delivery_record.clone(),
+        })
+    }
+
     pub fn new(peer: PeerNumber, identity_seed: [u8; 32]) -> Self {
         Self {
             identity_seed,

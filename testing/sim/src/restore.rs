@@ -34,10 +34,16 @@ impl Simulation {
     /// Kills `peer`, and returns its data directory.
     pub fn capture_image(&mut self, peer: PeerNumber) -> MachineImage {
         self.drive_machine(peer, |driver| driver.stop_process(None));
+        self.copy_image(peer)
+    }
+
+    /// Returns a snapshot of the data directory of `peer`, whose process keeps running.
+    pub fn copy_image(&self, peer: PeerNumber) -> MachineImage {
         let machine = &self.cluster.machines[peer];
+        let cluster_file = machine.process.as_ref().and_then(|process| machine.create_cluster_file(&process.peer));
         MachineImage {
-            volumes: machine.volumes.each_ref().map(|volume| volume.image.clone()),
-            cluster_file: machine.cluster_file.clone(),
+            volumes: machine.volumes.each_ref().map(|volume| volume.copy_image()),
+            cluster_file: cluster_file.unwrap_or_else(|| machine.cluster_file.clone()),
         }
     }
 

@@ -6,7 +6,7 @@ use crate::environment::Environment;
 use crate::log::{Batch, LogHistory};
 use crate::persistence::delete_keys;
 use crate::{Event, StateMachine};
-use listcast_directory::{Assignment, Configuration, Directory, LogPosition, ShardReport};
+use listcast_directory::{Assignment, Configuration, Directory, LogPosition, ShardReport, is_loss_between};
 use listcast_storage::Region;
 use listcast_wire::Endpoint;
 use std::time::Duration;
@@ -80,7 +80,11 @@ impl Primary {
         // A member's log without the start of its configuration has been rolled back, or is of another history.
         let is_current = |log: &Candidate| log.history.descends_from(active.start);
         let logs: Vec<_> = all_logs.clone().filter(|log| is_member(log.holder) && is_current(log)).collect();
-        let best = logs.iter().max_by_key(|log| log.position).copied();
+        // Only an activated primary commits, so entries of another era than the activation's rank second: they may be a
+        // fork's. After an accepted loss, the controllers may lack an activation.
+        let is_last_activation = !is_loss_between(active.start.epoch, self.assignment.epoch);
+        let get_era_end = |log: &Candidate| is_last_activation.then(|| log.history.get_era_end(active.start.epoch));
+        let best = logs.iter().max_by_key(|log| (get_era_end(log), log.position)).copied();
         let Some(best) = best.filter(|_| is_recovery_safe(context.directory, active, &logs)) else {
             let is_missing = |member: &&Endpoint| logs.iter().all(|log| log.holder.index != member.index);
             let truncated_logs = self.followers.iter().map(|next| (next.truncated_position, next.endpoint));

@@ -69,10 +69,8 @@ impl Driver<'_> {
         journal.record_observation(Observation::ProcessEnded);
         machine.caught_up_mark = absence.get_mark();
         let delivery_record = peer.take_delivery_record();
-        if let Some(directory) = peer.get_directory() {
-            let directory = directory.get_position().filter(|_| !machine.is_probe).map(|_| directory.clone());
-            let (cluster_id, remembered_addresses) = (peer.get_cluster_id(), peer.get_remembered_addresses());
-            machine.cluster_file = ClusterFile { cluster_id, remembered_addresses, directory, delivery_record };
+        if let Some(cluster_file) = machine.create_cluster_file(&peer) {
+            machine.cluster_file = ClusterFile { delivery_record, ..cluster_file };
         }
         let heap_bytes = size_of::<Peer>() + crate::heap::measure_freed_bytes(peer);
         machine.volumes.iter_mut().for_each(|volume| volume.close_storage(self.random, outcome));

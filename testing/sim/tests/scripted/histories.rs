@@ -102,6 +102,32 @@ fn image_of_the_founder_alone_changes_no_shard_however_often_it_starts() -> Test
     Ok(())
 }
 
+/// Some of these images have a shard's first entry, which the real cluster activates later, and still a sole voter.
+#[test]
+fn image_from_during_the_admission_of_the_second_host_changes_no_shard() -> TestResult {
+    for delay_milliseconds in (0..16).step_by(2) {
+        let mut simulation = Simulation::start(RunConfiguration::new(1, 1, 0))?;
+        simulation.advance_time(SECOND * 2)?;
+        simulation.add_peer(true)?;
+        simulation.advance_time(MILLISECOND * delay_milliseconds)?;
+        let image = simulation.copy_image(0);
+        simulation.advance_time(SECOND * 2)?;
+        (2..=RECEIVER).try_for_each(|peer| simulation.add_peer(peer < 3).map(drop))?;
+        simulation.wait_until_healthy()?;
+        simulation.apply_fault(Fault::Kill(RECEIVER))?;
+        for group in 0..16 {
+            simulation.complete_call(SENDER, group, Action::Create { members: vec![RECEIVER], is_open: true })?;
+            save_messages(&mut simulation, group, 1)?;
+        }
+        // A failover would start a configuration that the image does not descend from.
+        apply_faults(&mut simulation, (1..=SENDER).map(Fault::Kill))?;
+        simulation.restore_image(0, &image)?;
+        start_without_network(&mut simulation, 0)?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn image_of_a_sole_voter_with_the_final_id_rejoins_the_cluster_that_has_grown() -> TestResult {
     for (seed, start_count) in [(1, 1), (2, 1), (3, 3)] {
