@@ -31,6 +31,12 @@ pub struct Bounds {
     /// The number of restarts on an old disk. The protocol tolerates one.
     #[arg(long, default_value_t = 1)]
     pub rollback_count: u8,
+    /// Whether the first old disk may have run under controllers of its own, and have an entry of their epoch.
+    #[arg(long)]
+    pub has_fork: bool,
+    /// Whether each appointment is by another generation of the controllers, and so starts an era.
+    #[arg(long)]
+    pub has_era_per_epoch: bool,
 }
 
 /// A deviation from the protocol that the check must catch.
@@ -62,6 +68,12 @@ pub enum PlantedBug {
     ProposeLaggingQuorum,
     /// A restarted peer accepts an epoch that is older than its log.
     ForgetEpochOfLog,
+    /// A log counts if its position is not below the configuration's start, whatever its history.
+    SkipDescentCheck,
+    /// The log with the highest position is the best one, whatever the era of its last entry.
+    RankByLastEntry,
+    /// A sole replica commits what the controllers have not recorded.
+    CommitBeyondRecordedStart,
 }
 
 /// The protocol within [`Bounds`].

@@ -2,7 +2,7 @@
 
 use stateright::{Model, Property};
 
-use crate::state::{Configuration, Log, MAX_PEER_COUNT, Peer, Phase, Primary, State};
+use crate::state::{Configuration, EPOCH_STEP, Epoch, Log, MAX_PEER_COUNT, Peer, Phase, Position, Primary, State};
 use crate::{PlantedBug, ShardModel};
 
 /// One atomic step. The first field of a primary's step is its peer.
@@ -18,6 +18,8 @@ pub enum Action {
     RollBack(usize, u8),
     /// The peer restarts with a prefix of the log that its last snapshot replaced.
     RestoreReplacedLog(usize, u8),
+    /// The peer restarts with a prefix of its log, of the given length, and then one entry of the given epoch of a fork.
+    Fork(usize, u8, u8),
     /// The primary fences a member's peer and reads its log position.
     Probe(usize, usize),
     /// The primary ends recovery and appends the no-op of its epoch.
@@ -59,7 +61,7 @@ impl Model for ShardModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let peer_count = usize::from(self.bounds.peer_count);
         for (index, peer) in state.peers.iter().enumerate().take(peer_count) {
-            if state.epoch <= self.bounds.appointment_count {
+            if state.epoch < self.get_last_epoch() {
                 actions.push(Action::Appoint(index));
             }
             if state.restart_count < self.bounds.restart_count {
@@ -68,6 +70,13 @@ impl Model for ShardModel {
             if self.can_roll_back(state) {
                 actions.extend((1..peer.durable_length).map(|length| Action::RollBack(index, length)));
                 actions.extend((1..=peer.replaced_log.length).map(|length| Action::RestoreReplacedLog(index, length)));
+            }
+            if self.can_roll_back(state) && self.bounds.has_fork && state.rollback_count == 0 {
+                for length in 0..=peer.durable_length {
+                    let epochs = peer.log.get_prefix(length).get_position().0 + 1..self.get_last_epoch();
+                    let epochs = epochs.filter(|epoch| epoch.is_multiple_of(EPOCH_STEP));
+                    actions.extend(epochs.map(|epoch| Action::Fork(index, length, epoch)));
+                }
             }
             match peer.primary.map(|primary| primary.phase) {
                 None => {}
@@ -90,7 +99,7 @@ impl Model for ShardModel {
         let state = &mut next;
         match action {
             Action::Appoint(peer) => {
-                state.epoch += 1;
+                state.epoch += EPOCH_STEP;
                 (state.peers[peer].promise, state.peers[peer].primary) = (state.epoch, Some(create_primary(state)));
             }
             Action::Restart(peer) => self.restart_peer(state, peer, None),
@@ -100,6 +109,11 @@ impl Model for ShardModel {
             }
             Action::RestoreReplacedLog(peer, length) => {
                 self.restart_peer(state, peer, Some(previous.peers[peer].replaced_log.get_prefix(length)));
+            }
+            Action::Fork(peer, length, epoch) => {
+                let mut log = previous.peers[peer].log.get_prefix(length);
+                log.append_entry(epoch);
+                self.restart_peer(state, peer, Some(log));
             }
             Action::Probe(peer, other) => self.probe_member(state, peer, other)?,
             Action::AppendNoOp(peer) => self.finish_recovery(&mut state.peers[peer])?,
@@ -137,7 +151,7 @@ impl Model for ShardModel {
             }),
             Property::sometimes("the last epoch commits after a write and all restarts", |model, state: &State| {
                 let Self { bounds, .. } = model;
-                state.committed.contains_epoch(bounds.appointment_count + 1)
+                state.committed.contains_epoch(model.get_last_epoch())
                     && state.committed.length == 1 + bounds.appointment_count + bounds.write_count
                     && (state.restart_count, state.change_count) == (bounds.restart_count, bounds.change_count)
             }),
@@ -163,6 +177,21 @@ fn fence_peer(peer: &mut Peer, epoch: u8) -> Option<()> {
 }
 
 impl ShardModel {
+    fn get_last_epoch(&self) -> Epoch {
+        1 + EPOCH_STEP * self.bounds.appointment_count
+    }
+
+    /// Returns whether `log` descends from `start`, and then the positions by which a recovery orders the logs.
+    fn rank_log(&self, log: Log, start: Position) -> (bool, Position, Position) {
+        let is_same_era = |&(epoch, _): &Position| {
+            epoch == start.0 || !(epoch.is_multiple_of(EPOCH_STEP) || self.bounds.has_era_per_epoch)
+        };
+        let (end, era_end) = (log.get_position(), log.iter_positions().rfind(is_same_era).unwrap_or_default());
+        let is_descendant = (era_end.0 >= start.0 && era_end.1 >= start.1)
+            || (end >= start && self.has_bug(PlantedBug::SkipDescentCheck));
+        (is_descendant, if self.has_bug(PlantedBug::RankByLastEntry) { end } else { era_end }, end)
+    }
+
     fn can_roll_back(&self, state: &State) -> bool {
         state.restart_count < self.bounds.restart_count && state.rollback_count < self.bounds.rollback_count
     }
@@ -194,12 +223,13 @@ impl ShardModel {
             fence_peer(&mut state.peers[other], epoch)?;
         }
         let (member, peer) = (state.peers[other], &mut state.peers[index]);
-        if member.log.get_position() > peer.log.get_position() && !self.has_bug(PlantedBug::IgnoreBetterLog) {
+        let rank @ (is_descendant, ..) = self.rank_log(member.log, configuration.start);
+        if rank > self.rank_log(peer.log, configuration.start) && !self.has_bug(PlantedBug::IgnoreBetterLog) {
             peer.primary = None;
             return Some(());
         }
         let Phase::Recovering { intact_set, unrestarted_set } = &mut peer.primary.as_mut()?.phase else { return None };
-        if member.log.get_position() >= configuration.start || self.has_bug(PlantedBug::CountEmptyLog) {
+        if is_descendant || self.has_bug(PlantedBug::CountEmptyLog) {
             *intact_set |= 1 << other;
             if member.incarnation == named_incarnation || self.has_bug(PlantedBug::TrustRestartedReplica) {
                 *unrestarted_set |= 1 << other;
@@ -249,7 +279,8 @@ impl ShardModel {
         Some(())
     }
 
-    /// Returns the highest index that the write quorum of `configuration` has acknowledged.
+    /// Returns the highest index that the write quorum of `configuration` has acknowledged, and that a second log or
+    /// the controllers have.
     fn get_quorum_index(&self, primary: &Primary, configuration: &Configuration) -> u8 {
         let mut indexes = [0; MAX_PEER_COUNT];
         for (peer, named_incarnation) in configuration.iter_members() {
@@ -258,7 +289,12 @@ impl ShardModel {
             indexes[peer] = primary.acks[peer].filter(|(incarnation, _)| is_named(*incarnation)).map_or(0, |ack| ack.1);
         }
         indexes.sort_unstable();
-        indexes[MAX_PEER_COUNT - self.settings.get_write_quorum(configuration.count_members())]
+        match self.settings.get_write_quorum(configuration.count_members()) {
+            1 if !self.has_bug(PlantedBug::CommitBeyondRecordedStart) => {
+                configuration.start.1.max(indexes[MAX_PEER_COUNT - 2])
+            }
+            write_quorum => indexes[MAX_PEER_COUNT - write_quorum],
+        }
     }
 
     fn propose_configuration(&self, state: &mut State, index: usize, member_set: u8) -> Option<()> {
@@ -274,7 +310,10 @@ impl ShardModel {
             proposal.members[peer] = Some(incarnation);
             proposal.start.1 = proposal.start.1.min(durable_index);
         }
-        if primary.phase == Phase::Serving {
+        let is_sole_position = proposal.count_members() == 1
+            && proposal.members == primary.configuration.members
+            && proposal.start > primary.configuration.start;
+        if primary.phase == Phase::Serving && !is_sole_position {
             let is_lagging = self.get_quorum_index(primary, &proposal) < primary.commit_index;
             if (is_lagging && !self.has_bug(PlantedBug::ProposeLaggingQuorum))
                 || proposal.members == primary.configuration.members

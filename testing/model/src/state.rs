@@ -1,8 +1,10 @@
 //! The state of the model. It is small and `Copy`, because the checker holds millions.
 
 pub(crate) const MAX_PEER_COUNT: usize = 6;
-/// The first entry, one per appointment and one per write.
-const MAX_LOG_LENGTH: usize = 7;
+/// The first entry, and one per appointment, write and fork.
+const MAX_LOG_LENGTH: usize = 8;
+/// The controllers' epochs are odd. An even one is of a fork, and may order before or after any of theirs.
+pub(crate) const EPOCH_STEP: Epoch = 2;
 
 pub(crate) type Epoch = u8;
 pub(crate) type Incarnation = u8;
@@ -34,6 +36,10 @@ impl Log {
 
     pub fn get_position(self) -> Position {
         (self.epochs[usize::from(self.length.saturating_sub(1))], self.length)
+    }
+
+    pub fn iter_positions(self) -> impl DoubleEndedIterator<Item = Position> {
+        (1..=self.length).map(move |index| (self.epochs[usize::from(index - 1)], index))
     }
 
     pub fn contains_epoch(self, epoch: Epoch) -> bool {

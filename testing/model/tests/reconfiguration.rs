@@ -13,10 +13,15 @@ const TWO_OF_TWO: Bounds = Bounds {
     change_count: 1,
     restart_count: 1,
     rollback_count: 1,
+    has_fork: false,
+    has_era_per_epoch: false,
 };
 const TWO_OF_THREE: Bounds = Bounds { replica_count: 3, ..TWO_OF_TWO };
 const TWO_RESTARTS: Bounds = Bounds { restart_count: 2, change_count: 0, ..TWO_OF_TWO };
-const ALL_BOUNDS: [Bounds; 3] = [TWO_OF_TWO, TWO_RESTARTS, TWO_OF_THREE];
+const SOLE_REPLICA: Bounds = Bounds { peer_count: 2, replica_count: 1, write_quorum: 1, has_fork: true, ..TWO_OF_TWO };
+const FORK: Bounds = Bounds { peer_count: 2, appointment_count: 2, change_count: 0, has_fork: true, ..TWO_OF_TWO };
+const FORK_AND_ERAS: Bounds = Bounds { has_era_per_epoch: true, ..FORK };
+const ALL_BOUNDS: [Bounds; 6] = [SOLE_REPLICA, FORK, FORK_AND_ERAS, TWO_OF_TWO, TWO_RESTARTS, TWO_OF_THREE];
 
 #[test]
 fn protocol_keeps_its_invariants() {
