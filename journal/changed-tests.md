@@ -85,3 +85,17 @@ Two tests in `crates/storage/src/file/tests/faults.rs` asserted that a disk whic
 |---|---|---|
 | `rows_that_only_a_minority_stores_cause_no_lasting_shortage` | The tests of `crates/replication/src/live_size.rs` | The median is gone. The test also asserted that rows which two of three replicas store drop history, even duplicates (326) |
 | `own_writes_make_a_shortage_lasting` | `own_rows_make_a_shortage_lasting_but_the_log_does_not` | It asserted that writes to the log alone make history give way (329) |
+
+## Review of the changes up to f607d68
+
+A model that had made none of them read these changes, and ran none.
+
+| Test | Verdict |
+|---|---|
+| sim: `send_to_half_dead_members_causes_no_storm` | Stricter: three seeds instead of one |
+| sim: the soak test's limit on growth (bug 420) | Stricter for a sustained leak. **Weaker** for growth that ends by period 50 |
+| known bugs: 109 | Narrower, as the bug is |
+| storage: the two tests of bug 324 | Inverted, and as strict |
+| storage: `own_rows_make_a_shortage_lasting_but_the_log_does_not` | Stricter |
+| replication: the tests of `live_size.rs` | **Not equivalent**: growth of live data on a minority of the disks now drops history |
+| `drained_node_exits_and_its_shards_move`, with `--timeout=1s` | As strict |
