@@ -13,7 +13,9 @@ and the peer asks for admission with the later of the two. A peer that has only 
 
 A member that has seen no directory version beyond the images checks its positions, and those in `delivery.position`, against the shards' [fork points](bug-126-running-member-follows-images.md).
 
-**No fix.** A member that has no record of any lost delivery still follows the images: its own directory is an image too, or it crashed before the first write of `delivery.position` after them. That write follows the delivery, and is not synced.
+A running client library [names the history of its positions](bug-130-second-subscriber-hides-reused-sequences.md), and needs no such record.
+
+**No fix.** A cursor that is a bare number still skips if its member has no record of any lost delivery: its own directory is an image too, or it crashed before the first write of `delivery.position` after them. That write follows the delivery, and is not synced.
 On a loaded machine, a SIGKILL some milliseconds after the first lost delivery went unnoticed in 1 of 15 runs.
 Take two runs. In one, it received three messages that the images lack. In the other, the images are current, and its application has since read three new messages through a history page.
 Every disk, the `cluster_id` and the cursor 3 are the same, but only the first run may give a gap. Telling them apart takes a cursor that names its history, which programs of 11f5469 do not have. A sync
@@ -21,5 +23,5 @@ before each delivery would cover only the crash. Skipping at every start of the 
 
 **Cost.** Two small syncs per node and directory version in a small cluster, and one more file.
 
-**Test.** `small_cluster_stores_every_version_of_its_directory` and `peer_without_its_stored_directory_refuses_restored_controllers` in crates/node; tests/regressions/rollback/killed_member_follows_images.py.
+**Test.** `small_cluster_stores_every_version_of_its_directory` and `peer_without_its_stored_directory_refuses_restored_controllers` in crates/node; tests/regressions/rollback/killed_member_follows_images.py; sdk/conformance/test_restores.py.
 tests/known_bugs/known/images_of_all_nodes_make_cursor_skip_messages.py shows the rest, and is expected to fail.

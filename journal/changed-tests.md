@@ -99,3 +99,4 @@ A model that had made none of them read these changes, and ran none.
 | storage: `own_rows_make_a_shortage_lasting_but_the_log_does_not` | Stricter |
 | replication: the tests of `live_size.rs` | **Not equivalent**: growth of live data on a minority of the disks now drops history |
 | `drained_node_exits_and_its_shards_move`, with `--timeout=1s` | As strict |
+| `shared_subscription_gets_a_lost_gap_of_read_sequences_once`, in each of the three libraries | The shared cases of sdk/conformance/test_restores.py | Their mock sent such a gap without a `fork_point`, which a node no longer does to the client that has read the lost history (130) |

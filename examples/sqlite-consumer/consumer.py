@@ -26,6 +26,10 @@ ADVANCE_CURSOR = """
 INSERT INTO cursors VALUES (?, ?)
 ON CONFLICT (group_name) DO UPDATE SET sequence = excluded.sequence WHERE sequence < excluded.sequence
 """
+ADD_GAP = """
+INSERT INTO gaps SELECT ?1, ?2, ?3, ?4
+WHERE NOT EXISTS (SELECT * FROM gaps WHERE group_name = ?1 AND first_sequence <= ?2 AND last_sequence >= ?3)
+"""
 ADD_DEPOSIT = "INSERT INTO balances VALUES (?, ?) ON CONFLICT (account) DO UPDATE SET amount = amount + excluded.amount"
 
 
@@ -53,13 +57,14 @@ def apply_message(database: sqlite3.Connection, message: listcast.Message) -> bo
 
 
 def record_gap(database: sqlite3.Connection, gap: listcast.Gap) -> bool:
-    """Returns False if the cursor has passed `gap`, whose deposits a previous process has then handled."""
+    """Returns False if a previous process has handled `gap` or its deposits."""
     with database:
-        if database.execute(ADVANCE_CURSOR, (gap.group, gap.last_sequence)).rowcount == 0:
+        has_advanced = database.execute(ADVANCE_CURSOR, (gap.group, gap.last_sequence)).rowcount == 1
+        # A restore can give the sequences below the cursor to other deposits.
+        if not has_advanced and gap.reason != "lost":
             return False
         row = gap.group, gap.first_sequence, gap.last_sequence, gap.reason
-        database.execute("INSERT INTO gaps VALUES (?, ?, ?, ?)", row)
-    return True
+        return database.execute(ADD_GAP, row).rowcount == 1
 
 
 def read_cursors(database: sqlite3.Connection) -> dict[str, int]:

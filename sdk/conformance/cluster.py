@@ -42,13 +42,19 @@ class Node:
         return (self.data_directory / "api.token").read_text().strip()
 
     def start(self) -> None:
-        """Starts the process and waits until it is ready. A restart keeps the peer port and changes the API port."""
+        self.start_process()
+        self.wait_until_ready()
+
+    def start_process(self) -> None:
+        """A restart keeps the peer port and changes the API port."""
         (self.data_directory / "addresses.json").unlink(missing_ok=True)
         seeds = [f"--seed={node.addresses['listen']}" for node in self.cluster.nodes if node.process]
         command = [str(self.cluster.executable), "node", *self.arguments, *self.node_arguments, *seeds]
         with self.data_directory.with_suffix(".log").open("ab") as log:
             addresses = ["--listen", self.addresses["listen"], "--api", "127.0.0.1:0"]
             self.process = subprocess.Popen([*command, *addresses], stdout=log, stderr=log)
+
+    def wait_until_ready(self) -> None:
         wait_until(self._check_ready, f"{self.data_directory} to be ready")
         self.peer_id = self.get_json("/v1/status")["peer_id"]
 

@@ -1,7 +1,9 @@
 //! Coalesces acks, and remembers them until the node confirms that they are replicated.
 
 use listcast_frames::{Command, binary};
-use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
+use listcast_group::{
+    DEFAULT_TIMEOUT, ErrorCode, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Request, Sequence,
+};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -16,6 +18,8 @@ pub(crate) struct AckTable {
     /// The first refusal of an ack.
     pub error: Option<OperationError>,
     pub is_flush_due: bool,
+    /// The history of the current connection.
+    pub history_id: Option<HistoryId>,
     acks: FxHashMap<GroupName, Ack>,
     unsent_groups: Vec<GroupName>,
     unsent_requests: BTreeMap<GroupName, Sequence>,
@@ -28,6 +32,7 @@ pub(crate) struct AckTable {
 struct Ack {
     sequence: Sequence,
     event_id: u64,
+    history_id: Option<HistoryId>,
     is_unsent: bool,
     /// The number of flush commands that were written before it.
     flush_count: u64,
@@ -46,15 +51,31 @@ impl AckTable {
         self.acks.is_empty() && !self.has_requests()
     }
 
-    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
+    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64, history_id: Option<&HistoryId>) {
         let ack = match self.acks.get_mut(group) {
             Some(ack) if sequence <= ack.sequence && event_id <= ack.event_id => return,
             Some(ack) => ack,
             None => self.acks.entry(group.clone()).or_default(),
         };
         (ack.sequence, ack.event_id) = (sequence.max(ack.sequence), event_id.max(ack.event_id));
+        if history_id.is_some() && ack.history_id.as_ref() != history_id {
+            ack.history_id = history_id.cloned();
+        }
         if !std::mem::replace(&mut ack.is_unsent, true) {
             self.unsent_groups.push(group.clone());
+        }
+    }
+
+    /// Returns whether a position of `history_id` has to name it on the current connection.
+    pub fn is_earlier_history(&self, history_id: &HistoryId) -> bool {
+        self.history_id.as_ref().is_some_and(|current_id| current_id != history_id)
+    }
+
+    /// Limits an ack as the node has limited it.
+    pub fn apply_fork_point(&mut self, HistoryPosition { group, sequence, event_id, history_id }: &HistoryPosition) {
+        if let Some(ack) = self.acks.get_mut(group).filter(|ack| ack.history_id.as_ref() == Some(history_id)) {
+            (ack.sequence, ack.event_id) = (ack.sequence.min(*sequence), ack.event_id.min(*event_id));
+            ack.history_id.clone_from(&self.history_id);
         }
     }
 
@@ -69,6 +90,7 @@ impl AckTable {
     }
 
     pub fn handle_disconnect(&mut self) {
+        self.history_id = None;
         self.acks.values_mut().for_each(|ack| ack.is_unsent = true);
         self.unsent_groups = self.acks.keys().cloned().collect();
         for (group, sequence) in std::mem::take(&mut self.requests).into_values() {
@@ -82,12 +104,15 @@ impl AckTable {
         while let Some(group) = self.unsent_groups.pop() {
             let Some(ack) = self.acks.get_mut(&group) else { continue };
             (ack.is_unsent, ack.flush_count) = (false, self.flush_count);
-            let Ack { sequence, event_id, .. } = *ack;
+            let (sequence, event_id, history_id) = (ack.sequence, ack.event_id, ack.history_id.clone());
             // The ack of `long_absence` is never repeated, because it could confirm a later notice.
             if (sequence, event_id) == (0, 0) {
                 self.acks.remove(&group);
             }
-            let command = Command::Ack { group, sequence, event_id };
+            let command = match history_id.filter(|id| self.is_earlier_history(id)) {
+                Some(history_id) => Command::AckPosition(HistoryPosition { group, sequence, event_id, history_id }),
+                None => Command::Ack { group, sequence, event_id },
+            };
             binary::encode_command(binary::NO_ID, &command, frame);
             if frame.len() >= max_frame_bytes {
                 return false;

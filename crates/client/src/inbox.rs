@@ -2,7 +2,9 @@
 
 use crate::{acks::AckTable, progress::GroupProgress};
 use listcast_frames::{Command, binary, get_event_cost};
-use listcast_group::{ErrorCode, Event, GapReason, GroupName, OperationError, SubscribeOptions};
+use listcast_group::{
+    ErrorCode, Event, GapReason, GroupName, HistoryId, HistoryPosition, OperationError, SubscribeOptions,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -44,6 +46,8 @@ pub(crate) struct Inbox {
     subscriber_id: u64,
     /// Bounded by `window_bytes` plus one batch of the node.
     events: VecDeque<InboxItem>,
+    /// The history of `events`.
+    history_id: Option<HistoryId>,
     groups: FxHashMap<GroupName, GroupProgress>,
     window_bytes: u64,
     consumed_bytes: u64,
@@ -96,6 +100,7 @@ impl Inbox {
             previous_groups,
             subscriber_id: previous_id.unwrap_or_else(rand::random),
             events: VecDeque::new(),
+            history_id: None,
             groups,
             window_bytes: window_bytes.max(2),
             consumed_bytes: 0,
@@ -147,6 +152,15 @@ impl Inbox {
         if self.is_shared {
             self.discard_events(|_| true);
         }
+    }
+
+    pub fn apply_fork_point(&mut self, fork_point: &HistoryPosition, acks: &AckTable) {
+        for groups in [&mut self.groups, &mut self.previous_groups] {
+            if let Some(progress) = groups.get_mut(&fork_point.group) {
+                progress.apply_fork_point(fork_point, acks.history_id.clone());
+            }
+        }
+        self.advance_handover(&fork_point.group);
     }
 
     pub fn begin_release(&mut self, group: GroupName) {
@@ -239,9 +253,10 @@ impl Inbox {
     }
 
     /// Appends a credit grant and the releases to `frame`, or the subscribe command and its cursors to `queued_frames`.
-    pub fn write_commands(&mut self, frame: &mut Vec<u8>, queued_frames: &mut VecDeque<Vec<u8>>) {
+    pub fn write_commands(&mut self, acks: &AckTable, frame: &mut Vec<u8>, queued_frames: &mut VecDeque<Vec<u8>>) {
         self.drop_discarded_events();
         if matches!(self.phase, Phase::Unsent) || std::mem::take(&mut self.is_resubscribe_due) {
+            self.write_positions(acks, queued_frames);
             return self.write_subscribe(queued_frames);
         }
         let credit =
@@ -328,6 +343,24 @@ impl Inbox {
         Poll::Pending
     }
 
+    /// Has the positions of earlier histories checked. The node answers each with a fork point, before its group's events.
+    fn write_positions(&mut self, acks: &AckTable, frames: &mut VecDeque<Vec<u8>>) {
+        self.history_id.clone_from(&acks.history_id);
+        let positions = self.groups.iter().flat_map(|(group, progress)| {
+            let read = progress.history_id.clone().map(|id| (progress.verified_sequence, progress.event_id, id));
+            let undone = progress.undone_position.clone().filter(|position| position.0 > progress.verified_sequence);
+            let positions = read.into_iter().chain(undone.map(|(sequence, id)| (sequence, 0, id)));
+            positions.filter(|position| acks.is_earlier_history(&position.2)).map(move |position| (group, position))
+        });
+        for (index, (group, (sequence, event_id, history_id))) in positions.enumerate() {
+            if index % PAGE_CURSOR_COUNT == 0 {
+                frames.push_back(Vec::new());
+            }
+            let command = Command::Position(HistoryPosition { group: group.clone(), sequence, event_id, history_id });
+            binary::encode_command(binary::NO_ID, &command, frames.back_mut().expect("index 0 has added a frame"));
+        }
+    }
+
     fn write_subscribe(&mut self, frames: &mut VecDeque<Vec<u8>>) {
         // The node repeats the buffered events of groups: the cursors cover only what the application has received.
         self.discard_events(|_| true);
@@ -373,13 +406,10 @@ impl Inbox {
         if progress.is_inherited {
             *progress = GroupProgress::default();
         }
+        if progress.history_id != self.history_id {
+            progress.history_id.clone_from(&self.history_id);
+        }
         match *event {
-            // After a restore, other messages may have had the sequences that the application has read.
-            Event::Gap { last_sequence, reason: GapReason::Lost, .. }
-                if self.is_shared && last_sequence <= progress.verified_sequence =>
-            {
-                return std::mem::replace(&mut progress.lost_sequence, last_sequence) != last_sequence;
-            }
             // After a reconnect, a shared subscription resumes behind the acks.
             Event::Message { sequence, .. } | Event::Gap { last_sequence: sequence, .. }
                 if self.is_shared && sequence <= progress.verified_sequence =>
@@ -389,9 +419,7 @@ impl Inbox {
             Event::Message { sequence, .. } => progress.record_delivery(sequence, sequence),
             Event::Gap { first_sequence, last_sequence, reason, .. } => {
                 progress.record_delivery(first_sequence, last_sequence);
-                if reason == GapReason::Lost {
-                    progress.lost_sequence = last_sequence;
-                } else if reason == GapReason::Acknowledged {
+                if reason == GapReason::Acknowledged {
                     progress.mark_processed(first_sequence, last_sequence);
                 }
             }

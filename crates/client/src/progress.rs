@@ -1,6 +1,6 @@
 //! How far the application has read and processed one group.
 
-use listcast_group::Sequence;
+use listcast_group::{HistoryId, HistoryPosition, Sequence};
 use std::{cmp::Reverse, collections::BinaryHeap};
 use tokio::time::Instant;
 
@@ -12,8 +12,10 @@ pub(crate) struct GroupProgress {
     pub event_id: u64,
     /// The highest sequence that an event has shown to exist.
     pub verified_sequence: Sequence,
-    /// The end of the last `lost` gap that it has read.
-    pub lost_sequence: Sequence,
+    /// The history of the events that it has read.
+    pub history_id: Option<HistoryId>,
+    /// The last sequence that it has read in a history which a restore has undone, and that history.
+    pub undone_position: Option<(Sequence, HistoryId)>,
     /// No delivered message up to this sequence is unprocessed.
     pub processed_sequence: Sequence,
     /// Whether the last event that it has read is a membership event, and is unacknowledged.
@@ -33,6 +35,28 @@ impl GroupProgress {
 
     pub fn is_processed(&self) -> bool {
         self.processed_sequence >= self.verified_sequence && !self.has_unprocessed_event
+    }
+
+    pub fn get_undone_sequence(&self) -> Sequence {
+        self.undone_position.as_ref().map_or(0, |position| position.0)
+    }
+
+    /// Moves from the history of `fork_point` to `history_id`, and forgets the events that followed that point.
+    pub fn apply_fork_point(&mut self, fork_point: &HistoryPosition, history_id: Option<HistoryId>) {
+        let Some(old_id) = self.history_id.take_if(|id| *id == fork_point.history_id) else { return };
+        let HistoryPosition { sequence, event_id, .. } = *fork_point;
+        self.history_id = history_id;
+        if self.verified_sequence > sequence {
+            if self.verified_sequence > self.get_undone_sequence() {
+                self.undone_position = Some((self.verified_sequence, old_id));
+            }
+            (self.cursor, self.verified_sequence) = (Some(sequence), sequence);
+            let ranges = self.ranges.drain().filter(|Reverse((first, _))| *first <= sequence);
+            self.ranges = ranges.map(|Reverse((first, last))| Reverse((first, last.min(sequence)))).collect();
+        }
+        self.processed_sequence = self.processed_sequence.min(sequence);
+        self.has_unprocessed_event &= self.event_id <= event_id;
+        self.event_id = self.event_id.min(event_id);
     }
 
     pub fn record_delivery(&mut self, first_sequence: Sequence, last_sequence: Sequence) {

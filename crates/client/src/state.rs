@@ -25,6 +25,7 @@ const ACK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_ID: u64 = 1;
+const HISTORY_COMMAND_ID: u64 = CLOCK_ID + 1;
 
 /// Whether a client's operations reach an admitted node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +69,8 @@ pub struct State {
     /// The first session that the node issued. It outlives connections and restarts of the node.
     session: Option<SessionId>,
     admission: Admission,
+    /// Why the last `history` command was refused. The node may have been admitted only after it.
+    history_error: Option<OperationError>,
     ack_deadline: Option<Instant>,
     /// Why new operations are refused: the client is closing, or has failed permanently.
     refusal: Option<OperationError>,
@@ -91,9 +94,10 @@ impl State {
             is_unsubscribe_due: false,
             handover_deadline: None,
             ack_wait_deadline: None,
-            last_id: PROBE_ID.max(CLOCK_ID),
+            last_id: HISTORY_COMMAND_ID,
             session: None,
             admission: Admission::ProbeAt(now),
+            history_error: None,
             ack_deadline: None,
             refusal: None,
             close_deadline: None,
@@ -127,11 +131,16 @@ impl State {
     /// Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it.
     fn mark_delivered(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) -> bool {
         let Some(inbox) = &mut self.inbox else { return false };
-        let Some(progress) =
-            inbox.get_progress(group).filter(|progress| (1..=progress.verified_sequence).contains(&last_sequence))
-        else {
+        let Some(progress) = inbox.get_progress(group).filter(|progress| {
+            (1..=progress.verified_sequence.max(progress.get_undone_sequence())).contains(&last_sequence)
+        }) else {
             return false;
         };
+        // The message of a handler that has run through a restore may be undone.
+        let last_sequence = last_sequence.min(progress.verified_sequence);
+        if last_sequence < first_sequence.max(1) {
+            return true;
+        }
         // The node refuses an ack without an ID beyond the messages that it has received.
         let sequence = progress
             .mark_processed(first_sequence, last_sequence)
@@ -151,6 +160,9 @@ impl State {
             && sequence > progress.processed_sequence
         {
             progress.mark_processed(0, sequence);
+            if sequence >= progress.verified_sequence {
+                progress.history_id.clone_from(&self.acks.history_id);
+            }
             let last_sequence = sequence.min(progress.verified_sequence);
             self.mark_delivered(group, 0, last_sequence);
         }
@@ -170,7 +182,9 @@ impl State {
     }
 
     pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
-        self.acks.record_ack(group, sequence, event_id);
+        let progress =
+            self.inbox.as_mut().filter(|_| (sequence, event_id) != (0, 0)).and_then(|inbox| inbox.get_progress(group));
+        self.acks.record_ack(group, sequence, event_id, progress.and_then(|progress| progress.history_id.as_ref()));
         if self.ack_deadline.is_none() {
             self.schedule_acks(compute_aligned_deadline(self.options.ack_delay));
         }
@@ -335,6 +349,7 @@ impl State {
                 self.admission = Admission::Probing;
                 // Its answer precedes that of the probe, and so any change.
                 self.calls.clock.request_sample(now, &mut frame);
+                binary::encode_command(HISTORY_COMMAND_ID, &Command::History, &mut frame);
                 binary::encode_command(PROBE_ID, &Command::Session, &mut frame);
             }
             Admission::ProbeAt(_) | Admission::Probing => {
@@ -359,6 +374,10 @@ impl State {
                         // The next write starts the timeouts, in one pass for many releases.
                         self.handover_deadline = Some(now);
                     }
+                }
+                ServerItem::ForkPoint(fork_point) => {
+                    self.acks.apply_fork_point(&fork_point);
+                    self.inbox.iter_mut().for_each(|inbox| inbox.apply_fork_point(&fork_point, &self.acks));
                 }
                 ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
                 ServerItem::Error { id, error } => self.handle_result(now, id, Err(error))?,
@@ -425,7 +444,7 @@ impl State {
             binary::encode_command(binary::NO_ID, &Command::Unsubscribe, frame);
         }
         if let Some(inbox) = inbox {
-            inbox.write_commands(frame, &mut self.queued_frames);
+            inbox.write_commands(&self.acks, frame, &mut self.queued_frames);
         }
         if self.queued_frames.is_empty() && !self.calls.is_empty() {
             self.calls.write_calls(now, self.session, frame, TARGET_FRAME_BYTES);
@@ -435,6 +454,13 @@ impl State {
     fn handle_result(&mut self, now: Instant, id: u64, result: CallResult) -> Result<(), OperationError> {
         if id == PROBE_ID {
             self.handle_probe_result(now, result);
+        } else if id == HISTORY_COMMAND_ID {
+            match result {
+                Ok(Reply::History(history_id)) => self.acks.history_id = Some(history_id),
+                // The history has ended. The next connection has the positions checked.
+                Err(error) if self.acks.history_id.is_some() => return Err(error),
+                result => self.history_error = result.err().filter(|error| error.code == ErrorCode::Unavailable),
+            }
         } else if id == CLOCK_ID {
             self.calls
                 .clock
@@ -465,6 +491,10 @@ impl State {
     }
 
     fn handle_probe_result(&mut self, now: Instant, result: CallResult) {
+        let result = match (result, self.history_error.take()) {
+            (Ok(_), Some(error)) => Err(error),
+            (result, _) => result,
+        };
         let Ok(Reply::Session { id, cluster_id }) = result else {
             self.admission = Admission::ProbeAt(now + RETRY_DELAY);
             return self.set_connecting(result.err().map(|error| error.message).unwrap_or_default());

@@ -57,7 +57,7 @@ impl MockConnection {
             self.input = self.socket.next().await.unwrap().unwrap().into_data();
         }
         match binary::take_command(&mut self.input).unwrap() {
-            (_, Command::Clock) => Box::pin(self.read_command()).await,
+            (_, Command::Clock | Command::History) => Box::pin(self.read_command()).await,
             command => command,
         }
     }
@@ -212,18 +212,6 @@ async fn fragments_large_frames_and_pings_of_a_proxy_are_handled() {
     }
     assert_eq!(connection.socket.next().await.unwrap().unwrap(), Message::Pong("ping".into()));
     for expected in [Event::LongAbsence].into_iter().chain((1..=20_000).map(create_message)) {
-        assert_eq!(subscription.recv().await.unwrap(), expected);
-    }
-}
-
-#[tokio::test]
-async fn shared_subscription_gets_a_lost_gap_of_read_sequences_once() {
-    let (_listener, client, mut connection) = connect_client().await;
-    connection.issue_session(1).await;
-    let gap = Event::Gap { group: get_room(), first_sequence: 1, last_sequence: 1, reason: GapReason::Lost };
-    let events = vec![create_message(1), gap.clone(), gap.clone(), create_message(2)];
-    let mut subscription = tokio::join!(client.subscribe_shared(), connection.accept_subscription(events)).0.unwrap();
-    for expected in [create_message(1), gap, create_message(2)] {
         assert_eq!(subscription.recv().await.unwrap(), expected);
     }
 }

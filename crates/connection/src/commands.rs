@@ -8,7 +8,9 @@ use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream, reject_request};
 use listcast_auth::Role;
 use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout};
-use listcast_group::{ABSENCE_ACK_GROUP, ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
+use listcast_group::{
+    ABSENCE_ACK_GROUP, ErrorCode, GroupName, HistoryPosition, Operation, OperationError, Request, Sequence,
+};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use std::{mem, time::Duration};
@@ -75,6 +77,16 @@ impl<S: Stream> Dispatcher<S> {
                 peer.record_ack(now, id, &group, sequence, event_id);
                 return Ok(Progress::Applied);
             }
+            Command::Position(position) => return self.claim_position(peer, now, id, position, false),
+            Command::AckPosition(position) => {
+                connection.has_unflushed_acks = true;
+                return self.claim_position(peer, now, id, position, true);
+            }
+            Command::History => {
+                let history_id = peer.get_history_id()?;
+                connection.history = Some((command_id.clone(), history_id.clone()));
+                return Ok(Progress::Answer(Reply::History(history_id)));
+            }
             // No shard has this group, so the answer is that of a flush.
             Command::Request(request) | Command::RequestWithDeadline { request, .. }
                 if matches!(request.operation, Operation::Ack { sequence: 0, event_id: 0 })
@@ -132,6 +144,25 @@ impl<S: Stream> Dispatcher<S> {
             command => return self.start_command(peer, now, id, command_id.clone(), command),
         }
         Ok(Progress::Answer(Reply::Done))
+    }
+
+    /// A temporary refusal also ends the connection's events, because its client would take the position for checked.
+    fn claim_position(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        id: ConnectionId,
+        position: HistoryPosition,
+        is_ack: bool,
+    ) -> Result<Progress, OperationError> {
+        let result = peer.claim_named_position(now, id, position, is_ack);
+        if let (Err(error), Some(connection)) = (&result, self.modify_connection(id)) {
+            connection.has_lost_acks |= is_ack;
+            if error.code != ErrorCode::InvalidRequest {
+                connection.end_history(error.clone());
+            }
+        }
+        result.map(|()| Progress::Applied)
     }
 
     /// Starts a command that is answered later, if the window has room for it.
@@ -246,6 +277,7 @@ fn get_required_role(command: &Command) -> Role {
     match command {
         Command::Session
         | Command::Clock
+        | Command::History
         | Command::Heartbeat { .. }
         | Command::Status
         | Command::Cluster

@@ -39,7 +39,11 @@ impl WaitingCommands {
         self.is_empty()
             || matches!(
                 command,
-                Command::Ack { .. } | Command::Credit { .. } | Command::Heartbeat { .. } | Command::Clock
+                Command::Ack { .. }
+                    | Command::AckPosition(_)
+                    | Command::Credit { .. }
+                    | Command::Heartbeat { .. }
+                    | Command::Clock
             )
     }
 
@@ -67,7 +71,7 @@ impl WaitingCommands {
 pub(crate) fn is_ack(command: &Command) -> bool {
     match command.get_request() {
         Some(request) => matches!(request.operation, listcast_group::Operation::Ack { .. }),
-        None => matches!(command, Command::Ack { .. }),
+        None => matches!(command, Command::Ack { .. } | Command::AckPosition(_)),
     }
 }
 

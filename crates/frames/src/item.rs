@@ -1,7 +1,8 @@
 //! Commands and server items, independent of their encoding. The variant order is part of the binary subprotocol.
 
 use listcast_group::{
-    Event, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId, SubscribeOptions,
+    Event, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Request, Response, Sequence, SessionId,
+    SubscribeOptions,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -74,6 +75,13 @@ pub enum Command {
         /// The value of [`Reply::Clock`] from which the request is refused.
         deadline_us: u64,
     },
+    /// Reads the ID of the history of this connection's events. At its end, the command gets an error as a second answer,
+    /// and the connection no further event.
+    History,
+    /// Names what the client has read of a group in an earlier history. [`ServerItem::ForkPoint`] follows.
+    Position(HistoryPosition),
+    /// A [`Command::Position`] that is also an ack, up to its fork point.
+    AckPosition(HistoryPosition),
 }
 
 impl Command {
@@ -104,6 +112,8 @@ pub enum Reply {
     Document(String),
     /// Answers [`Command::Clock`] with monotonic microseconds, which have a meaning only on this connection.
     Clock(u64),
+    /// Answers [`Command::History`].
+    History(HistoryId),
 }
 
 /// What a node sends to a client. `Id` is the codec's type of command ID.
@@ -146,6 +156,8 @@ pub enum ServerItem<Id> {
         /// The group.
         group: GroupName,
     },
+    /// The last position of an earlier history that still holds. It precedes the group's events, and consumes no credit.
+    ForkPoint(HistoryPosition),
 }
 
 impl<Id> ServerItem<Id> {
@@ -156,6 +168,7 @@ impl<Id> ServerItem<Id> {
             Self::Result { id, reply } => ServerItem::Result { id: convert(id), reply },
             Self::Error { id, error } => ServerItem::Error { id: convert(id), error },
             Self::AckError { group, sequence, error } => ServerItem::AckError { group, sequence, error },
+            Self::ForkPoint(position) => ServerItem::ForkPoint(position),
             Self::Release { group } => ServerItem::Release { group },
             Self::LeftConfirmed { group, event_id } => ServerItem::LeftConfirmed { group, event_id },
         }

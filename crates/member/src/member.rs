@@ -10,8 +10,8 @@ use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{
-    ErrorCode, EventId, EventSink, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId,
-    SubscribeOptions, SubscriberId,
+    ErrorCode, EventId, EventSink, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Request, Response,
+    Sequence, SessionId, SubscribeOptions, SubscriberId,
 };
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, Time};
 use serde::{Deserialize, Serialize};
@@ -106,6 +106,24 @@ impl Member {
     /// to other messages, it gets a gap in their place.
     pub fn claim_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
         self.inbox.claim_read_positions(worker, positions);
+    }
+
+    /// Returns the ID of the history whose events are being delivered.
+    pub fn get_history_id(&self) -> Option<HistoryId> {
+        self.inbox.get_history_id()
+    }
+
+    /// Takes a `position` that `subscriber` has read, or processed if `is_ack`. If that was in an earlier history, the
+    /// group waits for its fork point, which the sink gets. An ack counts only up to there, and the messages that now have
+    /// the sequences from there to `position` become a gap.
+    pub fn claim_named_position(
+        &mut self,
+        context: &Context,
+        subscriber: SubscriberId,
+        position: HistoryPosition,
+        is_ack: bool,
+    ) -> Result<(), OperationError> {
+        self.inbox.claim_named_position(context, subscriber, position, is_ack)
     }
 
     /// Starts from the `record` of an earlier process. Must precede the first directory update.

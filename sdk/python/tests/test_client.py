@@ -36,7 +36,7 @@ class ScriptedNode:
         self.connection = connection
         try:
             async for text in connection:
-                if (command := json.loads(text))["op"] != "clock":
+                if (command := json.loads(text))["op"] not in ("clock", "history"):
                     self.commands.put_nowait(command)
         except ConnectionClosedError:
             pass
@@ -293,13 +293,3 @@ def test_many_releases_scan_the_buffered_events_once():
         inbox.begin_release(group)
     assert inbox.take_event() is None
     assert event.read_count < 10
-
-
-@run_with_node
-async def test_shared_subscription_gets_a_lost_gap_of_read_sequences_once(node, client):
-    await node.accept_command("session", session="1-1")
-    subscription, _ = await asyncio.gather(client.subscribe(shared=True), node.accept_command("subscribe"))
-    for sequence, reason in [(1, "acknowledged"), (1, "lost"), (1, "lost"), (2, "acknowledged")]:
-        await node.write_frame(type="gap", group="room", first_sequence=sequence, last_sequence=sequence, reason=reason)
-    for expected in ["acknowledged", "lost", "acknowledged"]:
-        assert (await subscription.receive()).reason == expected

@@ -1,6 +1,6 @@
 import type { Connection } from "./connection.js";
 import { RefusedError } from "./errors.js";
-import type { AnswerFrame, ErrorFrame } from "./frames.js";
+import type { AnswerFrame, ErrorFrame, ForkPoint } from "./frames.js";
 
 const MAX_ACK_REQUESTS = 1024;
 const RETRYABLE_CODES = new Set(["unavailable", "overloaded"]);
@@ -8,6 +8,7 @@ const RETRYABLE_CODES = new Set(["unavailable", "overloaded"]);
 interface Ack {
   sequence: number;
   eventId: number;
+  historyId?: string | undefined;
   /** The number of `flush_acks` commands that were written before it. */
   flushCount: number;
 }
@@ -22,6 +23,8 @@ export class AckTable {
   /** The first refusal of an ack. */
   error: RefusedError | undefined;
   isFlushDue = false;
+  /** The history of the current connection. */
+  historyId: string | undefined;
   readonly #allocateId: () => number;
   readonly #acks = new Map<string, Ack>();
   #unsentAcks = new Map<string, Ack>();
@@ -46,13 +49,28 @@ export class AckTable {
     return this.#acks.size === 0 && !this.hasRequests;
   }
 
-  recordAck(group: string, sequence: number, eventId = 0): void {
+  recordAck(group: string, sequence: number, eventId = 0, historyId?: string): void {
     const ack = this.#acks.get(group) ?? { sequence: 0, eventId: 0, flushCount: 0 };
     if (sequence <= ack.sequence && eventId <= ack.eventId && this.#acks.has(group)) return;
     ack.sequence = Math.max(sequence, ack.sequence);
     ack.eventId = Math.max(eventId, ack.eventId);
+    ack.historyId = historyId ?? ack.historyId;
     this.#acks.set(group, ack);
     this.#unsentAcks.set(group, ack);
+  }
+
+  /** Returns whether a position of `historyId` has to name it on the current connection. */
+  isEarlierHistory(historyId: string | undefined): boolean {
+    return historyId !== this.historyId && historyId !== undefined && this.historyId !== undefined;
+  }
+
+  /** Limits an ack as the node has limited it. */
+  applyForkPoint({ group, sequence, event_id, history_id }: ForkPoint): void {
+    const ack = this.#acks.get(group);
+    if (ack?.historyId !== history_id) return;
+    ack.sequence = Math.min(ack.sequence, sequence);
+    ack.eventId = Math.min(ack.eventId, event_id);
+    ack.historyId = this.historyId;
   }
 
   recordRequest(group: string, sequence: number): void {
@@ -65,6 +83,7 @@ export class AckTable {
   }
 
   handleDisconnect(): void {
+    this.historyId = undefined;
     this.#unsentAcks = new Map(this.#acks);
     for (const request of this.#requests.values()) this.recordRequest(...request);
     this.#requests.clear();
@@ -75,7 +94,9 @@ export class AckTable {
   writeCommands(connection: Connection): void {
     for (const [group, ack] of this.#unsentAcks) {
       ack.flushCount = this.#flushCount;
-      connection.writeFrame(JSON.stringify({ op: "ack", group, sequence: ack.sequence, event_id: ack.eventId }));
+      const history_id = this.isEarlierHistory(ack.historyId) ? ack.historyId : undefined;
+      const command = { op: "ack", group, sequence: ack.sequence, event_id: ack.eventId, history_id };
+      connection.writeFrame(JSON.stringify(command));
       // The ack of `long_absence` is never repeated, because it could confirm a later notice.
       if (ack.sequence === 0 && ack.eventId === 0) this.#acks.delete(group);
     }

@@ -3,7 +3,14 @@ import { type CallRequest, CallTable } from "./calls.js";
 import { CLOCK_ID } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
-import { type AnswerFrame, decodeEvent, type EventFrame, type ReleaseFrame, type ResultFrame } from "./frames.js";
+import {
+  type AnswerFrame,
+  decodeEvent,
+  type EventFrame,
+  type ForkPoint,
+  type ReleaseFrame,
+  type ResultFrame,
+} from "./frames.js";
 import { openNextConnection } from "./handshake.js";
 import { Inbox } from "./inbox.js";
 import type { ClientOptions, Limits } from "./options.js";
@@ -11,6 +18,7 @@ import type { GroupProgress } from "./progress.js";
 import type { ConnectionState } from "./types.js";
 
 const PROBE_ID = 1;
+const HISTORY_COMMAND_ID = CLOCK_ID + 1;
 /** The delay before an admission probe or an ack that the node has refused is repeated. */
 const RETRY_DELAY_MS = 50;
 /** A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered. */
@@ -40,7 +48,9 @@ export class Driver {
   #inbox: Inbox | undefined;
   /** The first session that the node issued, as JSON. It outlives connections and restarts of the node. */
   #session: string | undefined;
-  #lastId = Math.max(PROBE_ID, CLOCK_ID);
+  /** The refusal of the last `history` command. The node may have been admitted only after it. */
+  #historyError: AnswerFrame | undefined;
+  #lastId = HISTORY_COMMAND_ID;
   #probeTimer: NodeJS.Timeout | undefined;
   #ackTimer: NodeJS.Timeout | undefined;
   #closeTimer: NodeJS.Timeout | undefined;
@@ -93,9 +103,9 @@ export class Driver {
 
   ackEvent(group: string, eventId: number): void {
     if (this.#finished.signal.aborted) throw this.#refusal;
-    this.#acks.recordAck(group, 0, eventId);
-    this.startAckTimer();
     const progress = this.#inbox?.ackedGroups.get(group);
+    this.#acks.recordAck(group, 0, eventId, eventId > 0 ? progress?.historyId : undefined);
+    this.startAckTimer();
     if (!this.#inbox || !progress) return;
     progress.hasUnprocessedEvent &&= eventId < progress.eventId;
     this.#advanceHandover(this.#inbox, group, progress);
@@ -175,10 +185,19 @@ export class Driver {
   #markDelivered(group: string, firstSequence: number, lastSequence: number): boolean {
     const inbox = this.#inbox;
     const progress = inbox?.ackedGroups.get(group);
-    if (!inbox || !progress || lastSequence <= 0 || lastSequence > progress.verifiedSequence) return false;
-    if (progress.markProcessed(firstSequence, lastSequence)) {
+    if (!inbox || !progress || lastSequence <= 0) return false;
+    if (lastSequence > Math.max(progress.verifiedSequence, progress.undoneSequence)) return false;
+    // The message of a handler that has run through a restore may be undone.
+    const validSequence = Math.min(lastSequence, progress.verifiedSequence);
+    if (validSequence < Math.max(firstSequence, 1)) return true;
+    if (progress.markProcessed(firstSequence, validSequence)) {
       // The node refuses an ack without an ID beyond the messages that it has received.
-      this.#acks.recordAck(group, Math.min(progress.processedSequence, progress.verifiedSequence));
+      this.#acks.recordAck(
+        group,
+        Math.min(progress.processedSequence, progress.verifiedSequence),
+        0,
+        progress.historyId,
+      );
       this.startAckTimer();
     }
     this.#advanceHandover(inbox, group, progress);
@@ -197,6 +216,7 @@ export class Driver {
     const progress = inbox?.hasStarted ? inbox.getOrCreateProgress(group) : inbox?.ackedGroups.get(group);
     if (progress !== undefined && sequence > progress.processedSequence) {
       progress.markProcessed(0, sequence);
+      if (sequence >= progress.verifiedSequence) progress.historyId = this.#acks.historyId;
       this.#markDelivered(group, 0, Math.min(sequence, progress.verifiedSequence));
     }
   }
@@ -323,21 +343,26 @@ export class Driver {
     if (this.#connection === undefined) return;
     // Its answer precedes that of the probe, and so any change.
     this.#calls.clock.requestSample(performance.now(), this.#connection);
+    this.#connection.writeFrame(`{"op":"history","id":${HISTORY_COMMAND_ID}}`);
     this.#connection.writeFrame(`{"op":"session","id":${PROBE_ID}}`);
   }
 
-  #handleFrame(frame: EventFrame | ReleaseFrame | AnswerFrame): void {
+  #handleFrame(frame: EventFrame | ReleaseFrame | ForkPoint | AnswerFrame): void {
     if (this.#finished.signal.aborted) return;
     if (frame.type === "release") {
       this.#inbox?.beginRelease(frame.group);
       // The timer starts the timeouts, in one pass for many releases.
       this.#startHandoverTimer(0);
       this.scheduleFlush();
+    } else if (frame.type === "fork_point") {
+      this.#applyForkPoint(frame);
     } else if (frame.type !== "result" && frame.type !== "error") {
       const event = decodeEvent(frame);
       if (event !== undefined) this.#inbox?.handleEvent(event);
     } else if (frame.type === "error" && frame.op === "ack" && frame.group !== undefined) {
       this.#acks.handleRefusal(frame.group, frame);
+    } else if (frame.id === HISTORY_COMMAND_ID) {
+      this.#handleHistoryAnswer(frame);
     } else if (frame.id === CLOCK_ID) {
       const clockUs = frame.type === "result" ? (frame.clock_us as number) : undefined;
       this.#calls.clock.handleAnswer(performance.now(), clockUs);
@@ -358,7 +383,24 @@ export class Driver {
     }
   }
 
-  #handleProbeAnswer(frame: AnswerFrame): void {
+  #applyForkPoint(forkPoint: ForkPoint): void {
+    this.#acks.applyForkPoint(forkPoint);
+    const progress = this.#inbox?.ackedGroups.get(forkPoint.group);
+    if (!this.#inbox || !progress) return;
+    progress.applyForkPoint(forkPoint, this.#acks.historyId);
+    this.#advanceHandover(this.#inbox, forkPoint.group, progress);
+  }
+
+  #handleHistoryAnswer(frame: AnswerFrame): void {
+    if (frame.type === "result") this.#acks.historyId = frame.history_id as string;
+    // The history has ended. The next connection has the positions checked.
+    else if (this.#acks.historyId !== undefined) this.#connection?.abort(frame.message);
+    else if (frame.code === "unavailable") this.#historyError = frame;
+  }
+
+  #handleProbeAnswer(answer: AnswerFrame): void {
+    const frame = answer.type === "error" ? answer : (this.#historyError ?? answer);
+    this.#historyError = undefined;
     if (frame.type === "error") {
       this.#setState("connecting", frame.message);
       this.#probeTimer = setTimeout(() => this.#writeProbe(), RETRY_DELAY_MS);

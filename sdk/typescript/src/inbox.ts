@@ -35,6 +35,8 @@ export class Inbox {
   /** A queue of two stacks, bounded by the window plus one batch of the node. */
   #newEvents: (GroupEvent | LeftConfirmed)[] = [];
   #reversedEvents: (GroupEvent | LeftConfirmed)[] = [];
+  /** The history of those events. */
+  #historyId: string | undefined;
   readonly #windowBytes: number;
   #consumedBytes = 0;
   readonly #waiters = new Set<() => void>();
@@ -226,10 +228,24 @@ export class Inbox {
     }
   }
 
+  /** Has the positions of earlier histories checked. A fork point answers each, before its group's events. */
+  #writePositions(connection: Connection): void {
+    this.#historyId = this.#acks.historyId;
+    const writePosition = (group: string, sequence: number, event_id: number, history_id: string | undefined) => {
+      if (!this.#acks.isEarlierHistory(history_id)) return;
+      connection.writeFrame(JSON.stringify({ op: "position", group, sequence, event_id, history_id }));
+    };
+    for (const [group, { verifiedSequence, eventId, historyId, undoneSequence, undoneHistoryId }] of this.groups) {
+      writePosition(group, verifiedSequence, eventId, historyId);
+      if (undoneSequence > verifiedSequence) writePosition(group, undoneSequence, 0, undoneHistoryId);
+    }
+  }
+
   #writeSubscribe(connection: Connection): void {
     // The node repeats the buffered events of groups: the cursors cover only what the application has received.
     this.#discardEvents(({ group }) => group !== undefined);
     this.#consumedBytes = 0;
+    this.#writePositions(connection);
     this.#phase = "requested";
     this.#isResubscribeDue = false;
     this.hasRequestedTakeover ||= Boolean(this.#fields.takeover);
@@ -263,13 +279,11 @@ export class Inbox {
     // A group that the node no longer had with this subscriber comes without a release.
     if (this.groups.get(event.group)?.isInherited) this.groups.delete(event.group);
     const progress = this.getOrCreateProgress(event.group);
+    progress.historyId = this.#historyId;
     if (event.type === "message" || event.type === "gap") {
       const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
-      // After a restore, other messages may have had the sequences that the application has read.
-      const isNewLoss = event.type === "gap" && event.reason === "lost" && lastSequence !== progress.lostSequence;
-      if (isNewLoss) progress.lostSequence = lastSequence;
       // After a reconnect, a shared subscription resumes behind the acks.
-      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return isNewLoss;
+      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return false;
       progress.recordDelivery(event.type === "gap" ? event.firstSequence : lastSequence, lastSequence);
       if (event.type === "gap" && event.reason === "acknowledged") {
         progress.markProcessed(event.firstSequence, lastSequence);
@@ -279,7 +293,7 @@ export class Inbox {
     if (event.eventId <= progress.eventId) return false;
     progress.eventId = event.eventId;
     progress.hasUnprocessedEvent = !this.#acksMembershipEvents;
-    if (this.#acksMembershipEvents) this.#acks.recordAck(event.group, 0, event.eventId);
+    if (this.#acksMembershipEvents) this.#acks.recordAck(event.group, 0, event.eventId, this.#historyId);
     return true;
   }
 }

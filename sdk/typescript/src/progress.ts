@@ -1,11 +1,16 @@
+import type { ForkPoint } from "./frames.js";
+
 /** How far the application has read and processed one group. */
 export class GroupProgress {
   /** The last membership event that the application has read. */
   eventId = 0;
   /** The highest sequence that an event has shown to exist. */
   verifiedSequence = 0;
-  /** The end of the last `lost` gap that the application has read. */
-  lostSequence = 0;
+  /** The history of the events that the application has read. */
+  historyId: string | undefined;
+  /** The last sequence that it has read in a history which a restore has undone, and that history. */
+  undoneSequence = 0;
+  undoneHistoryId: string | undefined;
   /** No delivered message up to this sequence is unprocessed. */
   processedSequence = 0;
   /** Whether the last event that the application has read is a membership event, and is unacknowledged. */
@@ -22,6 +27,24 @@ export class GroupProgress {
 
   get isProcessed(): boolean {
     return this.processedSequence >= this.verifiedSequence && !this.hasUnprocessedEvent;
+  }
+
+  /** Moves from the history of the fork point to `historyId`, and forgets the events that followed that point. */
+  applyForkPoint({ sequence, event_id, history_id }: ForkPoint, historyId: string | undefined): void {
+    if (this.historyId !== history_id) return;
+    this.historyId = historyId;
+    if (this.verifiedSequence > sequence) {
+      if (this.verifiedSequence > this.undoneSequence) {
+        this.undoneSequence = this.verifiedSequence;
+        this.undoneHistoryId = history_id;
+      }
+      this.cursor = this.verifiedSequence = sequence;
+      const ranges = [...(this.#ranges ?? [])].filter(([first]) => first <= sequence);
+      this.#ranges = new Map(ranges.map(([first, last]) => [first, Math.min(last, sequence)]));
+    }
+    this.processedSequence = Math.min(this.processedSequence, sequence);
+    this.hasUnprocessedEvent &&= this.eventId <= event_id;
+    this.eventId = Math.min(this.eventId, event_id);
   }
 
   recordDelivery(firstSequence: number, lastSequence: number): void {

@@ -28,7 +28,8 @@ class ScriptedNode {
     this.server.on("connection", (socket) => {
       this.socket = socket;
       socket.on("message", (data) => {
-        if (JSON.parse(data.toString()).op !== "clock") this.server.emit("command", data.toString());
+        if (!["clock", "history"].includes(JSON.parse(data.toString()).op))
+          this.server.emit("command", data.toString());
       });
     });
   }
@@ -189,23 +190,5 @@ test("connect refuses unknown options and wrong types", async () => {
     { address: "127.0.0.1:1" },
   ]) {
     await assert.rejects(Client.connect({ connectTimeoutMs: 0, ...options } as never), TypeError);
-  }
-});
-
-test("a shared subscription gets a lost gap of read sequences once", async (context) => {
-  const { node, client } = await connectClient(context);
-  await node.acceptCommand("session", { session: "1-1" });
-  const [subscription] = await Promise.all([client.subscribe({ shared: true }), node.acceptCommand("subscribe")]);
-  for (const [sequence, reason] of [
-    [1, "acknowledged"],
-    [1, "lost"],
-    [1, "lost"],
-    [2, "acknowledged"],
-  ]) {
-    node.writeFrame({ type: "gap", group: "room", first_sequence: sequence, last_sequence: sequence, reason });
-  }
-  for (const expected of ["acknowledged", "lost", "acknowledged"]) {
-    const event = await subscription.receive();
-    assert.equal(event.type === "gap" && event.reason, expected);
   }
 });

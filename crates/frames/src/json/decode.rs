@@ -7,8 +7,8 @@ use super::{
 };
 use crate::{Command, MalformedCommand, refuse_invalid, validate_timeout};
 use listcast_group::{
-    CreateOptions, DEFAULT_TIMEOUT, GroupQuery, GroupSettings, GroupUpdate, Operation, OperationError, Request,
-    SendOptions, SessionId, SessionTag, SubscribeOptions,
+    CreateOptions, DEFAULT_TIMEOUT, GroupQuery, GroupSettings, GroupUpdate, HistoryPosition, Operation, OperationError,
+    Request, SendOptions, SessionId, SessionTag, SubscribeOptions,
 };
 use listcast_wire::PeerId;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -110,6 +110,11 @@ impl Fields<'_> {
             OperationName::Release => return Ok(Command::Release(take_field(&mut self.group, "group")?)),
             OperationName::Session => return Ok(Command::Session),
             OperationName::Clock => return Ok(Command::Clock),
+            OperationName::History => return Ok(Command::History),
+            OperationName::Position => return Ok(Command::Position(self.take_position()?)),
+            OperationName::Ack if self.id.is_none() && self.history_id.is_some() => {
+                return Ok(Command::AckPosition(self.take_position()?));
+            }
             OperationName::Status => return Ok(Command::Status),
             OperationName::Cluster => return Ok(Command::Cluster),
             OperationName::Trace => return Ok(Command::Trace(take_field(&mut self.group, "group")?)),
@@ -169,6 +174,15 @@ impl Fields<'_> {
             session: self.session.as_ref().map(parse_session).transpose()?,
             timeout: parse_timeout(self.timeout_ms)?,
         }))
+    }
+
+    fn take_position(&mut self) -> Result<HistoryPosition, OperationError> {
+        Ok(HistoryPosition {
+            group: take_field(&mut self.group, "group")?,
+            sequence: take_field(&mut self.sequence, "sequence")?,
+            event_id: self.event_id.take().unwrap_or(0),
+            history_id: take_field(&mut self.history_id, "history_id")?,
+        })
     }
 
     fn take_subscribe(&mut self) -> Command {

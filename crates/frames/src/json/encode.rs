@@ -62,6 +62,7 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
         ServerItem::AckError { group, sequence, error } => {
             encode_answer("error", None, AckErrorBody { op: "ack", group, sequence, error: error.into() })
         }
+        ServerItem::ForkPoint(position) => encode_answer("fork_point", None, position),
         ServerItem::Release { group } => encode_answer("release", None, json!({ "group": group })),
         ServerItem::LeftConfirmed { group, event_id } => {
             encode_answer("left_confirmed", None, json!({ "group": group, "event_id": event_id }))
@@ -75,6 +76,7 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
                 encode_answer("result", id, json!({ "session": session, "cluster_id": cluster_id }))
             }
             Reply::Clock(clock_us) => encode_answer("result", id, json!({ "clock_us": clock_us })),
+            Reply::History(history_id) => encode_answer("result", id, json!({ "history_id": history_id })),
             Reply::Document(text) => {
                 encode_answer("result", id, serde_json::from_str::<Map<String, Value>>(&text).unwrap_or_default())
             }

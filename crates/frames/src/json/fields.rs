@@ -1,7 +1,7 @@
 //! The fields of a text frame.
 
 use crate::cursors::Cursors;
-use listcast_group::{GroupName, GroupOrder, Sequence};
+use listcast_group::{GroupName, GroupOrder, HistoryId, Sequence};
 use listcast_wire::PeerId;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
@@ -35,6 +35,8 @@ pub(super) enum OperationName {
     Heartbeat,
     Session,
     Clock,
+    History,
+    Position,
     Status,
     Cluster,
     Trace,
@@ -99,6 +101,7 @@ declare_fields! {
     cluster_id: String,
     credit: u64,
     deadline_us: u64,
+    history_id: HistoryId,
 }
 
 #[derive(Deserialize)]

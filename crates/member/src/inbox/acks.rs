@@ -148,17 +148,22 @@ impl Inbox {
             _ => {
                 let key = self.table.find_or_insert_key(&group);
                 self.claim_position(key, sequence, None);
-                let acks = self.acks.unverified.entry(key).or_default();
-                if sequence != acks.sequences[1] {
-                    acks.sequences[0] = acks.sequences[0].max(sequence);
-                    acks.sequences.sort_unstable();
-                }
-                (acks.subscriber, acks.event_id) = (subscriber, acks.event_id.max(event_id));
-                self.acks.set_unsaved(&mut self.table.entries[key], true);
+                self.defer_ack(subscriber, key, (sequence, event_id));
                 return self.mark_changed(key);
             }
         };
         self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
+    }
+
+    /// Keeps an ack for [`Self::verify_acks`].
+    pub(super) fn defer_ack(&mut self, subscriber: SubscriberId, key: Key, (sequence, event_id): (Sequence, EventId)) {
+        let acks = self.acks.unverified.entry(key).or_default();
+        if sequence != acks.sequences[1] {
+            acks.sequences[0] = acks.sequences[0].max(sequence);
+            acks.sequences.sort_unstable();
+        }
+        (acks.subscriber, acks.event_id) = (subscriber, acks.event_id.max(event_id));
+        self.acks.set_unsaved(&mut self.table.entries[key], true);
     }
 
     /// Records an ack call that the shard has replicated.

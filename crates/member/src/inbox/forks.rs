@@ -51,6 +51,7 @@ impl Inbox {
         let missed_version = self.history.follow_directory(context.directory);
         let version = if is_first_generation { self.history.fork_version } else { missed_version };
         self.fetches.cancel_all();
+        self.named.is_history_changed = true;
         self.forks.claimed_calls.clear();
         if version.is_some() {
             (self.buffers, self.forks.proof_deadline) = (Default::default(), context.now + PROOF_TIMEOUT);
@@ -145,7 +146,8 @@ impl Inbox {
     pub(super) fn find_fork_version(&self, key: Key) -> Option<DirectoryVersion> {
         let fields = self.table.entries[key].get_rare_fields();
         // A claim can outlast the `fork_version` that it was made under. No fork point follows the highest version.
-        fields.unchecked_version.or(fields.claim.map(|_| self.history.fork_version.unwrap_or(DirectoryVersion::MAX)))
+        let claim_version = fields.claim.map(|_| self.history.fork_version.unwrap_or(DirectoryVersion::MAX));
+        fields.unchecked_version.or(fields.named_version).or(claim_version)
     }
 
     /// Handles the answer for [`Self::find_fork_version`], before its `status` is applied.
@@ -175,6 +177,8 @@ impl Inbox {
             if was_member && status.intervals.is_empty() && self.history.may_have_lost(0) {
                 self.absence.raise_notice(context.now);
             }
+        } else if fields.named_version.is_some() {
+            self.resolve_named_claims(key, fork_point, status.acknowledged.sequence);
         } else if let Some((sequence, worker)) = fields.claim {
             let after = fork_point.sequence.max(membership.get_delivered_sequence()).max(status.acknowledged.sequence);
             let exists = sequence <= last_sequence;

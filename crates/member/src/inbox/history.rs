@@ -6,7 +6,7 @@
 
 use listcast_directory::Directory;
 use listcast_group::delivery::GenerationTag;
-use listcast_group::{GroupName, Sequence};
+use listcast_group::{GroupName, HistoryId, Sequence};
 use listcast_wire::DirectoryVersion;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -32,6 +32,7 @@ pub(super) struct History {
     pub has_record_changed: bool,
     /// The last generations of the directory, and the index floor of its last restore.
     generation_ids: Vec<u64>,
+    pub id: Option<HistoryId>,
     pub generation_tag: GenerationTag,
     pub index_floor: u64,
     /// Whether `record` names an earlier history than the directory.
@@ -67,6 +68,7 @@ impl History {
         let previous_ids = std::mem::replace(&mut self.generation_ids, directory.list_recent_generation_ids());
         self.generation_tag = directory.last_generation_id().map(GenerationTag::from_id).unwrap_or_default();
         self.index_floor = directory.get_index_floor();
+        self.id = directory.first_generation_id().map(|first_id| HistoryId::new(first_id, &self.generation_ids));
         let fork_version = directory.find_fork_version(&self.record.generation_ids);
         if fork_version.is_some() || !(self.is_undone || self.is_restored) {
             (self.fork_version, self.is_undone) = (fork_version, self.record.is_undone);

@@ -42,6 +42,8 @@ pub(super) struct RareFields {
     pub delivered_sequence: Sequence,
     /// The first version of a generation in which the positions and the status have yet to be checked.
     pub unchecked_version: Option<DirectoryVersion>,
+    /// The version whose fork point a position with a named history waits for.
+    pub named_version: Option<DirectoryVersion>,
     /// The highest position of the application that waits for its fork point, and the shared subscriber that gave it.
     pub claim: Option<(Sequence, Option<SubscriberId>)>,
     /// The application has the sequences after the first and up to the second from a lost history. The messages that now
@@ -161,7 +163,8 @@ impl Membership {
     }
 
     pub fn awaits_fork_point(&self) -> bool {
-        self.is_unchecked() || self.get_rare_fields().claim.is_some()
+        self.is_unchecked()
+            || self.rare_fields.as_ref().is_some_and(|fields| fields.claim.is_some() || fields.named_version.is_some())
     }
 
     /// Returns whether the application may rely on a position of an earlier history.
@@ -194,6 +197,16 @@ impl Membership {
     pub fn extend_reused_range(&mut self, after: Sequence, through: Sequence) {
         let (old_after, old_through) = self.get_reused_range().unwrap_or((after, through));
         self.update_rare_fields(|fields| fields.reused_range = Some((after.min(old_after), through.max(old_through))));
+    }
+
+    /// Records that a client has read the sequences after `after` and up to `through` in a lost history. That an earlier
+    /// subscription was given their present messages then no longer lets an ack cover them.
+    pub fn add_undone_range(&mut self, after: Sequence, through: Sequence) {
+        self.extend_reused_range(after, through);
+        self.update_rare_fields(|fields| {
+            fields.delivered_sequence = fields.delivered_sequence.min(after);
+            fields.claim.take_if(|(sequence, _)| (after + 1..=through).contains(sequence));
+        });
     }
 
     /// Forgets the reused range of an ended membership if the name's sequences have skipped past it to `index_floor`.

@@ -10,6 +10,7 @@ mod forks;
 mod history;
 mod idleness;
 mod membership;
+mod named_positions;
 mod reports;
 mod table;
 
@@ -89,6 +90,7 @@ pub(crate) struct Inbox {
     pub notices: VecDeque<Notice>,
     history: history::History,
     forks: forks::ForkChecks,
+    named: named_positions::NamedPositions,
     rng: SmallRng,
 }
 
@@ -117,6 +119,7 @@ impl Inbox {
             notices: VecDeque::new(),
             history: Default::default(),
             forks: Default::default(),
+            named: Default::default(),
             rng,
         }
     }
@@ -354,6 +357,9 @@ impl Inbox {
         self.confirm_late_acks(context.now);
         if self.acks.is_flushing() {
             self.advance_flushes(context);
+        }
+        if self.named.has_output() {
+            self.write_history_items(sink);
         }
         if !self.changed.is_empty() || !self.blocked.is_empty() {
             self.deliver_events(context, outbox, sink);

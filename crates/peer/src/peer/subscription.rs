@@ -2,10 +2,16 @@
 
 use super::Peer;
 use super::application::get_serving_context;
-use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Sequence, SubscribeOptions, SubscriberId};
+use listcast_group::{
+    ErrorCode, EventId, GroupName, HistoryId, HistoryPosition, OperationError, Sequence, SubscribeOptions, SubscriberId,
+};
 use listcast_member::{AbsenceState, DeliveryRecord, Notice};
 use listcast_wire::Time;
 use std::time::Duration;
+
+fn create_admission_error() -> OperationError {
+    OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet")
+}
 
 impl Peer {
     /// Starts a subscription. An existing one is ended if `options.takeover` is set, and is an error otherwise.
@@ -27,6 +33,23 @@ impl Peer {
     /// Takes the last sequences that a shared subscriber has read, so that a restore cannot make it drop other messages.
     pub fn claim_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
         self.member.claim_read_positions(worker, positions);
+    }
+
+    /// Returns the ID of the history whose events are being delivered.
+    pub fn get_history_id(&self) -> Result<HistoryId, OperationError> {
+        self.member.get_history_id().ok_or_else(create_admission_error)
+    }
+
+    /// See [`listcast_member::Member::claim_named_position`].
+    pub fn claim_named_position(
+        &mut self,
+        now: Time,
+        subscriber: SubscriberId,
+        position: HistoryPosition,
+        is_ack: bool,
+    ) -> Result<(), OperationError> {
+        let context = self.cluster.get_context(now).ok_or_else(create_admission_error)?;
+        self.member.claim_named_position(&context, subscriber, position, is_ack)
     }
 
     /// Starts from the `record` of an earlier run. Must precede the first input.
@@ -93,7 +116,7 @@ impl Peer {
         match self.cluster.get_context(now) {
             Some(context) => self.member.ack(&context, subscriber, group.as_str(), sequence, event_id),
             None => {
-                let error = OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet");
+                let error = create_admission_error();
                 self.notices.push_back(Notice::AckRefused { subscriber, group: group.clone(), sequence, error });
             }
         }
@@ -104,7 +127,7 @@ impl Peer {
         match self.cluster.get_context(now) {
             Some(context) => self.member.flush_acks(&context, token, timeout),
             None => {
-                let result = Err(OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet"));
+                let result = Err(create_admission_error());
                 self.notices.push_back(Notice::AcksFlushed { token, result });
             }
         }

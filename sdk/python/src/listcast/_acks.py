@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from ._connection import Connection
 from ._errors import RefusedError
-from ._frames import ErrorFrame, encode_command
+from ._frames import ErrorFrame, ForkPoint, encode_command
 
 MAX_ACK_REQUESTS = 1024
 RETRYABLE_CODES = frozenset(["unavailable", "overloaded"])
@@ -17,6 +17,7 @@ LOGGER = logging.getLogger("listcast")
 class Ack:
     sequence: int = 0
     event_id: int = 0
+    history_id: str | None = None
     # The number of `flush_acks` commands that were written before it.
     flush_count: int = 0
 
@@ -32,6 +33,8 @@ class AckTable:
         # The first refusal of an ack.
         self.error: RefusedError | None = None
         self.is_flush_due = False
+        # The history of the current connection.
+        self.history_id: str | None = None
         self._ids = ids
         self._acks: dict[str, Ack] = {}
         self._unsent_groups: set[str] = set()
@@ -48,13 +51,24 @@ class AckTable:
     def is_empty(self) -> bool:
         return not self._acks and not self.has_requests
 
-    def record_ack(self, group: str, sequence: int, event_id: int = 0) -> None:
+    def record_ack(self, group: str, sequence: int, event_id: int = 0, history_id: str | None = None) -> None:
         if (ack := self._acks.get(group)) is None:
             ack = self._acks[group] = Ack()
         elif sequence <= ack.sequence and event_id <= ack.event_id:
             return
         ack.sequence, ack.event_id = max(sequence, ack.sequence), max(event_id, ack.event_id)
+        ack.history_id = history_id or ack.history_id
         self._unsent_groups.add(group)
+
+    def is_earlier_history(self, history_id: str | None) -> bool:
+        """Returns whether a position of `history_id` has to name it on the current connection."""
+        return history_id != self.history_id and None not in (history_id, self.history_id)
+
+    def apply_fork_point(self, fork_point: ForkPoint) -> None:
+        """Limits an ack as the node has limited it."""
+        if (ack := self._acks.get(fork_point.group)) is not None and ack.history_id == fork_point.history_id:
+            ack.sequence, ack.event_id = min(ack.sequence, fork_point.sequence), min(ack.event_id, fork_point.event_id)
+            ack.history_id = self.history_id
 
     def record_request(self, group: str, sequence: int) -> None:
         if sequence > self._unsent_requests.get(group, 0):
@@ -65,6 +79,7 @@ class AckTable:
         self._unsent_groups.discard(group)
 
     def handle_disconnect(self) -> None:
+        self.history_id = None
         self._unsent_groups = set(self._acks)
         while self._requests:
             self.record_request(*self._requests.popitem()[1])
@@ -76,6 +91,8 @@ class AckTable:
             ack = self._acks[group := self._unsent_groups.pop()]
             ack.flush_count = self._flush_count
             command = {"op": "ack", "group": group, "sequence": ack.sequence, "event_id": ack.event_id}
+            if self.is_earlier_history(ack.history_id):
+                command["history_id"] = ack.history_id
             connection.write_frame(encode_command(command))
             # The ack of `long_absence` is never repeated, because it could confirm a later notice.
             if ack.sequence == ack.event_id == 0:

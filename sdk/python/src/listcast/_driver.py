@@ -14,7 +14,7 @@ from ._calls import Call, CallKind, CallTable
 from ._clock import CLOCK_ID
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
-from ._frames import ErrorFrame, Release, ResultFrame, decode_frame, decode_scalar_result, encode_command
+from ._frames import ErrorFrame, ForkPoint, Release, ResultFrame, decode_frame, decode_scalar_result, encode_command
 from ._future import OperationFuture, Result
 from ._handshake import open_next_connection
 from ._inbox import Inbox
@@ -23,6 +23,7 @@ from ._progress import GroupProgress
 from ._types import ConnectionState, StateListener
 
 PROBE_ID = 1
+HISTORY_COMMAND_ID = CLOCK_ID + 1
 # The delay before an admission probe or an ack that the node has refused is repeated.
 RETRY_DELAY = 0.05
 # A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
@@ -43,7 +44,7 @@ class Driver:
         self._target = target
         self.limits = limits
         self._listener = listener
-        self._ids = itertools.count(max(PROBE_ID, CLOCK_ID) + 1)
+        self._ids = itertools.count(HISTORY_COMMAND_ID + 1)
         self._calls = CallTable(limits, self.schedule_flush)
         self._acks = AckTable(self._ids)
         self._connection: Connection | None = connection
@@ -51,6 +52,8 @@ class Driver:
         self._inbox: Inbox | None = None
         # The first session that the node issued, as JSON. It outlives connections and restarts of the node.
         self._session: bytes | None = None
+        # Why the last `history` command was refused. The node may have been admitted only after it.
+        self._history_error: ErrorFrame | None = None
         self._is_flush_scheduled = False
         self._is_ack_scheduled = False
         self._is_probe_due = True
@@ -216,18 +219,24 @@ class Driver:
         if (inbox := self._inbox) is None or (progress := inbox.acked_groups.get(group)) is None:
             return False
         if not 0 < last_sequence <= progress.verified_sequence:
-            return False
+            if not 0 < last_sequence <= progress.undone_sequence:
+                return False
+            # The handler has run through a restore that has undone its message.
+            if (last_sequence := progress.verified_sequence) < max(first_sequence, 1):
+                return True
         if progress.mark_processed(first_sequence, last_sequence):
             # The node refuses an ack without an ID beyond the messages that it has received.
-            self._acks.record_ack(group, min(progress.processed_sequence, progress.verified_sequence))
+            sequence = min(progress.processed_sequence, progress.verified_sequence)
+            self._acks.record_ack(group, sequence, 0, progress.history_id)
             self.start_ack_timer()
         self._advance_handover(inbox, group, progress)
         return True
 
     def _apply_event_ack(self, group: str, event_id: int) -> None:
-        self._acks.record_ack(group, 0, event_id)
+        progress = inbox.acked_groups.get(group) if (inbox := self._inbox) else None
+        self._acks.record_ack(group, 0, event_id, progress.history_id if progress and event_id else None)
         self.start_ack_timer()
-        if (inbox := self._inbox) is not None and (progress := inbox.acked_groups.get(group)) is not None:
+        if inbox is not None and progress is not None:
             progress.has_unprocessed_event &= event_id < progress.event_id
             self._advance_handover(inbox, group, progress)
 
@@ -243,6 +252,8 @@ class Driver:
         progress = inbox.groups[group] if inbox.has_started else inbox.acked_groups.get(group)
         if progress is not None and sequence > progress.processed_sequence:
             progress.mark_processed(0, sequence)
+            if sequence >= progress.verified_sequence:
+                progress.history_id = self._acks.history_id
             self._mark_delivered(group, 0, min(sequence, progress.verified_sequence))
 
     def _reset_ack_wait(self) -> None:
@@ -336,6 +347,7 @@ class Driver:
             self._is_probe_due = False
             # Its answer precedes that of the probe, and so any change.
             self._calls.clock.request_sample(self.loop.time(), connection)
+            connection.write_frame(encode_command({"op": "history", "id": HISTORY_COMMAND_ID}))
             connection.write_frame(encode_command({"op": "session", "id": PROBE_ID}))
         # Each connection first waits for admission. Otherwise the node could refuse one call and accept the next.
         if self.state != "connected":
@@ -402,9 +414,11 @@ class Driver:
         if self._is_finished or frame is None:
             return
         if not isinstance(frame, (ResultFrame, ErrorFrame)):
-            if self._inbox is None:
+            if isinstance(frame, ForkPoint):
+                self._apply_fork_point(frame)
+            elif self._inbox is None:
                 return
-            if isinstance(frame, Release):
+            elif isinstance(frame, Release):
                 self._inbox.begin_release(frame.group)
                 # The timer starts the timeouts, in one pass for many releases.
                 self._start_handover_timer(self._inbox, 0)
@@ -418,6 +432,8 @@ class Driver:
                 self._acks.handle_refusal(error)
         elif frame.id == PROBE_ID:
             self._handle_probe_answer(text, error)
+        elif frame.id == HISTORY_COMMAND_ID:
+            self._handle_history_answer(text, error)
         elif frame.id == CLOCK_ID:
             self._calls.clock.handle_answer(self.loop.time(), None if error else decode_scalar_result(text).clock_us)
         elif self._inbox is not None and frame.id == self._inbox.command_id:
@@ -435,7 +451,23 @@ class Driver:
         if self._refusal is not None or self._calls.has_unsent_calls:
             self.schedule_flush()
 
+    def _apply_fork_point(self, fork_point: ForkPoint) -> None:
+        self._acks.apply_fork_point(fork_point)
+        if (inbox := self._inbox) is not None and (progress := inbox.acked_groups.get(fork_point.group)) is not None:
+            progress.apply_fork_point(fork_point, self._acks.history_id)
+            self._advance_handover(inbox, fork_point.group, progress)
+
+    def _handle_history_answer(self, text: bytes, error: ErrorFrame | None) -> None:
+        if error is None:
+            self._acks.history_id = decode_scalar_result(text).history_id
+        elif self._acks.history_id is not None and self._connection is not None:
+            # The history has ended. The next connection has the positions checked.
+            self._connection.abort(error.message)
+        elif error.code == "unavailable":
+            self._history_error = error
+
     def _handle_probe_answer(self, text: bytes, error: ErrorFrame | None) -> None:
+        error, self._history_error = error or self._history_error, None
         if error is not None:
             self._set_state("connecting", error.message)
             self.loop.call_later(RETRY_DELAY, self._handle_probe_timer, self._connection)

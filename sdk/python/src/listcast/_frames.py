@@ -39,6 +39,15 @@ class Release(Struct, tag="release"):
     group: str
 
 
+class ForkPoint(Struct, tag="fork_point"):
+    """The last position of the earlier history `history_id` that still holds."""
+
+    group: str
+    sequence: int
+    event_id: int
+    history_id: str
+
+
 class FrameType(Struct):
     type: str
 
@@ -52,10 +61,13 @@ class ScalarResult(Struct, gc=False):
     session: str = ""
     cluster_id: str = ""
     clock_us: int | None = None
+    history_id: str | None = None
 
 
-FRAME_TYPES = frozenset(["result", "error", "message", "gap", "joined", "left", "left_confirmed", "release"])
-Frame = Event | LeftConfirmed | Release | ResultFrame | ErrorFrame
+FRAME_TYPES = frozenset(
+    ["result", "error", "message", "gap", "joined", "left", "left_confirmed", "release", "fork_point"]
+)
+Frame = Event | LeftConfirmed | Release | ForkPoint | ResultFrame | ErrorFrame
 FRAME_DECODER: json.Decoder[Frame] = json.Decoder(Frame)
 
 decode_scalar_result = json.Decoder(ScalarResult).decode

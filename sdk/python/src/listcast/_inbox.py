@@ -66,6 +66,8 @@ class Inbox:
         self._is_resubscribe_due = False
         # Bounded by the window plus one batch of the node.
         self._events: deque[Event | LeftConfirmed] = deque()
+        # The history of those events.
+        self._history_id: str | None = None
         self._consumed_bytes = 0
         self._changed = asyncio.Event()
         for group in previous.draining_groups if previous and self._is_shared else ():
@@ -194,19 +196,16 @@ class Inbox:
         # A group that the node no longer had with this subscriber comes without a release.
         if progress.is_inherited:
             progress = self.groups[event.group] = GroupProgress()
+        progress.history_id = self._history_id
         if isinstance(event, (Message, Gap)):
             first_sequence, last_sequence = (
                 (event.first_sequence, event.last_sequence)
                 if isinstance(event, Gap)
                 else (event.sequence, event.sequence)
             )
-            # After a restore, other messages may have had the sequences that the application has read.
-            is_new_loss = isinstance(event, Gap) and event.reason == "lost" and last_sequence != progress.lost_sequence
-            if is_new_loss:
-                progress.lost_sequence = last_sequence
             # After a reconnect, a shared subscription resumes behind the acks.
             if self._is_shared and last_sequence <= progress.verified_sequence:
-                return event if is_new_loss else None
+                return None
             progress.record_delivery(first_sequence, last_sequence)
             if isinstance(event, Gap) and event.reason == "acknowledged":
                 progress.mark_processed(first_sequence, last_sequence)
@@ -220,7 +219,7 @@ class Inbox:
             return None
         progress.event_id, progress.has_unprocessed_event = event.event_id, not self._acks_membership_events
         if self._acks_membership_events:
-            self._acks.record_ack(event.group, 0, event.event_id)
+            self._acks.record_ack(event.group, 0, event.event_id, self._history_id)
         return event
 
     def _drop_discarded_events(self) -> None:
@@ -239,9 +238,22 @@ class Inbox:
                 del self.groups[group]
                 connection.write_frame(encode_command({"op": "release", "group": group}))
 
+    def _write_positions(self, connection: Connection) -> None:
+        """Has the positions of earlier histories checked. A fork point answers each, before its group's events."""
+        self._history_id = self._acks.history_id
+        for group, progress in self.groups.items():
+            positions = [(progress.verified_sequence, progress.event_id, progress.history_id)]
+            if progress.undone_sequence > progress.verified_sequence:
+                positions.append((progress.undone_sequence, 0, progress.undone_history_id))
+            for sequence, event_id, history_id in positions:
+                if self._acks.is_earlier_history(history_id):
+                    fields = {"group": group, "sequence": sequence, "event_id": event_id, "history_id": history_id}
+                    connection.write_frame(encode_command({"op": "position", **fields}))
+
     def _write_subscribe(self, connection: Connection) -> None:
         # The node repeats the buffered events of groups: the cursors cover only what the application has received.
         self._discard_group_events()
+        self._write_positions(connection)
         self._phase = "requested"
         self.has_requested_takeover |= bool(self._options.get("takeover"))
         # Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.

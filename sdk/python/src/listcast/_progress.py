@@ -3,6 +3,8 @@
 import heapq
 from dataclasses import dataclass
 
+from ._frames import ForkPoint
+
 
 @dataclass(slots=True)
 class GroupProgress:
@@ -12,8 +14,11 @@ class GroupProgress:
     event_id: int = 0
     # The highest sequence that an event has shown to exist.
     verified_sequence: int = 0
-    # The end of the last `lost` gap that it has read.
-    lost_sequence: int = 0
+    # The history of the events that it has read.
+    history_id: str | None = None
+    # The last sequence that it has read in a history which a restore has undone, and that history.
+    undone_sequence: int = 0
+    undone_history_id: str | None = None
     # No delivered message up to this sequence is unprocessed.
     processed_sequence: int = 0
     # Whether the last event that it has read is a membership event, and is unacknowledged.
@@ -28,6 +33,22 @@ class GroupProgress:
     @property
     def is_processed(self) -> bool:
         return self.processed_sequence >= self.verified_sequence and not self.has_unprocessed_event
+
+    def apply_fork_point(self, fork_point: ForkPoint, history_id: str | None) -> None:
+        """Moves from the history of `fork_point` to `history_id`, and forgets the events that followed that point."""
+        if self.history_id != fork_point.history_id:
+            return
+        self.history_id, sequence = history_id, fork_point.sequence
+        if self.verified_sequence > sequence:
+            if self.verified_sequence > self.undone_sequence:
+                self.undone_sequence, self.undone_history_id = self.verified_sequence, fork_point.history_id
+            self.cursor = self.verified_sequence = sequence
+            self._ranges = sorted(
+                (first, min(last, sequence)) for first, last in self._ranges or () if first <= sequence
+            )
+        self.processed_sequence = min(self.processed_sequence, sequence)
+        self.has_unprocessed_event &= self.event_id <= fork_point.event_id
+        self.event_id = min(self.event_id, fork_point.event_id)
 
     def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
         if first_sequence > self.verified_sequence + 1:

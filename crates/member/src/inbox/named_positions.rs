@@ -1,0 +1,119 @@
+//! Checks the positions whose history a client has named. Unlike a bare cursor, such a position is exact without any
+//! record of this peer: it is undone if and only if it is beyond the fork point of that history.
+
+use super::Inbox;
+use super::table::Key;
+use listcast_directory::Context;
+use listcast_group::{
+    ErrorCode, EventSink, HistoryId, HistoryPosition, OperationError, Position, Sequence, SubscriberId,
+};
+use listcast_wire::DirectoryVersion;
+use rustc_hash::FxHashMap;
+
+/// A position and an ack for each of the most groups that a subscription can have cursors for.
+const MAX_CLAIM_COUNT: usize = 1 << 23;
+
+struct NamedClaim {
+    subscriber: SubscriberId,
+    position: HistoryPosition,
+    is_ack: bool,
+    fork_version: DirectoryVersion,
+}
+
+#[derive(Default)]
+pub(super) struct NamedPositions {
+    /// The positions that wait for their fork points. The `named_version` of a membership is that of its first.
+    claims: FxHashMap<Key, Vec<NamedClaim>>,
+    claim_count: usize,
+    /// What the sink has to get before any further event.
+    fork_points: Vec<(SubscriberId, HistoryPosition)>,
+    pub is_history_changed: bool,
+}
+
+impl NamedPositions {
+    pub fn has_output(&self) -> bool {
+        self.is_history_changed || !self.fork_points.is_empty()
+    }
+}
+
+impl Inbox {
+    pub fn get_history_id(&self) -> Option<HistoryId> {
+        self.history.id.clone()
+    }
+
+    /// See [`crate::Member::claim_named_position`].
+    pub fn claim_named_position(
+        &mut self,
+        context: &Context,
+        subscriber: SubscriberId,
+        position: HistoryPosition,
+        is_ack: bool,
+    ) -> Result<(), OperationError> {
+        let generation_ids = position.history_id.get_generation_ids();
+        if generation_ids.first().copied() != context.directory.first_generation_id() {
+            let message = format!("the \"history_id\" for group {:?} belongs to another cluster", position.group);
+            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+        }
+        let Some(fork_version) = context.directory.find_fork_version(generation_ids) else {
+            if is_ack {
+                self.ack(context, subscriber, position.group.as_str(), (position.sequence, position.event_id));
+            }
+            return Ok(());
+        };
+        if self.named.claim_count >= MAX_CLAIM_COUNT {
+            let message = format!("{MAX_CLAIM_COUNT} positions of earlier histories wait for their shards");
+            return Err(OperationError::refused(ErrorCode::Overloaded, message));
+        }
+        let key = self.table.find_or_insert_key(&position.group);
+        if is_ack {
+            // A flush must wait for the check.
+            self.defer_ack(subscriber, key, (0, 0));
+        }
+        let claims = self.named.claims.entry(key).or_insert_with(|| {
+            self.table.entries[key].update_rare_fields(|fields| fields.named_version = Some(fork_version));
+            self.fetches.cancel_fetch(key);
+            Vec::with_capacity(2)
+        });
+        claims.push(NamedClaim { subscriber, position, is_ack, fork_version });
+        self.named.claim_count += 1;
+        self.mark_changed(key);
+        Ok(())
+    }
+
+    /// Takes the `fork_point` of the group's `named_version`. Its shard has the acks up to `saved_sequence`.
+    pub(super) fn resolve_named_claims(&mut self, key: Key, fork_point: Position, saved_sequence: Sequence) {
+        let mut claims = self.named.claims.remove(&key).unwrap_or_default();
+        let version = self.table.entries[key].get_rare_fields().named_version;
+        for claim in claims.extract_if(.., |claim| Some(claim.fork_version) == version) {
+            let (NamedClaim { subscriber, position, is_ack, .. }, Position { sequence, event_id }) =
+                (claim, fork_point);
+            self.named.claim_count -= 1;
+            if position.sequence > sequence.max(saved_sequence) {
+                self.table.entries[key].add_undone_range(sequence.max(saved_sequence), position.sequence);
+            }
+            if is_ack {
+                self.defer_ack(subscriber, key, (position.sequence.min(sequence), position.event_id.min(event_id)));
+            }
+            self.named.fork_points.push((subscriber, HistoryPosition { sequence, event_id, ..position }));
+        }
+        let next_version = claims.first().map(|claim| claim.fork_version);
+        self.table.entries[key].update_rare_fields(|fields| fields.named_version = next_version);
+        if !claims.is_empty() {
+            self.named.claims.insert(key, claims);
+        } else if self.named.claims.is_empty() {
+            self.named.claims = FxHashMap::default();
+        }
+    }
+
+    #[cold]
+    pub(super) fn write_history_items(&mut self, sink: &mut dyn EventSink) {
+        if std::mem::take(&mut self.named.is_history_changed)
+            && let Some(history_id) = &self.history.id
+        {
+            sink.set_history(history_id);
+        }
+        for (subscriber, fork_point) in std::mem::take(&mut self.named.fork_points) {
+            sink.push_fork_point(subscriber, fork_point);
+        }
+    }
+}

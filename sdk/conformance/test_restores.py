@@ -1,0 +1,147 @@
+"""A client that runs through a restore gets each later event or a gap, and one that runs through a restart no gap."""
+
+import shutil
+import signal
+
+import pytest
+
+from cluster import Cluster, wait_until
+from driver import get_result
+
+IS_SHARED = pytest.mark.parametrize("is_shared", [False, True])
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, 3) as cluster:
+        yield cluster
+
+
+def restart_nodes(nodes, change_directory=lambda _path: None):
+    for node in nodes:
+        node.stop()
+    for node in nodes:
+        change_directory(node.data_directory)
+        node.start_process()
+    for node in nodes:
+        node.wait_until_ready()
+
+
+def save_image(path):
+    shutil.copytree(path, path.with_suffix(".image"), ignore=shutil.ignore_patterns("*.sock"))
+
+
+def restore_image(path):
+    shutil.rmtree(path)
+    shutil.copytree(path.with_suffix(".image"), path)
+
+
+def send_messages(environment, count):
+    for _ in range(count):
+        environment.node.call_route("POST", f"/v1/groups/{environment.group}/messages?timeout_ms=50000", b"")
+
+
+def receive_events(client, last_sequence):
+    """Returns the events up to the message or the gap that ends at `last_sequence`."""
+    events = []
+    while not events or events[-1]["type"] == "left" or get_last_sequence(events[-1]) < last_sequence:
+        events += client.call("receive", count=1)
+    return events
+
+
+def get_last_sequence(event):
+    return event.get("sequence", event.get("last_sequence", 0))
+
+
+def describe_sequences(events):
+    """Returns each message's sequence, and a gap's reason for each of its sequences."""
+    descriptions = []
+    for event in events:
+        if event["type"] == "gap":
+            descriptions += [event["reason"]] * (event["last_sequence"] - event["first_sequence"] + 1)
+        else:
+            descriptions.append(event.get("sequence", event["type"]))
+    return descriptions
+
+
+def start_reader(environment, is_shared):
+    """Returns a client that has read the messages 1 to 5. The images of all nodes, its own too, have only the first."""
+    client = environment.connect_member()
+    send_messages(environment, 1)
+    restart_nodes([*environment.cluster.nodes, environment.node], save_image)
+    client.call("subscribe", shared=is_shared)
+    send_messages(environment, 4)
+    assert describe_sequences(receive_events(client, 5)) == ["joined", 1, 2, 3, 4, 5]
+    return client
+
+
+def restore_cluster(environment):
+    """Leaves the client disconnected."""
+    environment.proxy.is_accepting = False
+    restart_nodes([*environment.cluster.nodes, environment.node], restore_image)
+
+
+@IS_SHARED
+def test_reused_sequences_are_a_gap_although_another_subscriber_was_given_them(environment, is_shared):
+    client = start_reader(environment, is_shared)
+    client.call("ack", group=environment.group, sequence=5)
+    restore_cluster(environment)
+    send_messages(environment, 5)
+    other_client = environment.start_driver()
+    get_result(other_client.start_connect(address=environment.node.addresses["api"], token=environment.node.token))
+    other_client.call("subscribe")
+    assert describe_sequences(receive_events(other_client, 6)) == ["joined", 1, 2, 3, 4, 5, 6]
+    other_client.call("close")
+    environment.proxy.is_accepting = True
+    assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
+    wait_until(lambda: environment.get_cursor() > 0, "the ack of the restored message")
+    assert environment.get_cursor() == 1
+
+
+@IS_SHARED
+def test_ack_of_a_lost_history_covers_no_later_event(environment, is_shared):
+    client = start_reader(environment, is_shared)
+    client.call("ack", group=environment.group, sequence=5)
+    restore_cluster(environment)
+    send_messages(environment, 1)
+    environment.proxy.is_accepting = True
+    assert describe_sequences(receive_events(client, 2)) == ["lost"]
+    # The next process has no record of the reused sequences.
+    environment.node.stop(signal.SIGKILL)
+    environment.node.start()
+    send_messages(environment, 1)
+    assert set(describe_sequences(receive_events(client, 3))) == {"lost"}
+    client.call("ack_message", index=6)
+    wait_until(lambda: environment.get_cursor() >= 2, "the ack of the first gap")
+    assert environment.get_cursor() == 2, "an unprocessed gap was acknowledged"
+
+
+def test_membership_events_arrive_although_a_lost_history_had_their_ids(environment):
+    client = start_reader(environment, False)
+    for _ in range(20):
+        client.call("leave", group=environment.group)
+        client.call("join", group=environment.group)
+    client.call("receive", count=40)
+    restore_cluster(environment)
+    environment.proxy.is_accepting = True
+    for op in ("leave", "join"):
+        client.call(op, group=environment.group)
+    send_messages(environment, 5)
+    assert describe_sequences(receive_events(client, 6)) == ["left", "joined", *["lost"] * 4, 6]
+
+
+@IS_SHARED
+def test_restarts_of_the_cluster_give_no_gap_and_lose_no_ack(environment, is_shared):
+    client = start_reader(environment, is_shared)
+    # The client's connection outlasts the history for which it was opened.
+    restart_nodes(environment.cluster.nodes)
+    environment.node.wait_until_ready()
+    send_messages(environment, 2)
+    assert describe_sequences(receive_events(client, 7)) == [6, 7]
+    environment.proxy.is_accepting = False
+    restart_nodes([*environment.cluster.nodes, environment.node])
+    send_messages(environment, 2)
+    client.call("ack", group=environment.group, sequence=7)
+    environment.proxy.is_accepting = True
+    assert describe_sequences(receive_events(client, 9)) == [8, 9]
+    wait_until(lambda: environment.get_cursor() == 7, "the ack")
