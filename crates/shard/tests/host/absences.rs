@@ -2,7 +2,7 @@
 
 use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_report, create_send};
 use crate::lifetime::create_chat_without_rows;
-use crate::operations::{PERIOD, SECOND, create_absent_peer};
+use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack};
 use listcast_directory::{Change, PeerState};
 use listcast_group::delivery::Report;
 use listcast_group::protocol::{NoticeId, ToMember, ToShard};
@@ -83,6 +83,25 @@ fn dormant_member_gets_a_message_that_was_saved_before_the_primary_knew_of_its_r
     harness.announce_arrival(OFFLINE);
     let (status, sequences) = harness.fetch_backlog(OFFLINE, "chat");
     assert_eq!((status.expired_through, sequences), (2, vec![3]));
+}
+
+#[test]
+fn message_that_a_longer_period_retained_for_a_dormant_member_is_freed_with_its_last_recipient() {
+    let mut harness = create_chat(0, None);
+    harness.advance_time(10 * PERIOD);
+    set_retention(&mut harness, DAY);
+    harness.send_text("chat", "is owed to the dormant member");
+    let peers = Vec::from_iter((0..300).map(create_absent_peer).map(Some));
+    peers.iter().for_each(|&peer| _ = harness.call_group("chat", Operation::Join { peer }).unwrap());
+    harness.send_text("chat", "is owed to the former members too");
+    peers.iter().for_each(|&peer| _ = harness.call_group("chat", Operation::Leave { peer }).unwrap());
+    assert!(harness.host.statistics().archived_recipients > 256);
+    harness.restart_intact_host();
+    harness.announce_arrival(OFFLINE);
+    assert_eq!(harness.fetch_backlog(OFFLINE, "chat").1, [2, 3]);
+    harness.call_as_peer(OFFLINE, "chat", create_ack(3)).unwrap();
+    harness.advance_time(PERIOD);
+    assert_eq!(harness.host.statistics().retained_messages, 1);
 }
 
 #[test]

@@ -128,7 +128,8 @@ impl Group {
         let recent_range = extras.recent_after.map(|after| (after.saturating_add(1), Sequence::MAX));
         let held_ranges = extras.hold.iter().map(Hold::get_range).flat_map(|(first, last)| {
             let owed = extras.held_ranges.iter().flat_map(RangeCounts::iter_union);
-            let ranges = owed.chain(extras.held_ranges.is_none().then_some((first, last)));
+            let resumed_range = extras.resumed_after.map(|after| (after.saturating_add(1), Sequence::MAX));
+            let ranges = owed.chain(resumed_range).chain(extras.held_ranges.is_none().then_some((first, last)));
             ranges.map(move |range| (range.0.max(first), range.1.min(last))).filter(|(first, last)| first <= last)
         });
         held_ranges.chain(recent_range)
@@ -165,9 +166,13 @@ impl Group {
             let (after, extras) = (self.last_sequence, self.extras.get_or_insert_default());
             let (member_count, progress_clock) = (extras.archived_member_count, extras.dormant_progress_clock.take());
             let empty = Hold { id: index, recipient_count: 0, after, last_sequence: 0, progress_clock };
-            let hold = extras.extend_hold(empty, [(after + 1, Sequence::MAX)].into_iter(), header);
-            hold.recipient_count = hold.recipient_count.saturating_add(member_count.into());
+            let hold = extras.extend_hold(empty, std::iter::empty(), header);
             hold.progress_clock = hold.progress_clock.max(progress_clock);
+            if header.is_upgraded() {
+                extras.resumed_after.get_or_insert(after);
+            } else {
+                hold.recipient_count = hold.recipient_count.saturating_add(member_count.into());
+            }
         } else if progress_clock.is_some() && header.is_upgraded() {
             self.extras.get_or_insert_default().recent_after.get_or_insert(self.last_sequence);
         }
@@ -249,7 +254,8 @@ impl Group {
                 hold.after = hold.after.max(through);
                 let dormant_clock = hold.progress_clock.take_if(|clock| *clock < dormant_before);
                 extras.dormant_progress_clock = extras.dormant_progress_clock.max(dormant_clock);
-                hold.progress_clock.is_none() && hold.after >= hold.last_sequence
+                extras.resumed_after.take_if(|_| hold.progress_clock.is_none());
+                hold.progress_clock.is_none() && (hold.after >= hold.last_sequence || hold.recipient_count == 0)
             });
         }
         self.release_recent_messages(header);
@@ -397,12 +403,12 @@ impl Group {
         let has_archived_member = extras.archived_member_count > 0;
         if !has_archived_member {
             (extras.page_count, extras.page_clock, extras.dormant_progress_clock) = (0, 0, None);
-            extras.recent_after = None;
+            (extras.recent_after, extras.resumed_after) = (None, None);
         }
         extras.hold.take_if(|hold| {
             hold.recipient_count = hold.recipient_count.saturating_sub((hold.id == hold_id).into());
             hold.progress_clock.take_if(|_| !has_archived_member);
-            hold.recipient_count == 0
+            hold.recipient_count == 0 && extras.resumed_after.is_none()
         });
     }
 }

@@ -81,6 +81,9 @@ struct Extras {
     has_only_own_periods: bool,
     /// The recipients in memory that have reported an unacknowledged message.
     idle_peers: BTreeMap<PeerId, idleness::Idleness>,
+    /// `hold` also retains the messages after this one, for members whose dormancy a longer period has ended. Their rows
+    /// do not name the hold, so neither its count nor `held_ranges` includes them.
+    resumed_after: Option<Sequence>,
 }
 
 /// What a group adds to its shard's totals.
