@@ -38,8 +38,10 @@ pub enum FaultKind {
     Delay,
     /// A lasting change of the MTU, with silent drops.
     Mtu,
-    /// A slow, full or stalled disk.
+    /// A disk that is slow, small or full for a while, or whose reads or writes fail or stall.
     DegradedDisk,
+    /// The disks have different capacities, until every backlog is delivered.
+    UnequalDisks,
     /// New peers join, which moves and splits shards.
     Growth,
     /// Flipped bits in the files of every peer, running or not.
@@ -264,6 +266,10 @@ impl RunConfiguration {
         if tolerates_data_loss && !configuration.overlaps_destructive_faults {
             let kinds = [FaultKind::OldImage, FaultKind::LostHistory].into_iter();
             configuration.fault_kinds.extend(kinds.filter(|_| random.random_bool(0.2)));
+        }
+        // A destructive fault waits for every replica, for which a small disk may have no room.
+        if !configuration.fault_kinds.iter().any(|kind| kind.is_destructive()) && random.random_bool(0.5) {
+            configuration.fault_kinds.push(FaultKind::UnequalDisks);
         }
         configuration
     }

@@ -7,8 +7,8 @@ use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, Response};
 use listcast_peer::ClusterStatus;
 
 use crate::check::{Promise, Violation, check_history, get_added_peers, get_group_retention};
-use crate::history::{Action, CallResult, GroupNumber, PeerNumber, Stamp};
-use crate::{RunConfiguration, Simulation};
+use crate::history::{Action, CallResult, GroupNumber, Observation, PeerNumber, Stamp, SubscriberRecord};
+use crate::{Fault, RunConfiguration, Simulation};
 
 /// The simulated time that a fault-free cluster gets to restore its replicas, and again to drain its backlogs.
 pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -16,6 +16,11 @@ pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A failure may go undetected for a moment, so a cluster counts as healthy only on consecutive answers.
 const HEALTHY_ANSWER_COUNT: usize = 3;
 const STATUS_INTERVAL: Duration = Duration::from_millis(400);
+/// The time within which a healthy cluster delivers the `long_absence` of an earlier drop.
+const NOTICE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(35);
+/// A shard has dropped an ended membership after this many retention periods.
+const MAX_DROP_PERIOD_COUNT: u32 = 9;
+const UNLIMITED_QUOTA_BYTES: u64 = 1 << 50;
 
 impl Simulation {
     /// Asks the controllers through `peer`, and returns whether that peer runs.
@@ -90,17 +95,55 @@ impl Simulation {
         self.check_service()
     }
 
-    /// Demands that a healthy cluster ends every call, serves new ones, and delivers everything that it owes.
-    pub(crate) fn check_service(&mut self) -> Result<(), Violation> {
+    fn wait_for_results(&mut self) -> Result<(), Violation> {
         let are_calls_closed =
             |simulation: &Self| !simulation.cluster.machines.iter().any(|machine| machine.client.has_open_calls());
         if !self.wait_until(CONVERGENCE_TIMEOUT, are_calls_closed)? {
             return Promise::CallsEnd.fail(format!("calls are open after {CONVERGENCE_TIMEOUT:?} without faults"));
         }
+        Ok(())
+    }
+
+    fn list_groups(&self) -> BTreeSet<GroupNumber> {
+        self.history.calls.iter().map(|call| call.group).collect()
+    }
+
+    /// Demands that every backlog is delivered and freed however full the disks are, and then removes their quotas.
+    pub(crate) fn check_deliveries_within_quotas(&mut self) -> Result<(), Violation> {
+        self.wait_for_results()?;
+        self.wait_for_deliveries(&self.list_groups())?;
+        let peers = self.cluster.list_current_peers();
+        peers.into_iter().try_for_each(|peer| self.apply_fault(Fault::SetQuota(peer, UNLIMITED_QUOTA_BYTES)))
+    }
+
+    /// Demands that a healthy cluster ends every call, serves new ones, and delivers everything that it owes.
+    pub(crate) fn check_service(&mut self) -> Result<(), Violation> {
+        self.wait_for_results()?;
         self.check_retention_applied()?;
-        let groups: BTreeSet<GroupNumber> = self.history.calls.iter().map(|call| call.group).collect();
+        let groups = self.list_groups();
         // A new group, because a send to an old one would repair a notification that the cluster has forgotten.
         self.probe_new_group(groups.last().map_or(0, |group| group + 1).max(self.cluster.configuration.group_count))?;
+        self.wait_for_deliveries(&groups)
+    }
+
+    /// Fails if a peer that has confirmed every event gets `long_absence` when the last leaves become old enough for it.
+    pub(crate) fn check_no_later_absence(&mut self) -> Result<(), Violation> {
+        let retention = self.find_newest_directory().map(|directory| directory.settings().retention);
+        let Some(period) = retention.filter(|&period| period < RunConfiguration::LONG_RETENTION) else { return Ok(()) };
+        self.advance_time(NOTICE_DELIVERY_TIMEOUT)?;
+        let record_count = self.history.records.len();
+        self.advance_time(period * MAX_DROP_PERIOD_COUNT)?;
+        let is_needless = |record: &&SubscriberRecord| {
+            record.observation == Observation::LongAbsence
+                && self.cluster.machines[record.peer].subscriber.confirms_absences()
+        };
+        match self.history.records[record_count..].iter().find(is_needless) {
+            Some(record) => Promise::NoticeOnlyIfAbsent.fail(format!("every event was confirmed before {record:?}")),
+            None => Ok(()),
+        }
+    }
+
+    fn wait_for_deliveries(&mut self, groups: &BTreeSet<GroupNumber>) -> Result<(), Violation> {
         let start = self.cluster.now;
         loop {
             let elapsed = self.cluster.now - start;

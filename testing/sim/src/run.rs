@@ -76,10 +76,16 @@ fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
     let result = Injector::inject_faults(simulation, images).and_then(|is_recoverable| {
         simulation.heal_faults()?;
         simulation.stop_workload();
+        if simulation.cluster.configuration.fault_kinds.contains(&FaultKind::UnequalDisks) {
+            simulation.check_deliveries_within_quotas()?;
+        }
         match simulation.wait_until_healthy() {
             Err(violation) if !is_recoverable && violation.promise == Promise::Progress => Ok(false),
             // A cluster that calls itself healthy must have everything, whatever the faults were.
-            result => result.and_then(|()| simulation.check_service()).map(|()| true),
+            result => result
+                .and_then(|()| simulation.check_service())
+                .and_then(|()| simulation.check_no_later_absence())
+                .map(|()| true),
         }
     });
     if result != Ok(true) {

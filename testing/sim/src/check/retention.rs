@@ -66,23 +66,23 @@ fn list_retention_settings(
     settings
 }
 
-/// Returns the longest intervals before `record` in which its peer has made no provable progress. A confirmed
+/// Returns the longest intervals before `limit` in which the peer has made no provable progress. A confirmed
 /// ack above all earlier ones proves progress.
-fn list_idle_intervals(history: &PeerHistory, record: &SubscriberRecord, mut idle_since: Time) -> Vec<(Time, Time)> {
+fn list_idle_intervals(history: &PeerHistory, limit: Stamp, mut idle_since: Time) -> Vec<(Time, Time)> {
     let mut intervals = Vec::new();
     for (start, end, sequence) in history.iter_confirmed_acks() {
-        if end < record.stamp && sequence > get_declared_sequence(history, start, end) {
+        if end < limit && sequence > get_declared_sequence(history, start, end) {
             intervals.push((idle_since, end.time));
             idle_since = idle_since.max(start.time);
         }
     }
-    intervals.push((idle_since, record.stamp.time));
+    intervals.push((idle_since, limit.time));
     intervals
 }
 
-/// Returns whether the message `sequence` can have expired for the peer of `record`: it was a retention period old
+/// Returns whether the message `sequence` can have expired for `receiver` by `limit`: it was a retention period old
 /// after a period without progress, or the peer was dormant.
-fn may_have_expired(receiver: &Receiver, log: &GroupLog, sequence: Sequence, record: &SubscriberRecord) -> bool {
+fn may_have_expired(receiver: &Receiver, log: &GroupLog, sequence: Sequence, limit: Stamp) -> bool {
     let calls = receiver.group_calls;
     // A message takes effect after the start of every send with a lower or equal sequence.
     let earlier_sends = calls.iter().filter(|call| {
@@ -92,7 +92,7 @@ fn may_have_expired(receiver: &Receiver, log: &GroupLog, sequence: Sequence, rec
     let send_time = earlier_sends.map(|call| call.get_start().time).max().unwrap_or(Time(0));
     let first_send = calls.iter().find(|call| call.get_message().is_some());
     let idle_intervals =
-        list_idle_intervals(&receiver.own, record, first_send.map_or(Time(0), |call| call.get_start().time));
+        list_idle_intervals(&receiver.own, limit, first_send.map_or(Time(0), |call| call.get_start().time));
     list_retention_settings(receiver.history, calls, sequence, send_time).iter().any(|setting| {
         idle_intervals.iter().filter(|&&(_, end)| send_time <= end).any(|&(start, end)| {
             let end = end.min(setting.end);
@@ -112,12 +112,23 @@ fn may_be_creator(calls: &[&Call], peer: PeerNumber, sequence: Sequence) -> bool
         .any(|call| call.peer == peer && get_first_sequence(call).is_none_or(|first| Some(first) == first_sequence))
 }
 
-/// Fails on a gap notice whose messages can neither have expired nor have been purged by someone with that right.
+/// Returns when an operator's purge, which spares no peer, had certainly dropped the message `sequence`.
+fn find_purge_end(calls: &[&Call], sequence: Sequence) -> Option<Stamp> {
+    let purges = calls.iter().filter(|call| call.action == Action::Purge { is_operator: true });
+    purges.filter(|call| get_last_sequence(call) >= Some(sequence)).filter_map(|call| call.get_end()).min()
+}
+
+/// Fails on a gap notice whose messages can neither have expired before a purge, nor have been purged by someone with
+/// that right.
 pub(super) fn check_gaps(receiver: &Receiver, log: &GroupLog) -> Result<(), Violation> {
     for record in &receiver.own.records {
-        let Observation::Gap { last_sequence, reason, .. } = record.observation else { continue };
-        let may_have_expired = || may_have_expired(receiver, log, last_sequence, record);
-        if reason == GapReason::Expired && !may_have_expired() {
+        let Observation::Gap { first_sequence, last_sequence, reason, .. } = record.observation else { continue };
+        let may_have_expired = |sequence| {
+            let limit =
+                find_purge_end(receiver.group_calls, sequence).map_or(record.stamp, |end| end.min(record.stamp));
+            may_have_expired(receiver, log, sequence, limit)
+        };
+        if reason == GapReason::Expired && !(first_sequence..=last_sequence).all(may_have_expired) {
             return Promise::GapOnlyIfExpired
                 .fail(format!("no retention period has passed without progress: {record:?}"));
         }

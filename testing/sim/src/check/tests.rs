@@ -433,6 +433,18 @@ fn new_group_of_a_name_neither_expires_nor_purges_what_the_deleted_one_owes() {
 }
 
 #[test]
+fn purged_message_does_not_expire_later() {
+    let (purge, response) = (Action::Purge { is_operator: true }, Response::Purged { last_sequence: 1 });
+    let mut builder = Builder::new();
+    builder.save_message(7, 1).deliver_message(&[0], 7, 1);
+    let mut late_purge = builder.clone();
+    late_purge.advance_time(RETENTION).acknowledge_call(2, purge.clone(), response.clone());
+    late_purge.deliver_gap(1, 1).assert_valid();
+    builder.acknowledge_call(2, purge, response).advance_time(RETENTION);
+    builder.deliver_gap(1, 1).assert_broken(Promise::GapOnlyIfExpired);
+}
+
+#[test]
 fn storage_full_needs_max_bytes_and_a_message() {
     let refusal = CallResult::Refused(ErrorCode::StorageFull);
     let mut builder = Builder::new();

@@ -14,24 +14,38 @@ use crate::{Fault, FaultKind, MachineImage, Partition, Simulation};
 /// The lost history uses groups from this number on, which no later call names.
 const FIRST_LOST_GROUP: usize = 1000;
 
+/// Returns an image of `peer`. Only without a restart does the cluster continue in the image's epochs.
+fn take_image(simulation: &mut Simulation, peer: PeerNumber) -> Result<MachineImage, Violation> {
+    if simulation.cluster.random.random() {
+        return Ok(simulation.copy_image(peer));
+    }
+    let image = simulation.capture_image(peer);
+    simulation.apply_fault(Fault::Start(peer)).map(|()| image)
+}
+
 impl<'a> Injector<'a> {
     /// Takes the image of the first node before the cluster has formed, if the run restores images.
     pub fn capture_early_image(simulation: &mut Simulation) -> Result<Vec<(PeerNumber, MachineImage)>, Violation> {
         if !simulation.cluster.configuration.fault_kinds.contains(&FaultKind::OldImage) {
             return Ok(Vec::new());
         }
-        let delay = Duration::from_millis(simulation.cluster.random.random_range(0..4u64).pow(4));
+        let mut delay = Duration::from_millis(simulation.cluster.random.random_range(0..4u64).pow(4));
+        // The shards and the second voter start within a few syncs of the second admission.
+        if simulation.cluster.random.random() {
+            let has_second_peer =
+                |simulation: &Simulation| simulation.find_newest_directory().is_some_and(|next| next.index_limit() > 1);
+            simulation.wait_until(CONVERGENCE_TIMEOUT, has_second_peer)?;
+            delay = simulation.cluster.configuration.sync_latency * simulation.cluster.random.random_range(0..16);
+        }
         simulation.advance_time(delay)?;
-        let image = simulation.capture_image(0);
-        simulation.apply_fault(Fault::Start(0)).map(|()| vec![(0, image)])
+        Ok(vec![(0, take_image(simulation, 0)?)])
     }
 
-    /// Restarts a random peer, and keeps its image.
+    /// Keeps the image of a random peer.
     pub(super) fn capture_image(&mut self) -> Result<(), Violation> {
         if self.kinds.contains(&FaultKind::OldImage) && self.draw_bool(0.3) {
             let peer = self.simulation.choose_peer();
-            self.images.push((peer, self.simulation.capture_image(peer)));
-            self.simulation.apply_fault(Fault::Start(peer))?;
+            self.images.push((peer, take_image(self.simulation, peer)?));
         }
         Ok(())
     }
@@ -46,6 +60,10 @@ impl<'a> Injector<'a> {
         };
         self.prepare_target()?;
         self.simulation.restore_image(peer, &image)?;
+        // Paused peers do not fail over, so the image's logs take part in the next recovery.
+        if self.draw_bool(0.5) {
+            peers.iter().try_for_each(|&other| self.simulation.apply_fault(Fault::Pause(other)))?;
+        }
         let isolation = Partition { sources: &peers - &[peer].into(), destinations: [peer].into(), is_symmetric: true };
         self.simulation.apply_fault(Fault::AddPartition(isolation))?;
         for _ in 0..self.simulation.cluster.random.random_range(0..=3) {

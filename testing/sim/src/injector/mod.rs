@@ -42,7 +42,7 @@ pub struct Injector<'a> {
 impl<'a> Injector<'a> {
     fn new(simulation: &'a mut Simulation, images: Vec<(PeerNumber, MachineImage)>) -> Self {
         let mut kinds = simulation.cluster.configuration.fault_kinds.clone();
-        kinds.retain(|kind| *kind != FaultKind::LostHistory);
+        kinds.retain(|kind| !matches!(kind, FaultKind::LostHistory | FaultKind::UnequalDisks));
         Self { simulation, kinds, may_be_unrecoverable: false, absence_end_time: Time(0), images }
     }
 
@@ -52,6 +52,7 @@ impl<'a> Injector<'a> {
         images: Vec<(PeerNumber, MachineImage)>,
     ) -> Result<bool, Violation> {
         let mut injector = Self::new(simulation, images);
+        injector.limit_capacities()?;
         for _ in 0..injector.simulation.cluster.configuration.fault_count {
             injector.back_up_disks()?;
             injector.capture_image()?;
@@ -72,6 +73,16 @@ impl<'a> Injector<'a> {
 
     fn draw_bool(&mut self, probability: f64) -> bool {
         self.simulation.cluster.random.random_bool(probability)
+    }
+
+    fn limit_capacities(&mut self) -> Result<(), Violation> {
+        if self.simulation.cluster.configuration.fault_kinds.contains(&FaultKind::UnequalDisks) {
+            for peer in self.list_peers() {
+                let capacity_bytes = 1 << self.simulation.cluster.random.random_range(14..23);
+                self.simulation.apply_fault(Fault::SetQuota(peer, capacity_bytes))?;
+            }
+        }
+        Ok(())
     }
 
     fn back_up_disks(&mut self) -> Result<(), Violation> {
@@ -225,8 +236,9 @@ impl<'a> Injector<'a> {
     }
 
     fn degrade_disks(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        use DiskCondition::{AtQuota, FailingReads, Full, Slow, Small, Stalled, StalledReads};
-        let conditions = [Slow, AtQuota, Full, Stalled, StalledReads, FailingReads, Small(0)];
+        use DiskCondition::*;
+        let delayed = Delayed(self.draw_milliseconds(100, 5000));
+        let conditions = [Slow, delayed, AtQuota, Full, Stalled, StalledReads, FailingReads, FailingWrites, Small(0)];
         let mut condition = conditions[self.simulation.cluster.random.random_range(0..conditions.len())];
         let probability = if matches!(condition, FailingReads | Small(_)) { 0.5 } else { 0.2 };
         for peer in if self.draw_bool(probability) { self.list_peers() } else { BTreeSet::from([peer]) } {
