@@ -55,9 +55,9 @@ fn check_sizes(is_quick: bool) {
 }
 
 /// Returns the names and contents of the model's source files with the edits of `mutant`.
-fn apply_edits(mutant: &Mutant) -> [(&'static str, String); 3] {
+fn apply_edits(mutant: &Mutant) -> [(&'static str, String); 4] {
     let read_source = |name| (name, fs::read_to_string(Path::new(SOURCE_DIRECTORY).join(name)).unwrap());
-    let mut sources = ["main.rs", "controller.rs", "shard.rs"].map(read_source);
+    let mut sources = ["main.rs", "controller.rs", "histories.rs", "shard.rs"].map(read_source);
     for (original, replacement) in &mutant.edits {
         let match_count: usize = sources.iter().map(|(_, text)| text.matches(original).count()).sum();
         assert_eq!(match_count, 1, "{}: matches of {original:?}", mutant.name);

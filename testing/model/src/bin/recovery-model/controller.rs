@@ -1,7 +1,7 @@
 //! Controllers. Raft is abstracted to leader completeness within a generation: a new entry extends any entry that has
 //! the generation's commits, and its index in `entries` stands for (term, log index). An entry stays deliverable
 //! forever and commits once a quorum has ever stored it, which covers pauses, partitions and delayed messages.
-use crate::{Options, has_bit, has_read_quorum, list_subsets, sort_nodes};
+use crate::{Options, has_bit, has_majority, has_read_quorum, list_subsets, sort_nodes};
 use arrayvec::ArrayVec;
 use stateright::{Model, Property};
 
@@ -43,10 +43,6 @@ pub enum Action {
     Recover { responders: u8, ballot: usize, best: usize },
     Fence { node: u32, ballot: usize },
     Restart { node: u32, has_fault: bool },
-}
-
-fn has_majority(members: u8, nodes: u8) -> bool {
-    (members & nodes).count_ones() > members.count_ones() / 2
 }
 
 impl State {

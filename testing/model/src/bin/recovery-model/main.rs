@@ -1,6 +1,7 @@
 //! Model check of the controllers' recovery and the replica floor: testing/model/rules.md.
 //! Every set of nodes or of log entries is a bit mask.
 mod controller;
+mod histories;
 mod shard;
 
 use clap::Parser;
@@ -11,6 +12,7 @@ use std::{fmt::Debug, hash::Hash};
 #[derive(Clone, Copy, Parser)]
 struct Options {
     #[arg(long)] shard: bool,
+    #[arg(long)] histories: bool,
     #[arg(long)] nodes: u32,
     #[arg(long)] members: u32, // Initial member count; for a shard, the target.
     #[arg(long)] floor: u32, // Minimum member count.
@@ -29,6 +31,10 @@ fn has_read_quorum(members: u8, write_quorum: u32, intact: u8, trusted: u8) -> b
     let required_count = members.count_ones() - write_quorum + 1;
     (members & intact & trusted).count_ones() >= required_count
         || (members & intact).count_ones() >= members.count_ones().min(required_count + 1)
+}
+
+fn has_majority(members: u8, nodes: u8) -> bool {
+    (members & nodes).count_ones() > members.count_ones() / 2
 }
 
 fn has_bit(mask: u8, index: impl Into<usize>) -> bool {
@@ -68,6 +74,7 @@ where
 fn main() {
     match Options::parse() {
         options if options.shard => check_model(shard::Shard(options), options.trace),
+        options if options.histories => check_model(histories::Histories(options), options.trace),
         options => check_model(controller::Controllers(options), options.trace),
     }
 }
