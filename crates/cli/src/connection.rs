@@ -38,11 +38,18 @@ pub struct ConnectionArguments {
     /// Replaces `timeout` for the answer to an HTTP request, but not for reaching the node.
     #[arg(skip)]
     answer_timeout: Option<Duration>,
+    /// Whether the refusal of a node that is running but not ready is final.
+    #[arg(skip)]
+    skips_readiness_wait: bool,
 }
 
 impl ConnectionArguments {
     pub fn with_answer_timeout(&self, timeout: Duration) -> Self {
         Self { answer_timeout: Some(timeout), ..self.clone() }
+    }
+
+    pub fn without_readiness_wait(&self) -> Self {
+        Self { skips_readiness_wait: true, ..self.clone() }
     }
 
     /// Connects as the node's peer.
@@ -63,8 +70,8 @@ impl ConnectionArguments {
         self.call_through_restart(role, async |_| Ok(())).await
     }
 
-    /// Calls `send` with the node's challenge. If the node is down, repeats each attempt that has had no effect for as
-    /// long as [`Self::connect_as`] would, because a node listens before it is admitted.
+    /// Calls `send` with the node's challenge. If the node is down or not ready, repeats each attempt that has had no
+    /// effect for as long as [`Self::connect_as`] would, because a node listens before it is admitted.
     async fn call_through_restart<T>(
         &self,
         role: Role,
@@ -73,13 +80,15 @@ impl ConnectionArguments {
         let (options, client, start_time) = (self.create_options(role)?, self.create_http_client()?, Instant::now());
         let is_retryable =
             |error: &OperationError| error.code == ErrorCode::Unavailable && error.outcome == Outcome::Refused;
-        let mut was_down = false;
+        let mut should_retry = false;
         loop {
             let challenge = async { fetch_challenge(&client, options.load_credentials()?.address).await }.await;
-            was_down |= challenge.is_err();
+            should_retry = should_retry
+                || challenge.is_err()
+                || !(self.skips_readiness_wait || is_node_ready(&client, &options).await);
             match async { send(challenge?).await }.await {
                 Err(error)
-                    if was_down
+                    if should_retry
                         && error.downcast_ref().is_some_and(is_retryable)
                         && start_time.elapsed() < options.connect_timeout => {}
                 result => return result,
@@ -172,6 +181,11 @@ impl ConnectionArguments {
         };
         fs::read_to_string(&path).with_context(|| format!("cannot read the token file {path:?}"))
     }
+}
+
+async fn is_node_ready(client: &reqwest::Client, options: &ClientOptions) -> bool {
+    let Ok(Credentials { address, .. }) = options.load_credentials() else { return false };
+    client.get(format!("http://{address}/healthz")).send().await.is_ok_and(|response| response.status().is_success())
 }
 
 async fn fetch_challenge(client: &reqwest::Client, address: String) -> Result<String, OperationError> {

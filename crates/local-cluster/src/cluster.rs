@@ -16,6 +16,8 @@ use tempfile::TempDir;
 
 /// The number of local nodes that a starting node gets as seeds.
 const LOCAL_SEED_COUNT: usize = 3;
+/// The exit code of a node whose identity is revoked, decommissioned or in use.
+const PERMANENT_EXIT_CODE: i32 = 78;
 
 /// How to reach one node.
 #[derive(Clone, Debug)]
@@ -59,6 +61,15 @@ impl LocalCluster {
         Ok(cluster)
     }
 
+    /// Like [`Self::start`], for a cluster that users may have changed: further peers may run, and a node that the cluster
+    /// refuses permanently stays stopped. At least one node runs.
+    pub async fn start_or_resume(options: LocalClusterOptions) -> Result<Self> {
+        let cluster = Self::prepare(options).await?;
+        cluster.spawn_nodes(true).await?;
+        cluster.wait_until_shards_settled().await?;
+        Ok(cluster)
+    }
+
     /// Starts the nodes and waits until each is ready, but not until the shards have their replicas.
     pub async fn launch(options: LocalClusterOptions) -> Result<Self> {
         let cluster = Self::prepare(options).await?;
@@ -78,6 +89,10 @@ impl LocalCluster {
 
     /// Starts the nodes of a prepared cluster, and waits until each is ready.
     pub async fn start_nodes(&self) -> Result<()> {
+        self.spawn_nodes(false).await
+    }
+
+    async fn spawn_nodes(&self, skips_refused_nodes: bool) -> Result<()> {
         // A node with an empty directory needs a running one as its seed.
         let first_index = self.find_joined_node().filter(|&index| index < self.node_count()).unwrap_or(0);
         self.spawn_node(first_index)?;
@@ -86,7 +101,10 @@ impl LocalCluster {
             if index != first_index {
                 self.spawn_node(index)?;
             }
-            self.wait_until_ready(index).await
+            let result = self.wait_until_ready(index).await;
+            let is_refused =
+                self.get_exit_status(index).is_some_and(|status| status.code() == Some(PERMANENT_EXIT_CODE));
+            if is_refused && skips_refused_nodes { self.kill_node(index).await } else { result }
         };
         let concurrency = self.options.start_concurrency.map(NonZeroUsize::get);
         stream::iter((0..self.options.node_count).map(Ok)).try_for_each_concurrent(concurrency, start_node).await

@@ -17,6 +17,10 @@ const LOG_TAIL_LINE_COUNT: usize = 10;
 /// moving or, if enough hosts are live, under-replicated.
 pub fn check_cluster_settled(status: &Value, peer_count: usize) -> Result<()> {
     ensure!(status["live_peer_count"] == peer_count, "expected {peer_count} live peers in {status}");
+    check_shards_settled(status)
+}
+
+fn check_shards_settled(status: &Value) -> Result<()> {
     ensure!(status["outage"].is_null(), "the controllers have no leader in {status}");
     let voters = status["controllers"].as_array().into_iter().flatten().filter(|member| member["is_voter"] == true);
     let expected_voter_count = status["live_storage_host_count"].as_u64().unwrap_or(0).min(5);
@@ -81,6 +85,25 @@ impl LocalCluster {
             .await?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::wait_until_settled`], with any number of live peers.
+    pub(crate) async fn wait_until_shards_settled(&self) -> Result<()> {
+        let running = self.list_running_nodes();
+        let &first_index = running.first().context("no node is running")?;
+        self.wait_until("the cluster to settle", &running, || async {
+            let status = self.get_json(first_index, "/v1/cluster").await?;
+            check_shards_settled(&status)?;
+            for &index in &running {
+                let live_peer_count = self.get_json(index, "/v1/status").await?["live_peer_count"].take();
+                ensure!(
+                    live_peer_count.as_u64() >= Some(running.len() as u64),
+                    "node {index} sees {live_peer_count} live peers"
+                );
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Fails with the end of its log if a node has ended although it was not stopped.

@@ -71,9 +71,10 @@ impl Node {
     pub async fn recover_cluster(&self, accepts_data_loss: bool) -> Result<ClusterStatus, OperationError> {
         let (mut needs_restore, mut seen_summaries) = (accepts_data_loss, Vec::new());
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
+        let mut max_host_count = 0;
         loop {
             let status = self.get_cluster_status().await;
-            let summary = status.as_ref().ok().map(summarize_status);
+            let summary = status.as_ref().ok().map(|status| summarize_status(status, &mut max_host_count));
             if summary != last_summary {
                 (last_summary, change_time) = (summary, Instant::now());
             }
@@ -112,15 +113,32 @@ impl Node {
     }
 }
 
-fn summarize_status(status: &ClusterStatus) -> [usize; 7] {
+/// Peers start and stop all the time in a large cluster, so only a new maximum of the storage hosts counts as a change.
+fn summarize_status(status: &ClusterStatus, max_host_count: &mut usize) -> [usize; 7] {
+    *max_host_count = status.live_storage_host_count.max(*max_host_count);
     let blocked_shards = status.unavailable_shards.iter().filter(|shard| shard.recoverable_epoch.is_some());
     [
         usize::from(status.outage.is_some()),
-        status.live_peer_count,
+        *max_host_count,
         status.awaited_peers.len(),
         status.diverged_peers.len(),
         status.unavailable_shard_count,
         status.incomplete_shard_count,
         blocked_shards.count(),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn churn_leaves_the_summary_stable_and_a_further_storage_host_does_not() {
+        let mut max_host_count = 0;
+        let summaries = [(9, 3), (10, 3), (8, 2), (9, 3), (9, 4)].map(|(live_peer_count, live_storage_host_count)| {
+            let status = ClusterStatus { live_peer_count, live_storage_host_count, ..ClusterStatus::default() };
+            summarize_status(&status, &mut max_host_count)
+        });
+        assert_eq!(summaries.map(|summary| summary == summaries[0]), [true, true, true, true, false]);
+    }
 }

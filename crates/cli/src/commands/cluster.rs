@@ -63,7 +63,7 @@ async fn run_local_cluster(arguments: UpArguments, output: Output) -> anyhow::Re
         ..create_cluster_options(node_count)?
     };
     let cluster = tokio::select! {
-        cluster = LocalCluster::start(options) => cluster?,
+        cluster = LocalCluster::start_or_resume(options) => cluster?,
         () = stop_signal.wait() => return Ok(()),
     };
     print_nodes(&cluster, output).await?;
@@ -90,7 +90,15 @@ pub fn create_cluster_options(node_count: usize) -> anyhow::Result<LocalClusterO
 async fn print_nodes(cluster: &LocalCluster, output: Output) -> anyhow::Result<()> {
     let mut nodes = Vec::new();
     let mut text = format!("{:<32}  {:<15}  {:<7}  DATA DIRECTORY\n", "PEER ID", "API", "PID");
+    let running_indexes = cluster.list_running_nodes();
     for index in 0..cluster.node_count() {
+        if !running_indexes.contains(&index) {
+            output.print_progress(format!(
+                "node {index} cannot rejoin the cluster; see {:?}",
+                cluster.get_log_file(index)
+            ))?;
+            continue;
+        }
         let (node, peer_id) = (cluster.get_node(index)?, cluster.get_peer_id(index).await?);
         let (directory, process_id) = (cluster.get_data_directory(index), cluster.get_process_id(index));
         writeln!(text, "{peer_id}  {:<15}  {:<7}  {directory:?}", node.api_address, process_id.unwrap_or_default())?;
@@ -106,7 +114,7 @@ async fn print_nodes(cluster: &LocalCluster, output: Output) -> anyhow::Result<(
         text,
         "\nThe cluster is ready; Ctrl-C stops it. In another terminal:\n  export LISTCAST_DATA_DIR={:?}\n  \
          listcast group create room --member self --open\n  listcast send room hello\n  listcast listen",
-        std::path::absolute(cluster.get_data_directory(0))?
+        std::path::absolute(cluster.get_data_directory(running_indexes[0]))?
     )?;
     Ok(output.print_result(&json!({ "nodes": nodes }), text)?)
 }

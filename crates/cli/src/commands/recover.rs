@@ -25,7 +25,9 @@ pub async fn run_recover(arguments: RecoverArguments, output: Output) -> anyhow:
     let RecoverArguments { accept_data_loss, connection } = arguments;
     connection.wait_until_listening(Role::Operator).await?;
     // Nodes that have just started cannot describe the outage yet.
-    if let Ok(status) = connection.call_route::<ClusterStatus>(Method::GET, "/v1/cluster").await {
+    if let Ok(status) =
+        connection.without_readiness_wait().call_route::<ClusterStatus>(Method::GET, "/v1/cluster").await
+    {
         status.describe_waits().iter().try_for_each(|line| output.print_progress(escape_text(line)))?;
     }
     output.print_progress(format!("risk: {}", ClusterStatus::describe_recovery_risk(accept_data_loss)))?;

@@ -23,6 +23,7 @@ pub async fn run_status(arguments: StatusArguments, output: Output) -> anyhow::R
     let peer = PeerStatus::deserialize(&document).context("cannot read the node's status")?;
     let cluster = arguments
         .connection
+        .without_readiness_wait()
         .call_route::<Value>(Method::GET, "/v1/cluster")
         .await
         .context("cannot get the cluster's status");

@@ -1,7 +1,7 @@
 //! The commands that talk to a node, `cluster up` and `demo`.
 
-use crate::support::{assert_failure, await_in_time, create_command, run_command, start_cluster};
-use listcast_local_cluster::LocalCluster;
+use crate::support::{assert_failure, await_in_time, create_command, create_options, run_command, start_cluster};
+use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use serde_json::{Value, json};
 use std::{
     fs,
@@ -143,6 +143,26 @@ async fn cluster_up_rejoins_a_first_node_whose_directory_is_gone() {
     fs::remove_dir_all(directory.path().join("node-0")).unwrap();
     let (_process, nodes) = start_cluster_up(directory.path(), &[]).await;
     assert_eq!((nodes.len(), fs::read(cluster_id_file).unwrap()), (5, cluster_id));
+}
+
+#[tokio::test]
+async fn cluster_up_restarts_without_a_revoked_node_and_beside_a_further_peer() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut process, nodes) = start_cluster_up(directory.path(), &[]).await;
+    let get_field = |index: usize, name: &str| nodes[index][name].as_str().unwrap();
+    let options = LocalClusterOptions {
+        should_create: false,
+        secret_file: Some(directory.path().join("secret")),
+        seeds: vec![get_field(1, "listen").into()],
+        node_arguments: vec!["--no-storage".into()],
+        ..create_options(1)
+    };
+    let _further_peer = LocalCluster::launch(options).await.unwrap();
+    let arguments = ["peer", "revoke", get_field(0, "peer_id"), "--data-dir", get_field(1, "data_directory")];
+    get_stdout(run_command(&mut create_command(&arguments)).await);
+    get_stdout(run_command(Command::new("sh").args(["-c", "kill $0", &process.id().unwrap().to_string()])).await);
+    assert!(await_in_time(process.wait()).await.unwrap().success());
+    assert_eq!(start_cluster_up(directory.path(), &[]).await.1.len(), 4);
 }
 
 #[tokio::test]

@@ -10,6 +10,10 @@ use crate::{
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use serde_json::json;
 use std::{fs, os::unix::fs::PermissionsExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
 
 /// Returns 4 nodes with 4 replicas and a write quorum of 2. Their only shard has one message, one erased disk and three restarted logs.
 async fn start_blocked_cluster() -> LocalCluster {
@@ -85,6 +89,39 @@ async fn peer_that_is_decommissioned_after_a_forced_recovery_exits() {
         log.contains("error: this peer has been decommissioned")
     })
     .await;
+}
+
+#[tokio::test]
+async fn operator_command_waits_for_the_admission_of_a_node_that_answers() {
+    let cluster = LocalCluster::start(create_options(1)).await.unwrap();
+    let index = cluster.add_node_with_arguments(&["--no-storage"]).await.unwrap();
+    for index in [index, 0] {
+        cluster.terminate_node(index).await.unwrap();
+    }
+    cluster.spawn_node_with_arguments(index, &["--no-storage"]).unwrap();
+    wait_until(async || cluster.get_text(index, "/livez").await.is_ok()).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let arguments = ["peer", "list", "--api", &listener.local_addr().unwrap().to_string()];
+    // The controller starts only once the proxy has seen a refusal.
+    let run_proxy = async {
+        loop {
+            let (mut client_reader, mut client_writer) = listener.accept().await.unwrap().0.into_split();
+            let node_address = cluster.get_node(index).unwrap().api_address;
+            let (mut node_reader, mut node_writer) = TcpStream::connect(node_address).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut node_writer).await });
+            let mut response = Vec::with_capacity(4096);
+            node_reader.read_buf(&mut response).await.unwrap();
+            client_writer.write_all(&response).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut client_writer).await });
+            if response.starts_with(b"HTTP/1.1 503") && cluster.get_process_id(0).is_none() {
+                cluster.spawn_node(0).unwrap();
+            }
+        }
+    };
+    tokio::select! {
+        output = run_on_node(&cluster, index, &arguments) => assert_eq!(parse_results(&output).len(), 2),
+        () = run_proxy => {}
+    }
 }
 
 #[tokio::test]

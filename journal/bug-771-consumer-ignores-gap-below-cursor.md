@@ -1,6 +1,6 @@
-# Bug 134: The SQLite consumer ignored a `lost` gap below its cursor
+# Bug 771: The SQLite consumer ignored a `lost` gap below its cursor
 
-**Found by.** A model that read the example; another confirmed it on real processes.
+**Found by.** A model that tested the client libraries and the examples.
 
 **How it showed.** Restored nodes saved a deposit under a sequence that the consumer had applied in the lost history. The node reported it as a gap, but the table `gaps` did not list it.
 
