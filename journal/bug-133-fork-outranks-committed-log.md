@@ -1,6 +1,6 @@
 # Bug 133: An image from during the second host's admission erased a shard on all replicas
 
-**Found by.** A model that added forks to the shard's model check. The simulator confirmed the counterexample.
+**Found by.** A model that added forks to the shard's model check. The simulator and real processes confirmed the counterexample.
 
 **How it showed.** A snapshot of the running first node was taken after it had logged a shard's first entry, and before it had logged the activation or a second voter: 6 ms with syncs of 1 ms (simulated).
 The cluster grew, and saved messages. All nodes stopped, and the first started from the snapshot without a network. Once all were back, the shards that had kept their first epoch were empty, and the status was healthy.
@@ -20,3 +20,4 @@ The image had then appended an entry in a higher epoch of its own, and the highe
 **Why no seed found it.** The simulator killed a node to take its image, which gave the real history a new epoch, and the other nodes failed over while the image ran.
 
 **Test.** `image_from_during_the_admission_of_the_second_host_changes_no_shard` in testing/sim/tests/scripted/histories.rs, and the planted bug `rank-by-last-entry` of testing/model.
+Without the fix, tests/regressions/histories/snapshot_during_second_admission_erases_shards.py lost 21 of 96 messages in each of two runs.
