@@ -56,23 +56,37 @@ fn parse_member_list(text: &str) -> anyhow::Result<Vec<Option<PeerId>>> {
 /// Returns each row with the number of its first line. A line break in a quoted field becomes a space.
 fn split_rows(text: &str) -> anyhow::Result<Vec<(usize, String)>> {
     let (mut rows, mut is_quoted) = (Vec::<(usize, String)>::new(), false);
-    for (line_number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
+    let lines: Vec<_> = text.lines().flat_map(|line| line.split('\r')).collect();
+    for (line_number, &line) in (1..).zip(&lines) {
         match rows.last_mut().filter(|_| is_quoted) {
             Some((first_line_number, row)) => {
-                // If the opening quote is a stray one, this line is a row of its own.
+                // If the opening quote is a stray one, this line is a row of its own. Both readings must list the same peers, so
+                // a peer in it must follow the field, in a row that has neither another peer nor a comment so far.
+                let is_peer_quoted = has_peer(line.replace("\"\"", "").split('"').next().unwrap_or_default());
                 ensure!(
-                    !has_peer(line.replace("\"\"", "").split('"').next().unwrap_or_default()),
-                    "line {line_number} names a peer inside a quoted field of the row that starts on line {first_line_number}; close the quote, or remove the peer"
+                    !(is_peer_quoted || has_peer(line) && (has_peer(row) || row.contains('#'))),
+                    "line {line_number} names a peer, and may continue a quoted field of the row that starts on line {first_line_number}; close the quote, or remove the peer"
                 );
                 row.extend([" ", line]);
             }
             None => rows.push((line_number, line.to_owned())),
         }
-        if is_quoted || !line.trim_start().starts_with("# ") {
-            is_quoted = ends_in_quoted_field(line, is_quoted);
-        }
+        is_quoted =
+            ends_in_quoted_field(line, is_quoted) && (is_quoted || !has_comment_quote(line, &lines[line_number..]));
     }
     Ok(rows)
+}
+
+/// Returns whether the unclosed quote of `line` is in a comment. A `#` may also be a column's text, if a field ends later.
+fn has_comment_quote(line: &str, next_lines: &[&str]) -> bool {
+    let check_field_end = |line: &&str| {
+        let line = line.replace("\"\"", "");
+        let rest = line.split_once('"')?.1.trim_start_matches(' ');
+        Some(rest.is_empty() || rest.starts_with(DELIMITERS) || rest.starts_with('#'))
+    };
+    line.trim_start().starts_with("# ")
+        || (remove_comment(line).is_some_and(|content| !ends_in_quoted_field(content, false))
+            && next_lines.iter().find_map(check_field_end) != Some(true))
 }
 
 /// A quote opens a field only at its start, or as the second half of an escaped quote.
@@ -226,6 +240,37 @@ mod tests {
             format!("{peer},\"unclosed\n{other},Bob"),
         ] {
             assert!(parse_member_list(&text).unwrap_err().to_string().starts_with("line 2"), "{text}");
+        }
+    }
+
+    #[test]
+    fn quote_in_a_comment_opens_no_field() {
+        let (peer, other) = ("ab".repeat(16), "cd".repeat(16));
+        for comment in ["  # the 27 \" kiosk", " # \"", "\n## Team \"Blue"] {
+            for row in [format!("\"{other}\",\"Bob\""), format!("{other},Bob")] {
+                let text = format!("\"{peer}\",\"Ada\"{comment}\n{row}\n");
+                assert_eq!(
+                    parse_member_list(&text).unwrap(),
+                    [0xab, 0xcd].map(|byte| Some(PeerId([byte; 16]))),
+                    "{text}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn no_preceding_line_hides_a_row() {
+        let (peer, other) = ("ab".repeat(16), "cd".repeat(16));
+        let parts = [&peer, "self", "\"", "#", " ", ",", "x"];
+        for number in 0..parts.len().pow(5) {
+            let line: String = (0..5).map(|index| parts[number / parts.len().pow(index) % parts.len()]).collect();
+            for row in [format!("\"{other}\",\"Bob\""), format!("\", Bob\",{other}"), format!("27\",{other}")] {
+                let members = parse_member_list(&format!("{peer}\n{line}\n{row}"));
+                assert!(
+                    members.ok().is_none_or(|members| members.contains(&Some(PeerId([0xcd; 16])))),
+                    "{line}\n{row}"
+                );
+            }
         }
     }
 
