@@ -3,6 +3,7 @@
 use crate::{output::ignore_broken_pipe, unread_output::measure_unread_output};
 use anyhow::ensure;
 use listcast_client::{Client, Event};
+use rustix::net::{SendFlags, send};
 use std::{collections::VecDeque, io, time::Duration};
 use tokio::{
     io::{AsyncWriteExt, Stdout},
@@ -26,6 +27,7 @@ pub struct LinePrinter {
     /// The size of the write that has started and not completed.
     writing_byte_count: u64,
     is_line_incomplete: bool,
+    is_line_break_deferred: bool,
     written_byte_count: u64,
     read_byte_count: u64,
     /// The unacknowledged events, each with the output offset of the end of its line.
@@ -45,6 +47,7 @@ impl LinePrinter {
             unwritten_bytes: VecDeque::new(),
             writing_byte_count: 0,
             is_line_incomplete: false,
+            is_line_break_deferred: false,
             written_byte_count: 0,
             read_byte_count: 0,
             unread_events: VecDeque::new(),
@@ -71,8 +74,21 @@ impl LinePrinter {
         self.unread_events.extend(event.map(|event| (offset, event)));
     }
 
+    /// Must directly follow the last [`Self::push_line`]. A socket gets its line break from [`Self::finish`], so that a
+    /// reader of lines does not close before the empty socket has shown that it has read them.
+    pub fn defer_last_line_break(&mut self) -> io::Result<()> {
+        if let Some((offset, _)) = self.unread_events.back_mut()
+            && measure_unread_output()?.is_socket
+        {
+            self.unwritten_bytes.pop_back();
+            (*offset, self.is_line_break_deferred) = (*offset - 1, true);
+        }
+        Ok(())
+    }
+
     /// Discards the lines of which no byte has been written.
     pub fn discard_unwritten_lines(&mut self) {
+        self.unwritten_bytes.extend(std::mem::take(&mut self.is_line_break_deferred).then_some(b'\n'));
         let line_end = self.unwritten_bytes.iter().position(|&byte| byte == b'\n').filter(|_| self.is_line_incomplete);
         self.unwritten_bytes.truncate(line_end.map_or(0, |index| index + 1));
         let end_offset = self.get_end_offset();
@@ -141,7 +157,12 @@ impl LinePrinter {
         if measure_unread_output()?.is_reader_closed && self.stdout.flush().await.is_ok() {
             self.written_byte_count += std::mem::take(&mut self.writing_byte_count);
         }
-        ignore_broken_pipe(self.ack_read_events())
+        let result = ignore_broken_pipe(self.ack_read_events());
+        if self.is_line_break_deferred && self.is_written() {
+            // It fails only if the reader has exited or stalled.
+            send(io::stdout(), b"\n", SendFlags::DONTWAIT).ok();
+        }
+        result
     }
 
     fn get_end_offset(&self) -> u64 {

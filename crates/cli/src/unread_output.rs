@@ -11,6 +11,8 @@ pub struct UnreadOutput {
     pub byte_count: u64,
     /// Whether the output is a pipe or a socket.
     pub is_buffered: bool,
+    /// Whether it is a socket, which does not show how much its reader had read when it closed.
+    pub is_socket: bool,
     /// Whether the reader has closed its end, and so will never read them.
     pub is_reader_closed: bool,
 }
@@ -36,6 +38,7 @@ pub fn measure_unread_output() -> io::Result<UnreadOutput> {
     Ok(UnreadOutput {
         byte_count,
         is_buffered: matches!(file_type, FileType::Fifo | FileType::Socket),
+        is_socket: file_type == FileType::Socket,
         is_reader_closed,
     })
 }

@@ -87,6 +87,9 @@ async fn print_events(
             if arguments.groups.is_empty() || event.group().is_none_or(|group| arguments.groups.contains(group)) {
                 remaining_count -= usize::from(matches!(event, Event::Message { .. }));
                 printer.push_line(&format_event(&event, output), (!arguments.no_ack).then_some(event));
+                if remaining_count == 0 {
+                    printer.defer_last_line_break()?;
+                }
             }
         }
     }

@@ -205,3 +205,20 @@ async fn listen_acknowledges_nothing_of_a_closed_socket_whose_error_another_writ
     await_in_time(process.wait()).await.unwrap();
     assert_eq!(get_cursor(&cluster).await, 0);
 }
+
+#[tokio::test]
+async fn listen_acknowledges_the_last_line_of_a_socket_whose_reader_then_closes() {
+    let cluster = start_cluster(1).await;
+    create_backlog(&cluster, 20, 1).await;
+    for sequence in 1..=20 {
+        let (reader, writer) = UnixStream::pair().unwrap();
+        let mut command = create_node_command(&cluster, &["listen", "--count", "1"]);
+        let mut process = command.stdout(OwnedFd::from(writer)).spawn().unwrap();
+        drop(command);
+        let read_message =
+            || std::io::BufRead::lines(std::io::BufReader::new(reader)).any(|line| line.unwrap().ends_with(": x"));
+        assert!(await_in_time(tokio::task::spawn_blocking(read_message)).await.unwrap());
+        assert!(await_in_time(process.wait()).await.unwrap().success());
+        assert_eq!(get_cursor(&cluster).await, sequence);
+    }
+}

@@ -1,0 +1,15 @@
+# Bug 769: `listen --count` did not acknowledge the last line of a socket
+
+**Found by.** A model that tested the client libraries and commands.
+
+**How it showed.** A parent read the line of `listen --count 1` from a socket pair and closed it. Four of five runs printed the previous run's message.
+
+**Cause.** Since bug 765, the queue of a closed socket does not count, and the reader closed before `listen` had seen it empty.
+
+**Fix.** The last line break of `--count` is written only once the socket is empty, so a reader of lines is still there.
+
+**Cost.** Up to 10 ms for that line. A reader that closes earlier still gets its last lines again, because the kernel keeps no reliable record of what it had read.
+
+**Rejected.** Trusting a closed socket without a pending error: it loses messages if another writer has taken the error (bug 765).
+
+**Test.** `listen_acknowledges_the_last_line_of_a_socket_whose_reader_then_closes` in crates/cli.
