@@ -20,6 +20,7 @@ from contextlib import ExitStack, closing, contextmanager
 import pytest
 
 from cluster import HTTP_CLIENT, REPOSITORY, TIMEOUT, Cluster, get_executable, wait_until
+from test_restores import restart_nodes, restore_image, save_image
 
 
 @pytest.fixture
@@ -444,3 +445,21 @@ def test_standby_takes_over_a_match_that_reuses_a_name(cluster):
     node.run_command("group", "create", "match", "--member", "self")
     with start_process(sys.executable, script, node.data_directory, "match", "--standby") as standby:
         assert read_lines(standby, 1) == ["sent tick 2"]
+
+
+def test_gateway_finishes_a_catch_up_and_reports_a_gap_after_a_restore(cluster):
+    node, alice, bob = cluster.nodes[0], Browser("alice"), Browser("bob")
+    with start_gateway(node) as gateway, alice.connect(url := read_lines(gateway, 1)[0]):
+        node.run_command("send", "room", "saved")
+        restart_nodes(cluster.nodes, save_image)
+        node.run_command("send", "room", "--lines", "--timeout", "60s", input="undone\n" * 2)
+        alice.read_until(lambda: len(alice.messages) == 3)
+        restart_nodes(cluster.nodes, restore_image)
+        node.run_command("send", "room", "reused", "--timeout", "60s")
+        with bob.connect(url):
+            bob.read_until(lambda: bob.messages == ["saved", "reused"])
+            node.run_command("cluster", "recover", "--accept-data-loss")
+            assert node.get_metric('request_duration_seconds_count{operation="read"}') < 100
+        node.run_command("send", "room", "recovered")
+        alice.read_until(lambda: "recovered" in alice.messages)
+    assert alice.messages[3:] == [node.get_json("/v1/groups/room")["last_sequence"] - 4, "recovered"]

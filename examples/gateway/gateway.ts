@@ -205,20 +205,28 @@ async function catchUp(browser: Browser): Promise<void> {
   browser.isCatchingUp = true;
   while (browser.isCatchingUp) {
     if (browser.response.writableNeedDrain) await once(browser.response, "drain");
-    const previousGapCount = roomGapCount;
+    const [previousGapCount, previousSequence] = [roomGapCount, lastRoomSequence];
     const page = await client.readMessages(ROOM, { after: browser.cursor });
-    const missedCount = page.firstAvailableSequence - 1 - browser.cursor;
-    browser.cursor += Math.max(0, missedCount);
+    skipSequences(browser, page.messages[0]?.sequence ?? page.firstAvailableSequence);
     if (browser.isNew) browser.response.write(`id: ${browser.cursor}\n\n`);
-    else if (missedCount > 0) writeEvent(browser, `id: ${browser.cursor}\nevent: gap`, missedCount);
     browser.isNew = false;
     for (const message of page.messages) writeMessage(browser, message);
-    browser.isCatchingUp =
-      page.nextAfter !== null || browser.cursor < lastRoomSequence || previousGapCount < roomGapCount;
+    // The page has each earlier message of the subscription, unless a restore has undone it.
+    const hasNewMessage = lastRoomSequence !== previousSequence && browser.cursor < lastRoomSequence;
+    browser.isCatchingUp = page.nextAfter !== null || hasNewMessage || previousGapCount < roomGapCount;
   }
 }
 
+/** Moves `browser` to just before `nextSequence`. The history also omits the sequences that a forced recovery has lost. */
+function skipSequences(browser: Browser, nextSequence: number): void {
+  const missedCount = nextSequence - 1 - browser.cursor;
+  if (missedCount <= 0) return;
+  browser.cursor += missedCount;
+  if (!browser.isNew) writeEvent(browser, `id: ${browser.cursor}\nevent: gap`, missedCount);
+}
+
 function writeMessage(browser: Browser, { sequence, payload }: MessageInfo): void {
+  skipSequences(browser, sequence);
   browser.cursor = sequence;
   writeEvent(browser, `id: ${sequence}`, new TextDecoder().decode(payload));
 }
