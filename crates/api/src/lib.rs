@@ -10,6 +10,7 @@ mod http;
 mod limits;
 mod listener;
 mod metrics;
+mod presence;
 mod server;
 mod state;
 mod status;

@@ -1,12 +1,12 @@
 //! Accepts HTTP connections, and limits those that have shown no token in number and in time.
 
+use crate::presence::{ClientPresence, ProbedSocket};
 use crate::{limits::Limits, state::ApiState};
 use axum::{Extension, Router};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use listcast_auth::Role;
 use listcast_connection::ClientProbe;
-use listcast_group::OperationError;
-use listcast_node::poll_socket_state;
+use listcast_group::{ErrorCode, OperationError};
 use listcast_unix_socket::UnixStream;
 use socket2::{SockRef, TcpKeepalive};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -41,8 +41,7 @@ pub(crate) enum Listener {
 pub(crate) struct HttpConnection(Weak<ConnectionState>);
 
 struct ConnectionState {
-    /// A duplicate, because the HTTP server owns the socket.
-    socket: OwnedFd,
+    presence: Arc<ClientPresence>,
     /// Cancelled when the connection is authenticated or ends.
     resolved: CancellationToken,
     permit: OnceLock<OwnedSemaphorePermit>,
@@ -58,8 +57,16 @@ impl HttpConnection {
         Ok(())
     }
 
+    /// Must precede a change, so that the probe shows a client that has gone before its request arrived.
+    pub async fn refresh_presence(&self, duration: Duration) -> Result<(), OperationError> {
+        let Some(state) = self.0.upgrade() else { return Ok(()) };
+        timeout(duration, state.presence.refresh_state()).await.map_err(|_| {
+            OperationError::refused(ErrorCode::Unavailable, "the client's machine did not answer within the timeout")
+        })
+    }
+
     pub fn create_probe(self) -> ClientProbe {
-        Arc::new(move || self.0.upgrade().is_none_or(|state| poll_socket_state(&state.socket).has_ended))
+        Arc::new(move || self.0.upgrade().is_none_or(|state| state.presence.is_gone()))
     }
 }
 
@@ -80,8 +87,8 @@ impl Listener {
             match self.accept_socket().await {
                 Ok((duplicate, socket)) => {
                     let resolved = CancellationToken::new();
-                    let connection =
-                        ConnectionState { socket: duplicate, resolved: resolved.clone(), permit: OnceLock::new() };
+                    let presence = Arc::new(ClientPresence::new(duplicate));
+                    let connection = ConnectionState { presence, resolved: resolved.clone(), permit: OnceLock::new() };
                     let task = state.tasks.spawn(serve_connection(
                         socket,
                         router.clone(),
@@ -141,6 +148,7 @@ async fn serve_connection(socket: Socket, router: Router, state: Arc<ConnectionS
     let service = TowerToHyperService::new(Extension(HttpConnection(Arc::downgrade(&state))).layer(router));
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.max_buf_size(MAX_BUFFER_BYTES);
+    let socket = ProbedSocket { socket, presence: state.presence.clone() };
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service).with_upgrades());
     tokio::select! {
         _ = &mut connection => return,

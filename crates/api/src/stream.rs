@@ -1,7 +1,7 @@
 //! The WebSocket handshake. The node's event loop then takes the socket, and calls back only for documents.
 
 use crate::http::{ApiError, SharedState};
-use crate::listener::Socket;
+use crate::presence::ProbedSocket;
 use crate::{state::ApiState, status::read_status, trace::run_trace};
 use axum::extract::{Extension, Request, State};
 use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
@@ -39,8 +39,8 @@ pub(crate) async fn open_stream(
 /// An error closes the connection.
 async fn hand_over_socket(node: Node, upgrade: OnUpgrade, protocol: Protocol, role: Role) -> io::Result<()> {
     let upgraded = upgrade.await.map_err(io::Error::other)?;
-    let parts = upgraded.downcast::<TokioIo<Socket>>().expect("the listener serves only this type");
-    let socket = match parts.io.into_inner() {
+    let parts = upgraded.downcast::<TokioIo<ProbedSocket>>().expect("the listener serves only this type");
+    let socket = match parts.io.into_inner().socket {
         Either::Left(stream) => stream.into_std()?.into(),
         Either::Right(stream) => stream.into(),
     };

@@ -51,7 +51,8 @@ impl<S: Stream> Dispatcher<S> {
     }
 
     pub(crate) fn handle_close_frame(&mut self, peer: &mut Peer, now: Time, id: ConnectionId) {
-        self.unsubscribe(peer, id);
+        // The frame may be a proxy's, or answer the node's own, while the client's handlers run.
+        self.disconnect_subscriber(peer, now, id);
         let token = self.requests.add_caller(Caller::Close(id));
         if self.connections.get(&id).is_some_and(|connection| connection.has_unflushed_acks) {
             peer.flush_acks(now, token, CLOSE_FLUSH_TIMEOUT);
@@ -110,10 +111,20 @@ impl<S: Stream> Dispatcher<S> {
                 connection.cursors = cursors.and_then(|cursors| append_cursors(cursors, page));
                 return Ok(Progress::Applied);
             }
+            Command::Subscribe { .. }
+                if !connection.writer.is_closed()
+                    && matches!(
+                        connection.probe_client(now, self.subscribers.has_other_than(id)),
+                        Presence::Unknown
+                    ) =>
+            {
+                connection.waiting_commands.push_front(command_id.clone(), command);
+                return Ok(Progress::Waiting);
+            }
             Command::Subscribe { mut options, subscriber_id, credit, cluster_id, is_shared } => {
                 options.cursors =
                     append_cursors(mem::replace(&mut connection.cursors, Ok(Vec::new()))?, options.cursors)?;
-                // A connection that is closing must not displace the one that its client has opened since.
+                // A connection that has ended must not displace the one that its client has opened since.
                 if connection.writer.is_closed() {
                     return Ok(Progress::Applied);
                 }
@@ -231,7 +242,6 @@ impl<S: Stream> Dispatcher<S> {
                 Presence::Present => self.requests.changes.record_change(connection_id, &request.group),
                 Presence::Unknown => decision = Decision::Wait,
                 Presence::Gone => {
-                    connection.handle_client_gone(now);
                     connection.has_dropped_change = true;
                     return Ok(Progress::Applied);
                 }

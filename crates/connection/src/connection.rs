@@ -54,6 +54,7 @@ pub(crate) struct Connection<S> {
     /// Its part of the dispatcher's totals.
     pub usage: Usage,
     pub presence: PresenceCheck,
+    pub written_byte_count: u64,
     /// Whether the next command may have been sent long ago.
     pub has_input_backlog: bool,
     pub is_client_gone: bool,
@@ -86,7 +87,7 @@ pub(crate) struct Connection<S> {
 }
 
 impl<S: Stream> Connection<S> {
-    pub fn new(now: Time, stream: S, protocol: Protocol, role: Role) -> Self {
+    pub fn new(now: Time, stream: S, protocol: Protocol, role: Role, presence: PresenceCheck) -> Self {
         Self {
             stream,
             writer: Writer::new(protocol),
@@ -96,7 +97,8 @@ impl<S: Stream> Connection<S> {
             waiting_commands: WaitingCommands::default(),
             wait_tokens: FxHashSet::default(),
             usage: Usage::default(),
-            presence: PresenceCheck::default(),
+            presence,
+            written_byte_count: 0,
             has_input_backlog: false,
             is_client_gone: false,
             has_dropped_change: false,
@@ -163,6 +165,7 @@ impl<S: Stream> Connection<S> {
             Ok(byte_count) => {
                 self.has_input_backlog = byte_count >= BACKLOG_READ_BYTES || buffer.len() == buffer.capacity();
                 self.input_time = now;
+                self.presence.record_read(now);
                 Step::Read
             }
         }
@@ -173,7 +176,10 @@ impl<S: Stream> Connection<S> {
         let mut has_progress = false;
         while self.writer.get_pending_bytes() > 0 {
             match self.stream.write_from(self.writer.seal_output()) {
-                Ok(byte_count @ 1..) => self.writer.consume_output(byte_count),
+                Ok(byte_count @ 1..) => {
+                    self.writer.consume_output(byte_count);
+                    self.written_byte_count += byte_count as u64;
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 // The input may still hold the client's last acks.
                 Ok(0) | Err(_) => self.handle_client_gone(now),

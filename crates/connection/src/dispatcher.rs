@@ -1,6 +1,7 @@
 //! Owns the connections, and decides which of them reads or writes next.
 
 use crate::connection::{Connection, Step};
+use crate::order::PresenceCheck;
 use crate::requests::Requests;
 use crate::subscription::Subscribers;
 use crate::usage::Usage;
@@ -96,7 +97,8 @@ impl<S: Stream> Dispatcher<S> {
         role: Role,
         input: &[u8],
     ) {
-        let mut connection = Connection::new(now, stream, protocol, role);
+        let mut connection =
+            Connection::new(now, stream, protocol, role, PresenceCheck::new(now, &self.requests.changes));
         connection.reader.prepare_buffer(0).extend_from_slice(input);
         let limit = role.get_connection_limit(self.max_connection_count);
         if self.connections.len() >= limit {
@@ -149,7 +151,8 @@ impl<S: Stream> Dispatcher<S> {
         if self.subscribers.sharing.is_some() {
             self.advance_sharing(peer, now);
         }
-        let has_successor = self.subscribers.sharing.as_ref().is_some_and(|sharing| sharing.has_active_worker());
+        let has_successor = !self.subscribers.is_draining
+            && self.subscribers.sharing.as_ref().is_some_and(|sharing| sharing.has_active_worker());
         self.subscribers.reservations.end_overdue(peer, now, has_successor);
         peer.flush(now, self);
         // A local shard's notice arrives in the flush.
@@ -281,7 +284,7 @@ impl<S: Stream> Dispatcher<S> {
                 if !connection.is_output_full() {
                     connection.input_time = now;
                 }
-                return Some(get_retry_time(now));
+                return Some(get_retry_time(now, connection));
             }
             match connection.advance_input(now, local_id, read_ahead_bytes) {
                 Step::Command(command_id, command) if connection.waiting_commands.can_overtake(&command) => {
@@ -295,7 +298,7 @@ impl<S: Stream> Dispatcher<S> {
                     step_count += READ_STEP_COUNT;
                     self.update_usage(now, id);
                 }
-                Step::Idle => return is_blocked.then(|| get_retry_time(now)),
+                Step::Idle => return is_blocked.then(|| get_retry_time(now, connection)),
                 Step::Ended => {
                     self.disconnect_subscriber(peer, now, id);
                     self.remove_connection(now, id);
@@ -360,7 +363,8 @@ impl<S: Stream> Dispatcher<S> {
     }
 }
 
-/// Returns a multiple of the interval, so that other wake-ups do not move the driver's timer.
-fn get_retry_time(now: Time) -> Time {
-    Time((now.0 + 1).next_multiple_of(STALL_TIMEOUT.as_micros() as u64))
+/// Returns a multiple of the interval, so that other wake-ups do not move the driver's timer, unless a probe is due earlier.
+fn get_retry_time<S>(now: Time, connection: &Connection<S>) -> Time {
+    let retry_time = Time((now.0 + 1).next_multiple_of(STALL_TIMEOUT.as_micros() as u64));
+    connection.presence.get_poll_time(now).map_or(retry_time, |time| time.min(retry_time))
 }

@@ -6,7 +6,8 @@
 //! Invariants:
 //! - A connection's requests reach the peer in the order sent, and each gets at most one answer. Only acks without an ID,
 //!   credit and heartbeats overtake a request that waits.
-//! - A change whose client has gone does not follow another client's change of that group.
+//! - A change whose client has gone does not follow another client's change of that group, and its `subscribe` displaces
+//!   no subscriber.
 //! - No request starts after its deadline.
 //! - Each connection has one output buffer, which the member writes events into, so nothing overtakes.
 //! - Writing an event confirms nothing. Only the application's ack does.
@@ -32,7 +33,8 @@ mod writer;
 pub use absence::{AbsenceDetector, CaughtUpMark};
 pub use dispatcher::Dispatcher;
 pub use handover::HandoverRecord;
-pub use requests::{create_interrupted_error, reject_request};
+pub use order::MAX_INPUT_GAP;
+pub use requests::{create_interrupted_error, is_change, reject_request};
 pub use subscription::EventQueue;
 
 use documented::DocumentedFields;
@@ -72,6 +74,11 @@ pub trait Stream {
     fn is_dead(&mut self) -> bool;
     /// Returns whether written bytes are unacknowledged, and the other end's machine has sent nothing for `duration`.
     fn is_silent(&mut self, duration: Duration) -> bool;
+    /// Returns how many of the written bytes the other end's machine has yet to acknowledge. The default suits a stream
+    /// that loses nothing, so that its end is visible as soon as the client has closed it.
+    fn count_unacknowledged_bytes(&self) -> Option<u64> {
+        None
+    }
     /// Returns the present state, even if the owner has not yet called [`Dispatcher::handle_ready`] for it.
     fn poll_state(&mut self) -> StreamState;
     /// Returns the clock of the client's deadlines, in microseconds. Unlike `now`, it includes a stall within the current

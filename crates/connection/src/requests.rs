@@ -271,7 +271,7 @@ impl<S: Stream> Dispatcher<S> {
 }
 
 /// Returns whether `request` is neither a read nor an ack.
-pub(crate) fn is_change(request: &Request) -> bool {
+pub fn is_change(request: &Request) -> bool {
     matches!(OperationKind::from(&request.operation), OperationKind::Send | OperationKind::Membership)
 }
 

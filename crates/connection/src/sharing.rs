@@ -29,6 +29,8 @@ const RESUME_INTERVAL: Duration = Duration::from_millis(2);
 pub(crate) struct Sharing {
     workers: Vec<Worker>,
     assignments: FxHashMap<GroupName, Assignment>,
+    /// The groups that had an event which no worker could take. They resume when a worker becomes active.
+    unassigned_groups: FxHashSet<GroupName>,
     release_deadlines: VecDeque<(Time, GroupName)>,
     earliest_resume_time: Time,
 }
@@ -86,6 +88,7 @@ impl Sharing {
     /// Lets `group`, which no worker counts, resume after its last ack with any holder.
     fn move_group(&mut self, peer: &mut Peer, group: &GroupName) {
         self.assignments.remove(group);
+        self.unassigned_groups.remove(group);
         peer.rewind_group(group);
     }
 
@@ -94,12 +97,6 @@ impl Sharing {
         self.assignments
             .extract_if(|_, assignment| assignment.holder == id)
             .for_each(|(group, _)| peer.rewind_group(&group));
-    }
-
-    /// Resumes the groups that may have found no holder, because every worker had yet to release them.
-    fn resume_unassigned_groups(&self, peer: &mut Peer) {
-        let groups = self.workers.iter().flat_map(|worker| &worker.releasing_groups);
-        groups.filter(|group| !self.assignments.contains_key(group)).for_each(|group| peer.resume_group(group));
     }
 
     /// Adds a worker that holds `groups`, and returns the groups that it should release.
@@ -167,7 +164,10 @@ impl Sharing {
         }
         let candidates =
             self.workers.iter_mut().filter(|worker| worker.is_active && !worker.releasing_groups.contains(group));
-        let worker = candidates.min_by_key(|worker| worker.group_count)?;
+        let Some(worker) = candidates.min_by_key(|worker| worker.group_count) else {
+            self.unassigned_groups.insert(group.clone());
+            return None;
+        };
         worker.group_count += 1;
         let assignment = Assignment { holder: worker.id, release_deadline: None };
         self.assignments.insert(group.clone(), assignment);
@@ -262,7 +262,7 @@ impl<S: Stream> Dispatcher<S> {
         while let Some(index) =
             sharing.workers.iter().position(|worker| !worker.is_active && self.subscribers.takes_groups(worker.id))
         {
-            sharing.resume_unassigned_groups(peer);
+            sharing.unassigned_groups.drain().for_each(|group| peer.resume_group(&group));
             self.write_releases(sharing.activate_worker(now, index));
         }
         while let Some((deadline, group)) = sharing.release_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {

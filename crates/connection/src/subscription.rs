@@ -91,6 +91,10 @@ impl Subscribers {
         }
     }
 
+    pub fn has_other_than(&self, id: ConnectionId) -> bool {
+        self.list.iter().any(|subscriber| subscriber.id != id)
+    }
+
     pub fn find_index(&self, id: ConnectionId) -> Option<usize> {
         self.list.iter().position(|subscriber| subscriber.id == id)
     }
@@ -184,6 +188,11 @@ impl<S: Stream> Dispatcher<S> {
         let is_same_client = |other: &Subscriber| other.client_id.is_some() && other.client_id == subscriber.client_id;
         let (id, own_previous_id) =
             (subscriber.id, self.subscribers.list.iter().find(|other| is_same_client(other)).map(|other| other.id));
+        // A client with a session has abandoned its earlier connections. Behind a proxy, they may still be open.
+        let has_session = |id| self.connections.get(&id).is_some_and(|connection| connection.has_session);
+        if own_previous_id.is_some_and(|other_id| has_session(id) && other_id.0.wrapping_sub(id.0).cast_signed() > 0) {
+            return Err(create_taken_over_error());
+        }
         if is_shared && self.subscribers.sharing.is_some() {
             let dead_id = own_previous_id.filter(|previous_id| *previous_id != id);
             if let Some(index) = dead_id.and_then(|previous_id| self.subscribers.find_index(previous_id)) {

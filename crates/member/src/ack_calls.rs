@@ -47,6 +47,10 @@ impl AckCalls {
         self.calls.contains_key(&token)
     }
 
+    pub fn iter_acks(&self) -> impl Iterator<Item = (GroupName, Sequence, EventId)> {
+        self.calls.values().map(|call| (call.group.clone(), call.ack.0, call.ack.1))
+    }
+
     pub fn add_call(&mut self, token: u64, group: GroupName, ack: (Sequence, EventId)) {
         self.last_number += 1;
         let calls = self.groups.entry(group.clone()).or_default();

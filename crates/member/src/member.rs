@@ -321,9 +321,11 @@ impl Member {
         self.inbox.has_unsaved_acks() || !self.ack_calls.is_empty()
     }
 
-    /// Returns the acks that are not known to be replicated, other than unresolved calls.
+    /// Returns the acks that are not known to be replicated. It omits a call beyond the last known message, which later
+    /// sends could make valid.
     pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
-        self.inbox.list_unsaved_acks()
+        let calls = self.ack_calls.iter_acks().filter(|(group, sequence, _)| self.inbox.has_sequence(group, *sequence));
+        self.inbox.list_unsaved_acks().into_iter().chain(calls).collect()
     }
 
     /// Returns the state of `long_absence`, which the driver writes to the subscribers.

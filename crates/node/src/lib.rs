@@ -82,5 +82,7 @@ pub use options::{DEFAULT_SITE, InitOptions, NodeOptions};
 pub use rotation::SecretFingerprints;
 pub use secret::{load_api_token, load_tokens, read_api_token};
 pub use seed_check::find_seed_in_cluster;
-pub use stream::{ConnectionHooks, QueryFuture, UpgradedConnection, poll_socket_state};
+pub use stream::{
+    ConnectionHooks, QueryFuture, UpgradedConnection, count_unacknowledged_bytes, had_slow_handshake, poll_socket_state,
+};
 pub use subscription::Subscription;

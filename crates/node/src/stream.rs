@@ -5,7 +5,7 @@ use crate::inbox::Command;
 use crate::poller::Registration;
 use bytes::Bytes;
 use listcast_auth::Role;
-use listcast_connection::{CommandResult, Protocol, RequestObserver, Stream, StreamState};
+use listcast_connection::{CommandResult, MAX_INPUT_GAP, Protocol, RequestObserver, Stream, StreamState};
 use listcast_wire::Time;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
@@ -121,6 +121,10 @@ impl Stream for SocketStream {
         })
     }
 
+    fn count_unacknowledged_bytes(&self) -> Option<u64> {
+        count_unacknowledged_bytes(&self.registration.socket)
+    }
+
     fn poll_state(&mut self) -> StreamState {
         let state = poll_socket_state(&self.registration.socket);
         self.has_input |= state.has_input;
@@ -145,6 +149,24 @@ pub fn poll_socket_state(socket: impl AsFd) -> StreamState {
         has_input: !flags.is_empty(),
         has_ended: flags.intersects(PollFlags::RDHUP | PollFlags::HUP | PollFlags::ERR),
     }
+}
+
+/// Returns how many written bytes the other end's machine has yet to acknowledge, or `None` for a Unix socket.
+#[allow(unsafe_code, reason = "rustix has no wrapper for this ioctl")]
+pub fn count_unacknowledged_bytes(socket: &OwnedFd) -> Option<u64> {
+    read_tcp_info(socket)?;
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: The ioctl writes one `int`, to a variable that outlives the call.
+    let status = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+    (status == 0).then_some(byte_count.unsigned_abs().into())
+}
+
+/// Returns whether the client of a socket that has just been accepted may have connected more than [`MAX_INPUT_GAP`] ago.
+pub fn had_slow_handshake(socket: &OwnedFd) -> bool {
+    read_tcp_info(socket).is_some_and(|info| {
+        let age = Duration::from_micros(info.tcpi_rtt.into()) + Duration::from_millis(info.tcpi_last_data_sent.into());
+        info.tcpi_total_retrans > 0 || age >= MAX_INPUT_GAP
+    })
 }
 
 /// Returns `None` for a Unix socket.

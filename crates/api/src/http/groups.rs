@@ -10,6 +10,7 @@ use axum::{
     body::Body,
     http::{HeaderMap, Uri},
 };
+use listcast_connection::is_change;
 use listcast_frames::{
     json::{
         DEFAULT_PAGE_MEMBERS, EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberPageBody,
@@ -230,7 +231,13 @@ pub(super) async fn submit_operation(state: &ApiState, target: GroupTarget, oper
         timeout: target.timeout,
         is_operator: target.is_operator,
     };
-    let result = state.node.submit_for_client(request, target.connection.create_probe()).await;
+    let submission = async {
+        if is_change(&request) {
+            target.connection.refresh_presence(request.timeout).await?;
+        }
+        state.node.submit_for_client(request, target.connection.create_probe()).await
+    };
+    let result = submission.await;
     state.metrics.record_result(&timer, &result);
     Ok(Json(result?.into()))
 }

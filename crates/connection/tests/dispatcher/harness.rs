@@ -27,6 +27,8 @@ pub struct Socket {
     /// Whether writes fail.
     pub is_broken: bool,
     pub is_silent: bool,
+    /// `Some` for a path on which the test acknowledges the node's writes.
+    pub unacknowledged_byte_count: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -54,6 +56,7 @@ impl Stream for Client {
             return Err(ErrorKind::WouldBlock.into());
         }
         socket.has_ended |= socket.resets_on_write;
+        socket.unacknowledged_byte_count.iter_mut().for_each(|count| *count += bytes.len() as u64);
         socket.to_client.extend_from_slice(bytes);
         Ok(bytes.len())
     }
@@ -64,6 +67,10 @@ impl Stream for Client {
 
     fn is_silent(&mut self, _: Duration) -> bool {
         self.socket.borrow().is_silent
+    }
+
+    fn count_unacknowledged_bytes(&self) -> Option<u64> {
+        self.socket.borrow().unacknowledged_byte_count
     }
 
     fn poll_state(&mut self) -> StreamState {

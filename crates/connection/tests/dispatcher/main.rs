@@ -5,3 +5,4 @@ mod harness;
 mod limits;
 mod order;
 mod sharing;
+mod sharing_properties;

@@ -2,7 +2,7 @@
 
 use crate::harness::{Client, Node, SECOND, Socket, create_send};
 use listcast_group::{Operation, Outcome, Request};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::sync::{Arc, mpsc};
 
 const SEND_COUNT: u64 = 3000;
@@ -82,4 +82,43 @@ fn change_of_an_http_client_that_has_gone_is_refused() {
         assert_eq!(receiver.try_recv().unwrap().map(drop).map_err(|error| error.outcome), expected);
     }
     assert_eq!(get_last_sequence(&mut node), 1);
+}
+
+/// Delivers `command` after a gap in the input. The client's machine later answers the node's writes, or resets.
+fn deliver_late(node: &mut Node, client: &Client, command: Value, is_closed: bool) {
+    node.run_for(SECOND);
+    client.socket.borrow_mut().unacknowledged_byte_count = Some(0);
+    // The first retransmitted segment need not hold the command.
+    client.write_command(json!({"op": "clock"}));
+    node.run_step();
+    client.write_command(command);
+    node.run_for(SECOND);
+    match is_closed {
+        true => client.socket.borrow_mut().has_ended = true,
+        false => client.socket.borrow_mut().unacknowledged_byte_count = Some(0),
+    }
+    node.run_for(SECOND);
+}
+
+#[test]
+fn retransmitted_send_follows_a_later_send_only_if_its_socket_is_open() {
+    for (is_closed, expected_sequence) in [(true, 2), (false, 3)] {
+        let mut node = Node::start();
+        node.create_group("room", 0);
+        let client = node.connect();
+        node.call(&client, create_send("room"));
+        node.call_ok(create_send("room"));
+        deliver_late(&mut node, &client, create_send("room"), is_closed);
+        assert_eq!(get_last_sequence(&mut node), expected_sequence);
+    }
+}
+
+#[test]
+fn retransmitted_subscribe_takes_over_only_if_its_socket_is_open() {
+    for (is_closed, expected_codes) in [(true, vec![]), (false, vec!["taken_over"])] {
+        let mut node = Node::start();
+        let (client, successor) = (node.connect(), node.subscribe(json!({})));
+        deliver_late(&mut node, &client, json!({"op": "subscribe", "takeover": true}), is_closed);
+        assert_eq!(successor.take_fields("error", "code"), expected_codes);
+    }
 }

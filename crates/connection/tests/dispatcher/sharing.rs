@@ -2,6 +2,7 @@
 
 use crate::harness::{Client, Node, SECOND, create_ack, create_ack_with_id, create_send};
 use serde_json::{Value, json};
+use tungstenite::protocol::frame::Frame;
 
 /// Returns a worker that holds two groups with three messages each.
 fn start_holder() -> (Node, Client) {
@@ -245,4 +246,53 @@ fn unreleased_groups_wait_for_their_holder_after_a_restart() {
     assert_eq!(other.take_fields("message", "sequence").len(), 0);
     node.run_for(2 * SECOND);
     assert_eq!(other.take_fields("message", "sequence").len(), 6);
+}
+
+#[test]
+fn group_that_found_no_holder_resumes_after_a_hung_worker_has_gone() {
+    let (mut node, hung_worker) = start_holder();
+    let closed_worker = node.subscribe(json!({"shared": true, "subscriber_id": 2}));
+    node.run_for(70 * SECOND);
+    closed_worker.write_command(json!({"op": "subscribe", "shared": true, "subscriber_id": 2, "credit": 0}));
+    closed_worker.write_command(create_release(hung_worker.take_fields("release", "group")[0].as_str().unwrap()));
+    node.run_for(SECOND);
+    hung_worker.socket.borrow_mut().has_ended = true;
+    let successor = node.subscribe(json!({"shared": true}));
+    node.run_for(3 * SECOND);
+    assert_eq!(successor.take_fields("message", "sequence").len(), 6);
+}
+
+#[test]
+fn reservation_does_not_expire_while_the_node_stops() {
+    let (mut node, holder) = start_holder();
+    node.subscribe(json!({"shared": true}));
+    node.dispatcher.begin_drain(node.now);
+    holder.socket.borrow_mut().has_ended = true;
+    node.run_for(6 * SECOND);
+    node.restart();
+    assert_eq!(node.subscribe(json!({"shared": true})).take_fields("message", "sequence").len(), 0);
+}
+
+#[test]
+fn close_frame_without_an_unsubscribe_keeps_the_groups_for_their_holder() {
+    let (mut node, holder) = start_holder();
+    let other = node.subscribe(json!({"shared": true}));
+    holder.write_frame(Frame::close(None));
+    node.run_for(SECOND);
+    assert_eq!(other.take_fields("message", "sequence").len(), 0);
+    node.run_for(2 * SECOND);
+    assert_eq!(other.take_fields("message", "sequence").len(), 6);
+}
+
+#[test]
+fn unanswered_acks_with_an_id_outlast_a_restart() {
+    let (mut node, holder) = start_holder();
+    node.is_disk_stalled = true;
+    for (group, sequence) in [("a", 3), ("b", 2)] {
+        holder.write_command(create_ack_with_id(group, sequence));
+    }
+    holder.write_command(json!({"op": "unsubscribe"}));
+    node.run_for(SECOND);
+    node.restart();
+    assert_eq!(node.subscribe(json!({"shared": true})).take_fields("message", "sequence"), [3]);
 }

@@ -250,6 +250,11 @@ impl Inbox {
         self.acks.group_count > 0 || self.absence.has_unsaved_acks()
     }
 
+    pub fn has_sequence(&self, group: &GroupName, sequence: Sequence) -> bool {
+        let membership = self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]);
+        membership.is_some_and(|membership| sequence <= membership.head && membership.limit_ack(sequence) == sequence)
+    }
+
     pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
         let mut acks = Vec::new();
         for (key, membership) in self.table.entries.iter().filter(|(_, membership)| membership.is_unsaved) {

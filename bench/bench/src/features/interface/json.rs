@@ -81,7 +81,11 @@ impl JsonInterface {
 
     /// Returns a result with its ID, or buffers an event.
     async fn read_frame(&mut self) -> Result<Option<(usize, Answer)>> {
-        let text = self.socket.next().await.context("the node closed the connection")??.into_text()?;
+        let message = self.socket.next().await.context("the node closed the connection")??;
+        if message.is_pong() {
+            return Ok(None);
+        }
+        let text = message.into_text()?;
         let frame: Item = serde_json::from_str(&text)?;
         let id = frame.id;
         self.messages.extend(frame.into_message().with_context(|| text.to_string())?);

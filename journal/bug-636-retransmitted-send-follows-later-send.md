@@ -1,0 +1,18 @@
+# Bug 636: A retransmitted send of a closed connection followed a later send
+
+**Found by.** A model that tested the client libraries and commands.
+
+**How it showed.** During 2 s of packet loss a client wrote "first", timed out and closed. It then sent "second" on a new connection, and the group had "second" before "first", over HTTP and the WebSocket.
+
+**Cause.** TCP retransmits a closed socket's first segment before its FIN. The fixes of bugs 602 and 603 took an open stream for a present client.
+
+**Fix.** After 100 ms without input, half of the shortest retransmission timeout, an open stream proves nothing. The node writes bytes, and starts the change once the client's machine has acknowledged them; a closed socket answers with a reset.
+A WebSocket gets pongs, and only if another client has changed the group since (`connection/src/order.rs`). An HTTP client gets the first two bytes of its response (`api/src/presence.rs`).
+Both probes are two segments, because Linux delays the acknowledgment of one by 40 ms.
+
+**Cost.** One round trip and up to 1 ms of polling for such a change, or 40 ms if the client is not reading. Measured on loopback after 130 ms of silence, medians of 20: 2.6 to 3.8 ms with a debug build, against 1.2 to 2.4 ms with the previous release build.
+Unix sockets pay nothing. Behind a proxy, the node still sees only the proxy.
+
+**Rejected.** `SO_LINGER` 0 in the libraries: it protects no other client. A ping: its pong would end the wait sooner, but readers that skip only the documented pongs failed. `100 Continue`: not every HTTP client accepts one that it has not asked for.
+
+**Test.** `retransmitted_send_follows_a_later_send_only_if_its_socket_is_open` in crates/connection, and tests/regressions/rollback/retransmitted_send_follows_later_send.py.
