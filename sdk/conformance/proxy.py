@@ -35,6 +35,11 @@ class Proxy:
         """Discards all further traffic of the current connections, and tells neither end."""
         self._dropping_sockets.update(self._sockets)
 
+    def abandon_connection(self) -> socket.socket:
+        """Follows `drop_silently`. Ends the last connection for its client only, and returns the socket to the node."""
+        shut_down_socket(self._sockets[-2])
+        return self._sockets[-1]
+
     def close(self):
         shut_down_socket(self._listener)
         self._listener.close()

@@ -300,3 +300,66 @@ def test_acks_that_no_shard_could_save_outlast_an_orderly_restart_without_their_
             environment.node.start()
             send_messages(second, environment.group, 1)
             assert receive_sequences(second, 1) == [4]
+
+
+def test_closed_subscription_that_was_taken_over_does_not_subscribe_again(environment):
+    first, second = start_workers(environment)
+    first.call("unsubscribe")
+    first.call("show", group=environment.group)
+    second.call("unsubscribe")
+    second.call("subscribe", takeover=True)
+    # This result follows the error `taken_over`.
+    first.call("show", group=environment.group)
+    second.call("close")
+    disconnect_clients(environment, first)
+    environment.proxy.is_accepting = True
+    first.call("show", group=environment.group)
+    environment.connect_client().call("subscribe")
+
+
+def test_ack_of_a_left_behind_a_running_handler_outlasts_a_restart(environment):
+    first, second = start_workers(environment)
+    second.call("close")
+    first.call("leave", group=environment.group)
+    assert first.call("receive", count=1)[0]["type"] == "left"
+    first.call("unsubscribe")
+    # This result follows that of the flush of the acks.
+    first.call("show", group=environment.group)
+    environment.node.stop()
+    environment.node.start()
+    ack_messages(first, 1, 2, 3)
+    first.call("close")
+    successor = environment.connect_client()
+    successor.call("join", group=environment.group)
+    successor.call("subscribe")
+    assert successor.call("receive", count=1)[0]["type"] == "joined"
+
+
+def test_gap_after_a_reconnect_omits_the_messages_of_running_handlers(environment):
+    first, second = start_workers(environment)
+    second.call("close")
+    disconnect_clients(environment, first)
+    environment.node.run_command("send", environment.group, "unread")
+    environment.node.run_command("group", "purge", environment.group)
+    environment.node.stop()
+    environment.node.start()
+    environment.proxy.is_accepting = True
+    [gap] = first.call("receive", count=1)
+    assert (gap["first_sequence"], gap["last_sequence"]) == (4, 4)
+
+
+@pytest.mark.parametrize("mode", ["shared", "takeover"])
+def test_late_subscribe_of_an_abandoned_connection_displaces_nothing(environment, mode):
+    client, proxy = environment.connect_member(), environment.proxy
+    proxy.drop_silently()
+    offset = len(proxy.request_bytes)
+    subscribing = client.start_call("subscribe", **{mode: True})
+    wait_until(lambda: len(proxy.request_bytes) > offset, "the subscribe command")
+    late_bytes, abandoned_socket = proxy.request_bytes[offset:], proxy.abandon_connection()
+    get_result(subscribing)
+    assert client.call("receive", count=1)[0]["type"] == "joined"
+    response_byte_count = proxy.response_byte_count
+    abandoned_socket.sendall(late_bytes)
+    wait_until(lambda: proxy.response_byte_count > response_byte_count, "the node's answer")
+    send_messages(client, environment.group, 1)
+    assert receive_sequences(client, 1) == [1]

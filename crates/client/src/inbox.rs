@@ -37,12 +37,14 @@ pub(crate) struct Inbox {
     pub draining_groups: FxHashSet<GroupName>,
     /// Whether a closed subscription has to subscribe without credit, so that the node asks it for all its groups.
     is_resubscribe_due: bool,
+    /// Whether it is closed, and the node has not ended it since. Otherwise it could displace its successor.
+    can_resubscribe: bool,
     /// The groups whose buffered events are still to be dropped, in one pass for many releases.
     discarded_groups: FxHashSet<GroupName>,
     /// The progress of the previous subscription, which acks apply to until this one has started.
     previous_groups: FxHashMap<GroupName, GroupProgress>,
-    /// Lets the node tell this subscription's own dead connection from another subscriber. Successive shared
-    /// subscriptions have the same one, so that each gets the groups of the previous one.
+    /// Lets the node tell this client's own dead connection from another subscriber. All of a client's
+    /// subscriptions have the same one, so that a shared one gets the groups of the previous one.
     subscriber_id: u64,
     /// Bounded by `window_bytes` plus one batch of the node.
     events: VecDeque<InboxItem>,
@@ -65,8 +67,7 @@ impl Inbox {
     pub fn new(id: u64, options: SubscribeOptions, is_shared: bool, window_bytes: u64, previous: Option<Self>) -> Self {
         let create_progress = |(group, cursor)| (group, GroupProgress::with_cursor(cursor));
         let mut groups: FxHashMap<_, _> = options.cursors.into_iter().map(create_progress).collect();
-        let previous_id =
-            previous.as_ref().filter(|inbox| is_shared && inbox.is_shared).map(|inbox| inbox.subscriber_id);
+        let previous_id = previous.as_ref().map(|inbox| inbox.subscriber_id);
         let (draining_groups, mut previous_groups) = previous
             .map(|inbox| {
                 (
@@ -96,6 +97,7 @@ impl Inbox {
             unsent_releases: Vec::new(),
             draining_groups: FxHashSet::default(),
             is_resubscribe_due: false,
+            can_resubscribe: false,
             discarded_groups: FxHashSet::default(),
             previous_groups,
             subscriber_id: previous_id.unwrap_or_else(rand::random),
@@ -125,13 +127,13 @@ impl Inbox {
 
     /// Ends the subscription at the application's request.
     pub fn close(&mut self, error: OperationError) {
+        self.handle_error(error);
         if self.is_shared {
             let held = self.groups.iter().filter(|(_, progress)| self.has_started || progress.is_inherited);
             let unprocessed = held.filter(|(_, progress)| !progress.is_processed());
             self.draining_groups = unprocessed.map(|(group, _)| group.clone()).collect();
-            self.is_resubscribe_due = !self.draining_groups.is_empty();
+            (self.is_resubscribe_due, self.can_resubscribe) = (!self.draining_groups.is_empty(), true);
         }
-        self.handle_error(error);
     }
 
     pub fn handle_disconnect(&mut self) {
@@ -148,7 +150,7 @@ impl Inbox {
             }
         }
         self.unsent_releases.clear();
-        self.is_resubscribe_due = !self.draining_groups.is_empty();
+        self.is_resubscribe_due = self.can_resubscribe && !self.draining_groups.is_empty();
         if self.is_shared {
             self.discard_events(|_| true);
         }
@@ -286,6 +288,7 @@ impl Inbox {
         // The next subscriber receives the buffered events, because they are not acknowledged.
         self.events.clear();
         self.phase = Phase::Ended(error);
+        (self.is_resubscribe_due, self.can_resubscribe) = (false, false);
         self.wake_application();
     }
 
@@ -320,10 +323,10 @@ impl Inbox {
     pub fn take_event(&mut self, acks: &mut AckTable) -> Option<Event> {
         self.drop_discarded_events();
         loop {
-            let InboxItem { event, is_confirmation } = self.events.pop_front()?;
+            let InboxItem { mut event, is_confirmation } = self.events.pop_front()?;
             self.consumed_bytes += get_event_cost(&event);
             if !is_confirmation {
-                if self.record_event(&event) {
+                if self.record_event(&mut event) {
                     return Some(event);
                 }
             } else if let Event::Left { group, event_id, .. } = event
@@ -395,8 +398,8 @@ impl Inbox {
         }
     }
 
-    /// Returns false for an event that the application has received already.
-    fn record_event(&mut self, event: &Event) -> bool {
+    /// Returns false for an event that the application has received already, and removes such sequences from a gap.
+    fn record_event(&mut self, event: &mut Event) -> bool {
         let Some(group) = event.group() else { return true };
         let progress = match self.groups.get_mut(group) {
             Some(progress) => progress,
@@ -417,11 +420,13 @@ impl Inbox {
                 return false;
             }
             Event::Message { sequence, .. } => progress.record_delivery(sequence, sequence),
-            Event::Gap { first_sequence, last_sequence, reason, .. } => {
-                progress.record_delivery(first_sequence, last_sequence);
+            Event::Gap { ref mut first_sequence, last_sequence, reason, .. } => {
+                let read_sequence = if self.is_shared { progress.verified_sequence } else { 0 };
+                progress.record_delivery(*first_sequence, last_sequence);
                 if reason == GapReason::Acknowledged {
-                    progress.mark_processed(first_sequence, last_sequence);
+                    progress.mark_processed(*first_sequence, last_sequence);
                 }
+                *first_sequence = (read_sequence + 1).max(*first_sequence);
             }
             Event::Joined { event_id, .. } | Event::Left { event_id, .. } if event_id > progress.event_id => {
                 (progress.event_id, progress.has_unprocessed_event) = (event_id, true);

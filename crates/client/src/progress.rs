@@ -10,6 +10,8 @@ pub(crate) struct GroupProgress {
     pub cursor: Option<Sequence>,
     /// The last membership event that it has read.
     pub event_id: u64,
+    /// The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it.
+    pub acked_event_id: u64,
     /// The highest sequence that an event has shown to exist.
     pub verified_sequence: Sequence,
     /// The history of the events that it has read.
@@ -57,6 +59,7 @@ impl GroupProgress {
         self.processed_sequence = self.processed_sequence.min(sequence);
         self.has_unprocessed_event &= self.event_id <= event_id;
         self.event_id = self.event_id.min(event_id);
+        self.acked_event_id = self.acked_event_id.min(event_id);
     }
 
     pub fn record_delivery(&mut self, first_sequence: Sequence, last_sequence: Sequence) {

@@ -145,11 +145,12 @@ impl State {
         let sequence = progress
             .mark_processed(first_sequence, last_sequence)
             .map(|sequence| sequence.min(progress.verified_sequence));
+        let event_id = progress.acked_event_id;
         if inbox.advance_handover(group) {
             self.driver_waker.wake_by_ref();
         }
         if let Some(sequence) = sequence {
-            self.record_ack(group, sequence, 0);
+            self.record_ack(group, sequence, event_id);
         }
         true
     }
@@ -173,6 +174,7 @@ impl State {
         if let Some(inbox) = &mut self.inbox {
             if let Some(progress) = inbox.get_progress(group) {
                 progress.has_unprocessed_event &= event_id < progress.event_id;
+                progress.acked_event_id = progress.acked_event_id.max(event_id.min(progress.event_id));
             }
             if inbox.advance_handover(group) {
                 self.driver_waker.wake_by_ref();

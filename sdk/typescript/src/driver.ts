@@ -108,6 +108,7 @@ export class Driver {
     this.startAckTimer();
     if (!this.#inbox || !progress) return;
     progress.hasUnprocessedEvent &&= eventId < progress.eventId;
+    progress.ackedEventId = Math.max(progress.ackedEventId, Math.min(eventId, progress.eventId));
     this.#advanceHandover(this.#inbox, group, progress);
   }
 
@@ -195,7 +196,7 @@ export class Driver {
       this.#acks.recordAck(
         group,
         Math.min(progress.processedSequence, progress.verifiedSequence),
-        0,
+        progress.ackedEventId,
         progress.historyId,
       );
       this.startAckTimer();

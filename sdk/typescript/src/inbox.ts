@@ -30,6 +30,8 @@ export class Inbox {
   #phase: "unsent" | "requested" | "active" = "unsent";
   /** Whether a closed subscription has to subscribe without credit, so that the node asks it for all its groups. */
   #isResubscribeDue = false;
+  /** Whether it is closed, and the node has not ended it since. Otherwise it could displace its successor. */
+  #canResubscribe = false;
   readonly #fields: Record<string, unknown>;
   readonly #acks: AckTable;
   /** A queue of two stacks, bounded by the window plus one batch of the node. */
@@ -53,12 +55,9 @@ export class Inbox {
     this.ackedGroups = previous?.ackedGroups ?? new Map();
     this.#windowBytes = limits.subscriptionWindowBytes;
     this.#acksMembershipEvents = limits.acksMembershipEvents;
-    // `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
-    this.#fields = { ...fields, subscriber_id: randomInt(2 ** 48 - 1) };
-    // Successive shared subscriptions have the same one, so that each gets the groups of the previous one.
-    if (previous && this.#fields.shared && previous.#fields.shared) {
-      this.#fields.subscriber_id = previous.#fields.subscriber_id;
-    }
+    // `subscriber_id` lets the node tell this client's own dead connection from another subscriber.
+    // All of a client's subscriptions have the same one, so that a shared one gets the groups of the previous one.
+    this.#fields = { ...fields, subscriber_id: previous ? previous.#fields.subscriber_id : randomInt(2 ** 48 - 1) };
     this.#acks = acks;
     for (const group of previous && this.#fields.shared ? previous.drainingGroups : []) {
       const progress = this.ackedGroups.get(group) ?? new GroupProgress();
@@ -85,7 +84,8 @@ export class Inbox {
     this.#dropDiscardedEvents();
     if (this.error === undefined || this.drainingGroups.size > 0) this.#writeReleases(connection);
     if (this.error !== undefined) {
-      if (this.#isResubscribeDue && this.drainingGroups.size > 0) this.#writeSubscribe(connection);
+      if (this.#isResubscribeDue && this.#canResubscribe && this.drainingGroups.size > 0)
+        this.#writeSubscribe(connection);
       return;
     }
     if (this.#phase === "unsent") {
@@ -98,7 +98,7 @@ export class Inbox {
 
   handleDisconnect(): void {
     this.#phase = "unsent";
-    this.#isResubscribeDue = this.isClosed;
+    this.#isResubscribeDue = true;
     // A disconnect cancels the release, but not the timeout of a closed subscription's handlers.
     for (const group of this.releasingGroups) {
       const progress = this.groups.get(group);
@@ -142,6 +142,7 @@ export class Inbox {
   handleError(error: RefusedError): void {
     const isReplaced = this.hasStarted && error.code === "subscriber_exists";
     this.error ??= isReplaced ? new RefusedError("taken_over", "another subscriber started during a reconnect") : error;
+    this.#canResubscribe = false;
     // The next subscriber receives the buffered events, because they are not acknowledged.
     this.#discardEvents(() => true);
     this.#notifyWaiters();
@@ -168,10 +169,10 @@ export class Inbox {
   close(): void {
     this.beginDrain();
     if (this.error === undefined) {
-      this.isClosed = this.#isResubscribeDue = true;
+      this.handleError(new RefusedError("unavailable", "the subscription is closed"));
+      this.isClosed = this.#isResubscribeDue = this.#canResubscribe = true;
       this.#fields.takeover = false;
     }
-    this.handleError(new RefusedError("unavailable", "the subscription is closed"));
   }
 
   /** Returns the next buffered event and records it in its group's progress. */
@@ -185,7 +186,10 @@ export class Inbox {
       if (event === undefined) return undefined;
       this.#consumedBytes += getEventCost(event);
       if (event.type === "left_confirmed") this.#removeGroup(event);
-      else if (this.#recordEvent(event)) return event;
+      else {
+        const unreadEvent = this.#recordEvent(event);
+        if (unreadEvent) return unreadEvent;
+      }
     }
   }
 
@@ -270,11 +274,11 @@ export class Inbox {
     this.#acks.removeGroup(group);
   }
 
-  /** Returns false for an event that the application has received already. */
-  #recordEvent(event: GroupEvent): boolean {
+  /** Returns the part of `event` that the application has not received yet. */
+  #recordEvent(event: GroupEvent): GroupEvent | undefined {
     if (event.type === "long_absence") {
       if (this.#acksMembershipEvents) this.#acks.recordAck("long_absence", 0, 0);
-      return true;
+      return event;
     }
     // A group that the node no longer had with this subscriber comes without a release.
     if (this.groups.get(event.group)?.isInherited) this.groups.delete(event.group);
@@ -283,17 +287,22 @@ export class Inbox {
     if (event.type === "message" || event.type === "gap") {
       const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
       // After a reconnect, a shared subscription resumes behind the acks.
-      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return false;
+      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return undefined;
+      const firstSequence = progress.verifiedSequence + 1;
+      const isPartlyRead = this.#fields.shared && event.type === "gap" && event.firstSequence < firstSequence;
       progress.recordDelivery(event.type === "gap" ? event.firstSequence : lastSequence, lastSequence);
       if (event.type === "gap" && event.reason === "acknowledged") {
         progress.markProcessed(event.firstSequence, lastSequence);
       }
-      return true;
+      return isPartlyRead ? { ...event, firstSequence } : event;
     }
-    if (event.eventId <= progress.eventId) return false;
+    if (event.eventId <= progress.eventId) return undefined;
     progress.eventId = event.eventId;
     progress.hasUnprocessedEvent = !this.#acksMembershipEvents;
-    if (this.#acksMembershipEvents) this.#acks.recordAck(event.group, 0, event.eventId, this.#historyId);
-    return true;
+    if (this.#acksMembershipEvents) {
+      progress.ackedEventId = event.eventId;
+      this.#acks.recordAck(event.group, 0, event.eventId, this.#historyId);
+    }
+    return event;
   }
 }

@@ -4,6 +4,8 @@ import type { ForkPoint } from "./frames.js";
 export class GroupProgress {
   /** The last membership event that the application has read. */
   eventId = 0;
+  /** The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it. */
+  ackedEventId = 0;
   /** The highest sequence that an event has shown to exist. */
   verifiedSequence = 0;
   /** The history of the events that the application has read. */
@@ -45,6 +47,7 @@ export class GroupProgress {
     this.processedSequence = Math.min(this.processedSequence, sequence);
     this.hasUnprocessedEvent &&= this.eventId <= event_id;
     this.eventId = Math.min(this.eventId, event_id);
+    this.ackedEventId = Math.min(this.ackedEventId, event_id);
   }
 
   recordDelivery(firstSequence: number, lastSequence: number): void {

@@ -227,7 +227,7 @@ class Driver:
         if progress.mark_processed(first_sequence, last_sequence):
             # The node refuses an ack without an ID beyond the messages that it has received.
             sequence = min(progress.processed_sequence, progress.verified_sequence)
-            self._acks.record_ack(group, sequence, 0, progress.history_id)
+            self._acks.record_ack(group, sequence, progress.acked_event_id, progress.history_id)
             self.start_ack_timer()
         self._advance_handover(inbox, group, progress)
         return True
@@ -238,6 +238,7 @@ class Driver:
         self.start_ack_timer()
         if inbox is not None and progress is not None:
             progress.has_unprocessed_event &= event_id < progress.event_id
+            progress.acked_event_id = max(progress.acked_event_id, min(event_id, progress.event_id))
             self._advance_handover(inbox, group, progress)
 
     def _advance_handover(self, inbox: Inbox, group: str, progress: GroupProgress) -> None:

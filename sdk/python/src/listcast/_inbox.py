@@ -7,6 +7,8 @@ from collections import defaultdict, deque
 from collections.abc import Mapping
 from typing import Literal
 
+from msgspec.structs import replace
+
 from ._acks import AckTable
 from ._connection import Connection
 from ._errors import RefusedError
@@ -56,14 +58,14 @@ class Inbox:
         self._acks = acks
         self._phase: Literal["unsent", "requested", "active"] = "unsent"
         self._window_bytes = max(limits.subscription_window_bytes, 2)
-        # `subscriber_id` lets the node tell this subscription's own dead connection from another subscriber.
-        # Successive shared subscriptions have the same one, so that each gets the groups of the previous one.
-        self._subscriber_id: int = (
-            previous._subscriber_id if previous and previous._is_shared and self._is_shared else secrets.randbits(63)
-        )
+        # `subscriber_id` lets the node tell this client's own dead connection from another subscriber.
+        # All of a client's subscriptions have the same one, so that a shared one gets the groups of the previous one.
+        self._subscriber_id: int = previous._subscriber_id if previous else secrets.randbits(63)
         self._options = options | {"subscriber_id": self._subscriber_id}
         # Whether a closed subscription has to subscribe without credit, so that the node asks it for all its groups.
         self._is_resubscribe_due = False
+        # Whether it is closed, and the node has not ended it since. Otherwise it could displace its successor.
+        self._can_resubscribe = False
         # Bounded by the window plus one batch of the node.
         self._events: deque[Event | LeftConfirmed] = deque()
         # The history of those events.
@@ -80,7 +82,7 @@ class Inbox:
         if self.error is None or self.draining_groups:
             self._write_releases(connection)
         if self.error is not None:
-            if self._is_resubscribe_due and self.draining_groups:
+            if self._is_resubscribe_due and self._can_resubscribe and self.draining_groups:
                 self._is_resubscribe_due = False
                 self._write_subscribe(connection)
             return
@@ -94,7 +96,7 @@ class Inbox:
         self.is_credit_due = False
 
     def handle_disconnect(self) -> None:
-        self._phase, self._is_resubscribe_due = "unsent", self.is_closed
+        self._phase, self._is_resubscribe_due = "unsent", True
         # A disconnect cancels the release, but not the timeout of a closed subscription's handlers.
         for group in self.releasing_groups:
             if self.error is None and (progress := self.groups.get(group)) and not progress.is_inherited:
@@ -138,7 +140,7 @@ class Inbox:
     def handle_error(self, error: RefusedError) -> None:
         if self.has_started and error.code == "subscriber_exists":
             error = RefusedError("taken_over", "another subscriber started during a reconnect")
-        self.error = self.error or error
+        self.error, self._can_resubscribe = self.error or error, False
         # The next subscriber receives the buffered events, because they are not acknowledged.
         self._events.clear()
         self._changed.set()
@@ -164,9 +166,9 @@ class Inbox:
     def close(self) -> None:
         self.begin_drain()
         if self.error is None:
-            self.is_closed = self._is_resubscribe_due = True
+            self.handle_error(RefusedError("unavailable", "the subscription is closed"))
+            self.is_closed = self._is_resubscribe_due = self._can_resubscribe = True
             self._options["takeover"] = False
-        self.handle_error(RefusedError("unavailable", "the subscription is closed"))
 
     def take_event(self) -> Event | None:
         """Returns the next buffered event and records it in its group's progress."""
@@ -206,6 +208,8 @@ class Inbox:
             # After a reconnect, a shared subscription resumes behind the acks.
             if self._is_shared and last_sequence <= progress.verified_sequence:
                 return None
+            if self._is_shared and isinstance(event, Gap) and first_sequence <= progress.verified_sequence:
+                event = replace(event, first_sequence=progress.verified_sequence + 1)
             progress.record_delivery(first_sequence, last_sequence)
             if isinstance(event, Gap) and event.reason == "acknowledged":
                 progress.mark_processed(first_sequence, last_sequence)
@@ -219,6 +223,7 @@ class Inbox:
             return None
         progress.event_id, progress.has_unprocessed_event = event.event_id, not self._acks_membership_events
         if self._acks_membership_events:
+            progress.acked_event_id = event.event_id
             self._acks.record_ack(event.group, 0, event.event_id, self._history_id)
         return event
 

@@ -12,6 +12,8 @@ class GroupProgress:
     cursor: int | None = None
     # The last membership event that it has read.
     event_id: int = 0
+    # The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it.
+    acked_event_id: int = 0
     # The highest sequence that an event has shown to exist.
     verified_sequence: int = 0
     # The history of the events that it has read.
@@ -49,6 +51,7 @@ class GroupProgress:
         self.processed_sequence = min(self.processed_sequence, sequence)
         self.has_unprocessed_event &= self.event_id <= fork_point.event_id
         self.event_id = min(self.event_id, fork_point.event_id)
+        self.acked_event_id = min(self.acked_event_id, self.event_id)
 
     def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
         if first_sequence > self.verified_sequence + 1:
