@@ -47,7 +47,7 @@ pub async fn run_listen(mut arguments: ListenArguments, output: Output) -> anyho
     let mut options = arguments.connection.create_options(Role::Application)?;
     options.acks_membership_events = false;
     let client = Client::connect(options).await.map_err(OperationError::from)?;
-    refuse_cursor_lists(&client, &arguments.cursors).await?;
+    refuse_cursor_lists(&client, &arguments).await?;
     let options = SubscribeOptions { cursors: std::mem::take(&mut arguments.cursors), takeover: arguments.takeover };
     let mut subscription =
         if arguments.shared { client.subscribe_shared().await } else { client.subscribe(options).await }?;
@@ -124,7 +124,13 @@ pub fn format_event(event: &Event, output: Output) -> String {
 }
 
 /// `a=5,b=6` is a cursor of the group `a=5,b`. It is refused if only `a` or `b` exists, before any message repeats.
-async fn refuse_cursor_lists(client: &Client, cursors: &[(GroupName, Sequence)]) -> anyhow::Result<()> {
+async fn refuse_cursor_lists(
+    client: &Client,
+    ListenArguments { groups, cursors, .. }: &ListenArguments,
+) -> anyhow::Result<()> {
+    let can_repeat = |name: &GroupName| {
+        (groups.is_empty() || groups.contains(name)) && cursors.iter().all(|(group, _)| group != name)
+    };
     let is_known = async |group: &GroupName| match client.describe_backlog(group).await {
         Err(error) if error.code == ErrorCode::GroupNotFound => Ok(false),
         result => result.map(|_| true),
@@ -132,7 +138,7 @@ async fn refuse_cursor_lists(client: &Client, cursors: &[(GroupName, Sequence)])
     for (group, _) in cursors {
         let names = split_cursor_list(group.as_str());
         if names.len() > 1 && !is_known(group).await? {
-            for name in names.iter().filter_map(|name| name.parse().ok()) {
+            for name in names.iter().filter_map(|name| name.parse().ok()).filter(can_repeat) {
                 ensure!(
                     !is_known(&name).await?,
                     "--cursor names the group {group:?}, which does not exist; give one --cursor per group"

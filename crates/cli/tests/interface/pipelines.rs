@@ -222,3 +222,13 @@ async fn listen_acknowledges_the_last_line_of_a_socket_whose_reader_then_closes(
         assert_eq!(get_cursor(&cluster).await, sequence);
     }
 }
+
+#[tokio::test]
+async fn listen_accepts_a_cursor_that_resembles_a_list_if_no_message_can_repeat() {
+    let cluster = start_cluster(1).await;
+    create_backlog(&cluster, 1, 1).await;
+    run_json(&cluster, &["group", "create", "chat"]).await;
+    for [cursor, argument] in [["tenant=5:room=0", "--cursor=room=0"], ["tenant=5:chat=0", "room"]] {
+        run_json(&cluster, &["listen", "--count", "1", "--no-ack", "--cursor", cursor, argument]).await;
+    }
+}
