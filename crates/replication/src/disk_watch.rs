@@ -48,13 +48,22 @@ impl DiskWatch {
     }
 
     /// Records the size of the copies. A change of `copy_count` means that log entries have not caused its change.
-    pub fn record_live_bytes(&mut self, byte_count: u64, copy_count: usize, space: Space, has_refused_share: bool) {
+    pub fn record_live_bytes(
+        &mut self,
+        storage: &mut dyn Storage,
+        byte_count: u64,
+        copy_count: usize,
+        has_refused_share: bool,
+    ) {
+        let space = storage.get_space();
+        let restore_size = |record| LiveSize::from_record(record, byte_count, copy_count);
         match self.copy_count.replace(copy_count) {
-            None => self.live = LiveSize::new(byte_count),
+            None => self.live = storage.get_live_record().map_or(LiveSize::new(byte_count), restore_size),
             Some(previous_count) if previous_count != copy_count => self.live.record_copy(byte_count, space),
             Some(_) => {}
         }
         self.live.record_size(byte_count, space, has_refused_share);
+        storage.set_live_record(self.live.create_record(copy_count, space));
     }
 
     fn get_stall_deadline(&self) -> Option<Time> {

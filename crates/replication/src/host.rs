@@ -233,10 +233,12 @@ impl<M: StateMachine> ReplicaHost<M> {
         }
         let seed = FxBuildHasher.hash_one((context.local_id, context.now.0));
         let Environment { storage, host, .. } = environment;
+        let live_bytes = storage.get_key_overhead().estimate_stored_bytes(live_bytes, row_count);
+        // A checkpoint that starts below must store the record of its own copies.
+        storage.set_unstaged_bytes(unstaged_bytes);
+        host.disk_watch.record_live_bytes(*storage, live_bytes, copy_count, host.has_refused_share);
         let is_started = host.scheduler.run(context.now, seed, *storage, unstaged_bytes, table.iter_copies_mut());
         host.statistics.checkpoint_count += u64::from(is_started);
-        let live_bytes = storage.get_key_overhead().estimate_stored_bytes(live_bytes, row_count);
-        host.disk_watch.record_live_bytes(live_bytes, copy_count, storage.get_space(), host.has_refused_share);
         let progress =
             (storage.get_durable_count(), host.scheduler.get_completed_count(*storage), storage.is_congested());
         if std::mem::replace(&mut self.disk_progress, progress) != progress {

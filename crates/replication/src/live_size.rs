@@ -2,7 +2,7 @@
 //!
 //! Dead or duplicate rows, a copy and a restart therefore drop nothing. See `journal/bug-325-small-host-erases-histories.md`.
 
-use listcast_storage::Space;
+use listcast_storage::{LiveRecord, Space};
 use serde::{Deserialize, Serialize};
 
 /// Each time that new data fills a disk, this fraction of its capacity gives way beyond the growth.
@@ -12,8 +12,7 @@ const HEADROOM_DIVISOR: u64 = 32;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LiveSize {
     bytes: u64,
-    /// The part that is no reason to drop data: what the host had at its start, after it last gained or lost a copy, or when
-    /// it last had room.
+    /// The part that is no reason to drop data: what the host had after it last gained or lost a copy, or when it last had room.
     base_bytes: u64,
     /// The part of the base that copies have added since the host last had room. They may be substitutes that leave again.
     copied_bytes: u64,
@@ -25,6 +24,25 @@ pub(crate) struct LiveSize {
 impl LiveSize {
     pub fn new(bytes: u64) -> Self {
         Self { bytes, base_bytes: bytes, copied_bytes: 0, had_free_space: false }
+    }
+
+    /// Continues from a checkpoint's `record`. The log since then has led to `bytes` in `copy_count` copies, under the
+    /// capacity of the previous run.
+    pub fn from_record(record: LiveRecord, bytes: u64, copy_count: usize) -> Self {
+        let LiveRecord { live_bytes, base_bytes, copied_bytes, capacity_bytes, .. } = record;
+        let mut live = Self { base_bytes, copied_bytes, ..Self::new(live_bytes) };
+        let space = Space { used_bytes: 0, capacity_bytes, unavailable_bytes: 0 };
+        if copy_count != record.copy_count {
+            live.record_copy(bytes, space);
+        }
+        live.record_size(bytes, space, false);
+        live
+    }
+
+    pub fn create_record(self, copy_count: usize, space: Space) -> LiveRecord {
+        let Self { bytes: live_bytes, base_bytes, copied_bytes, .. } = self;
+        let capacity_bytes = space.get_lasting().capacity_bytes;
+        LiveRecord { live_bytes, base_bytes, copied_bytes, copy_count, capacity_bytes }
     }
 
     /// Records the size after a copy has been added or removed. Earlier growth stays droppable if it was due already.

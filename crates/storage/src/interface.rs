@@ -67,6 +67,21 @@ impl Space {
     }
 }
 
+/// The user's account of the live data. A checkpoint stores it, so it always describes the copies in that checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveRecord {
+    /// The size of the live data.
+    pub live_bytes: u64,
+    /// The part of `live_bytes` that is no reason to drop data.
+    pub base_bytes: u64,
+    /// The part of `base_bytes` that recent copies have added.
+    pub copied_bytes: u64,
+    /// The number of partitions.
+    pub copy_count: usize,
+    /// The capacity without passing shortages.
+    pub capacity_bytes: u64,
+}
+
 /// Identifies a read within one run.
 pub type ReadId = u64;
 
@@ -229,6 +244,12 @@ pub trait Storage: Send {
 
     /// Sets the size of the data that the caller holds in memory and has yet to stage.
     fn set_unstaged_bytes(&mut self, byte_count: u64);
+
+    /// Sets the record that the next checkpoint stores.
+    fn set_live_record(&mut self, record: LiveRecord);
+
+    /// Returns the record that was last set, which at the start is that of the last checkpoint.
+    fn get_live_record(&self) -> Option<LiveRecord>;
 
     /// Starts an atomic write that applies the staged changes and discards every log record appended so far.
     /// It implies [`Storage::start_sync`], and must not be called while a checkpoint is running.

@@ -31,8 +31,8 @@ pub use file::{FileStorage, FileStorageOptions, OpenError, StorageMonitor, impor
 pub use image::{DiskImage, FileFault};
 pub use import::{Conversion, ImportTarget, RowVisitor, Version1Storage, copy_unchanged};
 pub use interface::{
-    Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage, StorageError,
-    StorageHealth,
+    LiveRecord, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage,
+    StorageError, StorageHealth,
 };
 pub use key_overhead::KeyOverhead;
 pub use memory::{CrashOutcome, MemoryDisk, MemoryStorage};

@@ -1,7 +1,7 @@
 //! A [`crate::Storage`] in memory with fault injection, for tests and the simulator. It runs the real engine.
 
 use crate::directory::Directory;
-use crate::engine::{Command, Engine, EngineStatistics, Event};
+use crate::engine::{Command, Engine, EngineStatistics, Event, Header};
 use crate::image::{DiskImage, FileFault, MemoryDirectory};
 use crate::store::{Backend, Progress, Store, StoredRecord};
 use crate::{StateItem, StorageError};
@@ -310,10 +310,10 @@ impl MemoryStorage {
             engine.directory.list_names().expect(INFALLIBLE).iter().for_each(|name| engine.directory.remove_file(name));
             records.clear();
         }
-        let holes = engine.get_header().holes.clone();
+        let Header { holes, live_record, .. } = engine.get_header().clone();
         let mut state = DiskState { engine, records, run_count, ..DiskState::default() };
         state.retry_lost_blocks();
-        Self::from_backend(MemoryDisk(Arc::new(Mutex::new(state))), holes)
+        Self::from_backend(MemoryDisk(Arc::new(Mutex::new(state))), holes, live_record)
     }
 
     /// Opens `image`. Writes complete as soon as they start.

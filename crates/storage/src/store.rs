@@ -3,8 +3,8 @@
 use crate::engine::{Batch, Command, Event, LossId, Table};
 use crate::holes::Holes;
 use crate::{
-    KeyRange, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Row, Space, StateItem, Storage,
-    StorageError, StorageHealth,
+    KeyRange, LiveRecord, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Row, Space,
+    StateItem, Storage, StorageError, StorageHealth,
 };
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -66,6 +66,7 @@ pub struct Store<B> {
     unstaged_bytes: u64,
     started_checkpoint_count: u64,
     holes: Holes,
+    live_record: Option<LiveRecord>,
     /// For each unanswered read, the holes that have overlapped it since it started.
     running_reads: VecDeque<Vec<Region>>,
     started_read_count: u64,
@@ -79,7 +80,7 @@ pub struct Store<B> {
 }
 
 impl<B: Backend> Store<B> {
-    pub(crate) fn from_backend(backend: B, holes: Vec<Region>) -> Self {
+    pub(crate) fn from_backend(backend: B, holes: Vec<Region>, live_record: Option<LiveRecord>) -> Self {
         let mut store = Self {
             backend,
             batch: Batch::default(),
@@ -88,6 +89,7 @@ impl<B: Backend> Store<B> {
             unstaged_bytes: 0,
             started_checkpoint_count: 0,
             holes: Holes::new(holes),
+            live_record,
             running_reads: VecDeque::new(),
             started_read_count: 0,
             finished_reads: VecDeque::new(),
@@ -286,11 +288,20 @@ impl<B: Backend> Storage for Store<B> {
         self.unstaged_bytes = byte_count;
     }
 
+    fn set_live_record(&mut self, record: LiveRecord) {
+        self.live_record = Some(record);
+    }
+
+    fn get_live_record(&self) -> Option<LiveRecord> {
+        self.live_record
+    }
+
     fn start_checkpoint(&mut self) {
         assert!(!self.is_checkpoint_running(), "start_checkpoint was called while a checkpoint is running");
         let (holes, replaced_ids) = (self.holes.stored.clone(), std::mem::take(&mut self.holes.replaced_ids));
         self.has_requested_checkpoint = false;
-        self.send_in_order(Command::StartCheckpoint { holes, replaced_ids, space: self.get_space() });
+        let (space, live_record) = (self.get_space(), self.live_record);
+        self.send_in_order(Command::StartCheckpoint { holes, replaced_ids, space, live_record });
         self.checkpointed = std::mem::take(&mut self.staged);
         self.started_checkpoint_count += 1;
         self.backend.start_sync(true);

@@ -79,7 +79,10 @@ impl Harness {
 
     /// Starts a new process on `image`, and appoints it.
     pub fn restart_host(&mut self, image: DiskImage) {
-        let storage = MemoryStorage::open(image);
+        self.restart_on_storage(MemoryStorage::open(image));
+    }
+
+    pub fn restart_on_storage(&mut self, storage: MemoryStorage) {
         self.disk = storage.get_disk();
         self.host = ShardHost::open(Box::new(storage)).unwrap();
         self.admit_peer(HOST);

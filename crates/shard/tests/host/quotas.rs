@@ -6,7 +6,7 @@ use listcast_group::{
     CreateOptions, ErrorCode, GroupOrder, GroupSettings, MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, Operation, Response,
     SendOptions,
 };
-use listcast_storage::StorageHealth;
+use listcast_storage::{CrashOutcome, MemoryStorage, StorageHealth};
 
 const QUOTA_BYTES: u64 = 8 << 20;
 
@@ -328,5 +328,34 @@ fn short_messages_in_many_groups_displace_their_history() {
         let retained_count: u64 = names.iter().map(|name| harness.describe_group(name).retained_message_count).sum();
         let retained_bytes = retained_count * (name_bytes as u64 + 44) + 1000 * name_bytes as u64;
         assert!(retained_count < 120_000 && retained_bytes > QUOTA_BYTES / 4, "{name_bytes}: {retained_count}");
+    }
+}
+
+fn restart_with_quota(harness: &mut Harness, quota_bytes: u64) {
+    let storage = MemoryStorage::open(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
+    storage.get_disk().set_quota(Some(quota_bytes));
+    harness.restart_on_storage(storage);
+}
+
+#[test]
+fn restarts_under_traffic_do_not_raise_the_size_to_which_history_shrinks() {
+    let mut harness = create_history();
+    for _ in 0..60 {
+        (0..20).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
+        restart_with_quota(&mut harness, QUOTA_BYTES);
+        harness.advance_time(5 * SECOND);
+        let retained_bytes = harness.describe_group("chat").retained_bytes;
+        assert!(retained_bytes < QUOTA_BYTES * 3 / 4, "the history has {retained_bytes} bytes");
+    }
+}
+
+#[test]
+fn restarts_with_a_lower_quota_drop_no_history_that_the_previous_quota_allowed() {
+    let mut harness = create_history();
+    (0..100).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
+    for _ in 0..2 {
+        restart_with_quota(&mut harness, QUOTA_BYTES * 11 / 16);
+        harness.advance_time(30 * SECOND);
+        assert_eq!(harness.describe_group("chat").retained_message_count, 1140);
     }
 }

@@ -221,7 +221,8 @@ mod tests {
             for key in [b"a", b"b"] {
                 let mut batch = Batch::default();
                 batch.add_row(Table::Rows, key, 1, b"value");
-                let checkpoint = Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space };
+                let checkpoint =
+                    Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space, live_record: None };
                 engine.commands.extend([Command::Put(batch), checkpoint, Command::SetFirstFrame(0)]);
                 engine.run_commands().unwrap();
                 while engine.step_checkpoint().unwrap() {}

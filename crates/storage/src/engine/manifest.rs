@@ -2,10 +2,11 @@
 
 use super::Table;
 use super::losses::{LossCounters, LostBlock};
-use crate::Region;
 use crate::directory::{Directory, is_resource_shortage};
 use crate::integrity::{seal, unseal};
 use crate::segment::{Condition, Finding, Segment, SegmentId, Summary};
+use crate::{LiveRecord, Region};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
@@ -67,6 +68,9 @@ pub(crate) struct Header {
     /// The number of the log frame at which replay starts.
     pub first_frame: u64,
     pub holes: Vec<Region>,
+    /// It is at the end of the file, and absent in format version 2.
+    #[serde(skip)]
+    pub live_record: Option<LiveRecord>,
 }
 
 #[derive(Clone, Default)]
@@ -214,8 +218,17 @@ fn encode_manifest(manifest: &Manifest, number: u64) -> Vec<u8> {
     let stored: StoredManifest = (Header { number, ..manifest.header.clone() }, tables, losses.collect());
     let mut bytes = Vec::new();
     listcast_wire::encode_into(&(FORMAT_VERSION, stored), &mut bytes);
+    manifest.header.live_record.iter().for_each(|record| listcast_wire::encode_into(record, &mut bytes));
     seal(&mut bytes, 0, 0);
     bytes
+}
+
+/// Decodes a field before which the file may end.
+fn take_trailing_field<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Option<T>, &[u8])> {
+    if bytes.is_empty() {
+        return Ok((None, bytes));
+    }
+    postcard::take_from_bytes(bytes).map(|(field, rest)| (Some(field), rest)).map_err(io::Error::other)
 }
 
 /// Returns the format version and the manifest, or `None` for a damaged file.
@@ -224,8 +237,9 @@ fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, StoredManifest)>, 
     match postcard::take_from_bytes(&bytes[..unsealed.data_bytes]).map_err(io::Error::other)? {
         (version, rest) if READABLE_VERSIONS.contains(&version) => {
             let ((header, tables), rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
-            let losses = if rest.is_empty() { Ok(Vec::new()) } else { postcard::from_bytes(rest) };
-            Ok(Some((version, (header, tables, losses.map_err(io::Error::other)?))))
+            let (losses, rest) = take_trailing_field(rest)?;
+            let (live_record, _) = take_trailing_field(rest)?;
+            Ok(Some((version, (Header { live_record, ..header }, tables, losses.unwrap_or_default()))))
         }
         (version, _) => Err(ManifestError::UnsupportedVersion(version)),
     }

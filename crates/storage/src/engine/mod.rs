@@ -12,18 +12,18 @@ mod read;
 mod scrub;
 
 pub(crate) use losses::LossId;
-pub(crate) use manifest::ManifestError;
+pub(crate) use manifest::{Header, ManifestError};
 #[cfg(feature = "file")]
 pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES, READABLE_VERSIONS};
 
 use crate::directory::Directory;
 use crate::segment::{BlockCache, FILE_PREFIX, SegmentId, SegmentWriter, get_file_name};
-use crate::{KeyOverhead, Liveness, MaintenanceRequest, Read, Region, Row, Space};
+use crate::{KeyOverhead, LiveRecord, Liveness, MaintenanceRequest, Read, Region, Row, Space};
 use bytes::{Buf, BufMut, Bytes};
 use checkpoint::Checkpoint;
 use compaction::Compaction;
 use losses::LossCounters;
-use manifest::{Header, Manifest, ManifestFiles, TableSegment};
+use manifest::{Manifest, ManifestFiles, TableSegment};
 use scrub::ScrubPass;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -75,6 +75,7 @@ pub enum Command {
         /// The lost blocks whose rows the checkpoint has, or has in `holes`.
         replaced_ids: Vec<LossId>,
         space: Space,
+        live_record: Option<LiveRecord>,
     },
     /// Lets the checkpoint run: the log is durable up to this frame, with which the log after the checkpoint starts.
     SetFirstFrame(u64),
@@ -237,10 +238,9 @@ impl<D: Directory> Engine<D> {
                         return Err(error);
                     }
                 }
-                Command::StartCheckpoint { holes, replaced_ids, space } => {
-                    let layers = std::mem::take(&mut self.staged);
-                    self.checkpoint =
-                        Some(Box::new(Checkpoint::new(layers, holes, replaced_ids, self.create_writer(space))));
+                Command::StartCheckpoint { holes, replaced_ids, space, live_record } => {
+                    let (layers, writer) = (std::mem::take(&mut self.staged), self.create_writer(space));
+                    self.checkpoint = Some(Box::new(Checkpoint::new(layers, holes, replaced_ids, live_record, writer)));
                 }
                 Command::SetFirstFrame(frame) => {
                     self.checkpoint.iter_mut().for_each(|next| next.first_frame = Some(frame))

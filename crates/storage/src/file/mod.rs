@@ -20,7 +20,7 @@ pub use open::OpenError;
 pub use shared::StorageMonitor;
 pub use version_1::import_version_1;
 
-use crate::engine::{Command, Event};
+use crate::engine::{Command, Event, Header};
 use crate::store::{Backend, Progress, Store, StoredRecord};
 use crate::{StateItem, Storage, StorageError};
 use capacity::Capacity;
@@ -67,16 +67,16 @@ impl FileStorage {
         let shared = Arc::new(Shared::new(directory, disk, options.on_progress));
         shared.store_statistics(opened.engine.statistics);
         capacity::measure_damaged_segments(&shared);
-        let (holes, capacity) = (opened.engine.get_header().holes.clone(), Capacity::new(options.quota_bytes));
+        let Header { holes, live_record, .. } = opened.engine.get_header().clone();
         let backend = FileBackend {
             shared,
-            capacity,
+            capacity: Capacity::new(options.quota_bytes),
             unsubmitted: Vec::new(),
             appended_count: 0,
             opened: Some(opened),
             threads: None,
         };
-        Ok(Self::from_backend(backend, holes))
+        Ok(Self::from_backend(backend, holes, live_record))
     }
 
     /// Returns a handle that observes this storage after it has been passed to a state machine.
