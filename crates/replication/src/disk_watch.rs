@@ -11,6 +11,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// An announcement costs a message per replica, so there is at most one in the longer of these times.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 const INTERVAL_PER_REPLICA: Duration = Duration::from_millis(1);
+/// A host counts as full for this long each time that its disk becomes scarce beside emptier ones.
+const MOVE_REQUEST_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct DiskWatch {
@@ -27,6 +29,12 @@ pub(crate) struct DiskWatch {
     announced: Option<DiskReport>,
     next_announcement_time: Time,
     is_announcement_due: bool,
+    /// Whether the host asks the controllers to move its replicas.
+    pub is_requesting_move: bool,
+    /// The end of that request. It stays until the space is no longer scarce.
+    move_deadline: Option<Time>,
+    /// Whether a shard has required space since it became scarce.
+    is_space_required: bool,
 }
 
 fn is_significant_change(previous: DiskReport, current: DiskReport) -> bool {
@@ -66,6 +74,24 @@ impl DiskWatch {
         storage.set_live_record(self.live.create_record(copy_count, space));
     }
 
+    pub fn request_move(&mut self, now: Time) {
+        self.move_deadline.get_or_insert(now + MOVE_REQUEST_DURATION);
+    }
+
+    /// Does nothing if the disk has gained room since the report that the primary has seen, or if another shard needs it.
+    pub fn exempt_growth(&mut self, space: Space) {
+        if space.get_lasting().get_free_bytes() == 0 && !self.is_space_required {
+            self.live.exempt_growth();
+        }
+    }
+
+    pub fn require_space(&mut self, space: Space, required_bytes: u64) {
+        if space.get_lasting().get_free_bytes() < required_bytes {
+            self.is_space_required = true;
+            self.live.limit_base(space.get_lasting(), required_bytes);
+        }
+    }
+
     fn get_stall_deadline(&self) -> Option<Time> {
         self.timed_read.into_iter().chain(self.congestion).map(|(_, since)| since + STALL_TIMEOUT).min()
     }
@@ -85,6 +111,9 @@ impl DiskWatch {
         self.congestion = storage.is_congested().then(|| congestion.unwrap_or((checkpoint_count, now)));
         self.is_stalled = self.get_stall_deadline().is_some_and(|deadline| deadline <= now);
         let report = self.create_report(storage);
+        self.move_deadline = self.move_deadline.filter(|_| report.space.is_scarce());
+        self.is_space_required &= report.space.is_scarce();
+        self.is_requesting_move = self.move_deadline.is_some_and(|deadline| now < deadline);
         self.is_announcement_due = is_significant_change(*self.announced.get_or_insert(report), report);
         if !self.is_announcement_due || now < self.next_announcement_time {
             return false;
@@ -97,6 +126,8 @@ impl DiskWatch {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         let stall_deadline = self.get_stall_deadline().filter(|_| !self.is_stalled);
-        stall_deadline.into_iter().chain(self.is_announcement_due.then_some(self.next_announcement_time)).min()
+        let announcement_time = self.is_announcement_due.then_some(self.next_announcement_time);
+        let move_deadline = self.move_deadline.filter(|_| self.is_requesting_move);
+        [stall_deadline, announcement_time, move_deadline].into_iter().flatten().min()
     }
 }

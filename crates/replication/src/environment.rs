@@ -4,7 +4,7 @@ use crate::disk_watch::DiskWatch;
 use crate::message::{Body, ReplicaMessage};
 use listcast_directory::{Context, PeerState, ShardId, ShardReport};
 use listcast_storage::{ReadId, ReadResult, Scheduler, Storage};
-use listcast_wire::{Endpoint, Lane};
+use listcast_wire::{Endpoint, Lane, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub(crate) struct HostState {
     pub disk_watch: DiskWatch,
     /// Whether a shard with a replica on this host has refused a group for its share since the space became scarce.
     pub has_refused_share: bool,
+    /// Whether the cluster has more storage hosts than a shard has replicas, and until when that answer is used.
+    pub spare_host_check: (bool, Time),
     pub row_request_count: u64,
     /// Whether an appended record is waited for.
     pub needs_sync: bool,

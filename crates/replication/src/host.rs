@@ -298,9 +298,10 @@ impl<M: StateMachine> ReplicaHost<M> {
         timeouts.into_iter().flatten().chain(self.timers.get_earliest()).min()
     }
 
-    /// Returns whether a shard with a replica on this host has refused a group for its share since the space became scarce.
-    pub fn has_refused_share(&self) -> bool {
-        self.state.has_refused_share
+    /// Returns whether this host's scarce space limits a shard: a group has been refused for its share, or data is about
+    /// to be dropped although most replicas have room.
+    pub fn is_limiting_shard(&self) -> bool {
+        self.state.has_refused_share || self.state.disk_watch.is_requesting_move
     }
 
     /// Returns whether this peer has had a role or a copy in any shard.

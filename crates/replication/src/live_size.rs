@@ -53,10 +53,26 @@ impl LiveSize {
         *self = Self { base_bytes, copied_bytes: add_change(self.copied_bytes), ..Self::new(bytes) };
     }
 
-    /// Returns whether a primary that still has `previous` could drop too much of a disk with this `space`.
+    pub fn has_grown(self) -> bool {
+        self.bytes > self.base_bytes
+    }
+
+    /// Adds the growth to the base.
+    pub fn exempt_growth(&mut self) {
+        self.base_bytes = self.base_bytes.max(self.bytes);
+    }
+
+    /// Lowers the base until `required_bytes` of `space` stay free, also with the dead rows that compactions tolerate.
+    pub fn limit_base(&mut self, space: Space, required_bytes: u64) {
+        self.base_bytes = self.base_bytes.min(space.capacity_bytes.saturating_sub(required_bytes) / 6 * 5);
+    }
+
+    /// Returns whether a primary that still has `previous` could drop too much or too little of a disk with this `space`.
     pub fn has_shrunk_from(self, previous: Self, space: Space) -> bool {
         let space = Space { used_bytes: previous.bytes, ..space.get_lasting() };
-        space.get_droppable_bytes() > 0 && previous.bytes.saturating_sub(self.bytes) > space.capacity_bytes / 128
+        let shrinkage_bytes =
+            previous.bytes.saturating_sub(self.bytes).max(previous.base_bytes.saturating_sub(self.base_bytes));
+        space.get_droppable_bytes() > 0 && shrinkage_bytes > space.capacity_bytes / 128
     }
 
     /// Records the size after log entries, or after a snapshot that stands for them. While the host refuses data, the base falls with it, so that what is dropped
@@ -76,14 +92,23 @@ impl LiveSize {
     }
 }
 
+/// What a primary knows besides the reports of the replicas.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DropConditions {
+    /// The write quorum when no host is absent.
+    pub write_quorum: usize,
+    /// Whether the scarce replicas can move to other hosts.
+    pub can_move: bool,
+}
+
 /// Returns the live bytes and the capacity by which a shard with these `replicas` drops data: those of the replica with
-/// the most to drop among the `write_quorum` replicas with the least.
+/// the most to drop among the write quorum with the least.
 ///
 /// A replica's capacity is its lasting one, raised until its base is not droppable. The bases do not count once live data,
 /// without recent copies, takes seven eighths of most replicas, because new data would be refused before it could displace anything.
 pub(crate) fn compute_lasting_space(
     replicas: impl Iterator<Item = (Space, LiveSize)> + Clone,
-    write_quorum: usize,
+    DropConditions { write_quorum, can_move }: DropConditions,
 ) -> Space {
     let replicas = replicas.map(|(space, live)| (space.get_lasting(), live));
     let is_full = |(space, live): &(Space, LiveSize)| {
@@ -92,10 +117,13 @@ pub(crate) fn compute_lasting_space(
     let full_count = replicas.clone().filter(is_full).count();
     let is_majority_full = 2 * full_count > replicas.clone().count();
     let get_live_space = |(space, live): (Space, LiveSize)| {
-        let kept_bytes = match (space.is_scarce(), is_majority_full) {
-            (false, _) => live.bytes,
-            (true, false) => live.base_bytes,
-            (true, true) => 0,
+        // No group reaches its share below four fifths, so a move may take until then.
+        let kept_bytes = if !space.is_scarce() || (can_move && space.used_bytes < space.capacity_bytes / 5 * 4) {
+            live.bytes
+        } else if is_majority_full {
+            0
+        } else {
+            live.base_bytes
         };
         let capacity_bytes = space.capacity_bytes.max(kept_bytes.div_ceil(2).saturating_mul(3));
         Space { used_bytes: live.bytes, capacity_bytes, unavailable_bytes: 0 }
@@ -118,7 +146,8 @@ mod tests {
     }
 
     fn get_droppable_bytes(replicas: [(Space, LiveSize); 3]) -> u64 {
-        compute_lasting_space(replicas.into_iter(), 3).get_droppable_bytes()
+        compute_lasting_space(replicas.into_iter(), DropConditions { write_quorum: 3, ..Default::default() })
+            .get_droppable_bytes()
     }
 
     #[test]

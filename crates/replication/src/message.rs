@@ -92,6 +92,12 @@ pub(crate) enum ToBackup {
     Heartbeat { is_last: bool },
     /// A group has been refused for its share of the space, so a receiver whose space is scarce counts as full.
     ShareRefused,
+    /// Data is about to be dropped for the receiver's disk, although most replicas have room.
+    RequestMove,
+    /// The receiver is full, and the shard commits without it, so its growth is no reason to drop data.
+    ExemptGrowth,
+    /// Calls have long been refused because the receiver has fewer free bytes than these.
+    RequireSpace(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

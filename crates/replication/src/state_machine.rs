@@ -65,6 +65,11 @@ pub trait StateMachine: Sized {
         0
     }
 
+    /// Returns whether it may have data that gives way when the space is scarce.
+    fn has_droppable_data(&self) -> bool {
+        false
+    }
+
     /// Returns whether the rows take so long to copy that the shard should have one replica more than `settings` say.
     fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool;
 

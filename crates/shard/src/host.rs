@@ -383,7 +383,7 @@ impl ShardHost {
     pub fn get_storage_health(&self) -> StorageHealth {
         let space = self.environment.storage.get_space();
         let is_full =
-            space.used_bytes >= space.capacity_bytes || (self.replicas.has_refused_share() && space.is_scarce());
+            space.used_bytes >= space.capacity_bytes || (self.replicas.is_limiting_shard() && space.is_scarce());
         if is_full { StorageHealth::Full } else { StorageHealth::Healthy }
     }
 

@@ -112,6 +112,12 @@ impl LogHandle<'_> {
         self.space.has_refused_share = true;
     }
 
+    /// Records that a call was refused at `now` because less than `required_bytes` were free.
+    pub fn record_shortage(&mut self, now: Time, required_bytes: u64) {
+        let (_, max_bytes) = self.space.shortage.get_or_insert((now, 0));
+        *max_bytes = required_bytes.max(*max_bytes);
+    }
+
     /// Appends `entry`, whose replication should start by `deadline`, and returns its index.
     pub fn append_entry(&mut self, storage: &mut dyn Storage, entry: &[u8], deadline: Time) -> u64 {
         self.writer.append_entry(storage, entry);

@@ -8,8 +8,8 @@ use super::follower::Follower;
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
-use crate::live_size::{LiveSize, compute_lasting_space};
-use crate::message::ToBackup;
+use crate::live_size::{DropConditions, LiveSize, compute_lasting_space};
+use crate::message::{DiskReport, ToBackup};
 use listcast_storage::Space;
 use listcast_wire::{Backoff, Lane, Time};
 use smallvec::SmallVec;
@@ -24,6 +24,10 @@ const MIN_SNAPSHOT_DELAY: Duration = Duration::from_secs(15);
 const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(300);
 /// An absent replica may return with an empty disk, so its absence justifies refusing data but not dropping any.
 const ABSENT_SPACE: Space = Space { used_bytes: 0, capacity_bytes: u64::MAX, unavailable_bytes: 0 };
+/// After a refusal, replicas have this long to move, and substitutes to leave, before data below the bases is dropped.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Counting the hosts can take a scan of all peers.
+const SPARE_HOST_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct QuorumSpace {
@@ -31,8 +35,9 @@ pub(super) struct QuorumSpace {
     limit: Option<Space>,
     /// The space and the live size of each follower that the shard has when no host is absent.
     lasting_spaces: SmallVec<[(Space, LiveSize); 8]>,
-    /// The write quorum when no host is absent.
-    lasting_quorum: usize,
+    drop_conditions: DropConditions,
+    /// Since when calls have been refused for space, and the free bytes that they need.
+    pub shortage: Option<(Time, u64)>,
     /// The index of the last entry that adds data.
     pub data_index: u64,
     /// Whether a group has been refused for its share of the space since the last flush.
@@ -47,7 +52,28 @@ impl QuorumSpace {
 
     /// See [`compute_lasting_space`].
     pub fn get_lasting(&self, local: Space, local_live: LiveSize) -> Space {
-        compute_lasting_space(self.lasting_spaces.iter().copied().chain([(local, local_live)]), self.lasting_quorum)
+        compute_lasting_space(self.lasting_spaces.iter().copied().chain([(local, local_live)]), self.drop_conditions)
+    }
+
+    fn iter_lasting_spaces(&self, local: Space) -> impl Iterator<Item = Space> {
+        self.lasting_spaces.iter().map(|(space, _)| *space).chain([local]).map(Space::get_lasting)
+    }
+
+    /// Ends the shortage unless the lasting space of the complete shard has it too. Returns the required bytes once it is overdue.
+    fn poll_shortage(&mut self, now: Time, local: Space) -> Option<u64> {
+        self.shortage = self.shortage.filter(|&(_, required_bytes)| {
+            let sufficient = self.iter_lasting_spaces(local).filter(|space| space.get_free_bytes() >= required_bytes);
+            sufficient.count() < self.drop_conditions.write_quorum.min(1 + self.lasting_spaces.len())
+        });
+        let overdue = self.shortage.take_if(|(start_time, _)| *start_time + SHORTAGE_TIMEOUT <= now);
+        overdue.map(|(_, required_bytes)| required_bytes)
+    }
+
+    /// Returns whether a replica is over two thirds full while most are under half full.
+    fn has_scarce_minority(&self, local: Space) -> bool {
+        let has_room = |space: &Space| space.used_bytes < space.capacity_bytes / 2;
+        self.iter_lasting_spaces(local).any(|space| space.get_droppable_bytes() > 0)
+            && 2 * self.iter_lasting_spaces(local).filter(has_room).count() > 1 + self.lasting_spaces.len()
     }
 }
 
@@ -59,6 +85,9 @@ pub(super) struct Pause {
     max_stored_bytes: u64,
     backoff: Backoff,
     is_refusal_reported: bool,
+    is_move_requested: bool,
+    /// The last report that was answered with [`ToBackup::ExemptGrowth`].
+    exempted_size: LiveSize,
 }
 
 impl Pause {
@@ -75,7 +104,47 @@ pub(super) fn is_over_capacity(space: Space) -> bool {
     space.used_bytes > space.capacity_bytes.saturating_add(MAX_SLACK_BYTES.min(space.capacity_bytes / SLACK_DIVISOR))
 }
 
+fn has_spare_host(environment: &mut Environment) -> bool {
+    let (context, (has_spare_host, expiry_time)) = (environment.context, &mut environment.host.spare_host_check);
+    if *expiry_time <= context.now {
+        let other_count = context.directory.count_storage_hosts_without(&[context.local.index]);
+        *has_spare_host = other_count >= context.directory.settings().replica_count.into();
+        *expiry_time = context.now + SPARE_HOST_CHECK_INTERVAL;
+    }
+    *has_spare_host
+}
+
 impl Primary {
+    /// Asks a scarce minority to move before data is dropped for it. See `journal/bug-342-minority-disk-decides-history.md`.
+    fn request_moves(&mut self, environment: &mut Environment) {
+        let local = environment.storage.get_space();
+        let can_move = self.space.has_scarce_minority(local) && has_spare_host(environment);
+        let local_live = environment.host.disk_watch.live;
+        let is_drop_due = can_move && self.space.get_lasting(local, local_live).get_droppable_bytes() > 0;
+        self.space.drop_conditions.can_move = can_move;
+        let must_move = |space: Space| is_drop_due && space.get_lasting().is_scarce();
+        if must_move(local) {
+            environment.host.disk_watch.request_move(environment.context.now);
+        }
+        for follower in &mut self.followers {
+            let must_move = follower.disk.is_some_and(|disk| must_move(disk.space));
+            if !std::mem::replace(&mut follower.pause.is_move_requested, must_move) && must_move {
+                follower.send_message(environment, Lane::Data, ToBackup::RequestMove);
+            }
+        }
+    }
+
+    /// Lowers the bases of the replicas that cause an overdue shortage, so that all shards on their disks drop data.
+    fn review_shortage(&mut self, environment: &mut Environment) {
+        let local = environment.storage.get_space();
+        if let Some(required_bytes) = self.space.poll_shortage(environment.context.now, local) {
+            environment.host.disk_watch.require_space(local, required_bytes);
+            for follower in &self.followers {
+                follower.send_message(environment, Lane::Data, ToBackup::RequireSpace(required_bytes));
+            }
+        }
+    }
+
     /// Updates the quorum's space, and pauses and resumes full followers. It must precede the sending of the log.
     pub(super) fn review_space<M: StateMachine>(&mut self, environment: &mut Environment, copy: &ShardCopy<M>) {
         let (now, directory) = (environment.context.now, environment.context.directory);
@@ -100,12 +169,19 @@ impl Primary {
         self.space.limit = needed.iter().map(|(space, _)| *space).chain(awaited).max_by_key(get_excess_bytes);
         let host_count = directory.storage_host_count().max(1 + spaces.len());
         let target_count = self.assignment.get_replica_count(directory.settings()).min(host_count);
-        self.space.lasting_quorum = directory.settings().get_write_quorum(target_count).max(quorum);
+        self.space.drop_conditions.write_quorum = directory.settings().get_write_quorum(target_count).max(quorum);
         self.space.lasting_spaces =
             spaces.iter().filter_map(|&(space, rank)| Some((space, self.followers[rank].disk?.live))).collect();
         self.space
             .lasting_spaces
             .resize(spaces.len().max(target_count.saturating_sub(1)), (ABSENT_SPACE, LiveSize::default()));
+        self.space.drop_conditions.can_move = false;
+        if copy.state.has_droppable_data() {
+            self.request_moves(environment);
+        }
+        if self.space.shortage.is_some() {
+            self.review_shortage(environment);
+        }
 
         if std::mem::take(&mut self.space.has_refused_share) {
             environment.host.has_refused_share = true;
@@ -118,6 +194,14 @@ impl Primary {
         let is_quorum_active = needed.iter().all(|&(_, rank)| !self.followers[rank].pause.is_active());
         for (position, &(space, rank)) in needed.iter().chain(unneeded).enumerate() {
             let (follower, is_needed) = (&mut self.followers[rank], position < needed.len());
+            if let Some(DiskReport { live, .. }) = follower.disk
+                && !is_needed
+                && is_over_capacity(space.get_lasting())
+                && live.has_grown()
+                && std::mem::replace(&mut follower.pause.exempted_size, live) != live
+            {
+                follower.send_message(environment, Lane::Data, ToBackup::ExemptGrowth);
+            }
             if let Some(snapshot_time) = follower.pause.snapshot_time {
                 let Some(log) = follower.get_probed_log() else { continue };
                 let (position, stored_bytes) = (log.map(|log| log.position), copy.state.estimate_stored_bytes());

@@ -273,6 +273,10 @@ impl StateMachine for ShardState {
         self.sizes.message_count
     }
 
+    fn has_droppable_data(&self) -> bool {
+        self.sizes.history_group_bytes > 0
+    }
+
     /// A cluster without replication gets none.
     fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool {
         let max_backlog_bytes = self.sizes.message_count.saturating_mul(settings.max_payload_bytes.into());

@@ -12,9 +12,9 @@ mod read;
 mod scrub;
 
 pub(crate) use losses::LossId;
-pub(crate) use manifest::{Header, ManifestError};
 #[cfg(feature = "file")]
 pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES, READABLE_VERSIONS};
+pub(crate) use manifest::{Header, ManifestError};
 
 use crate::directory::Directory;
 use crate::segment::{BlockCache, FILE_PREFIX, SegmentId, SegmentWriter, get_file_name};

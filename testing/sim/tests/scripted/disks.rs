@@ -1,5 +1,7 @@
 //! Disks that are full, of unequal size, or whose reads fail or stall.
 
+use std::time::Duration;
+
 use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation};
 use listcast_sim::check::Violation;
 use listcast_sim::history::{Action, CallResult, PeerNumber};
@@ -170,15 +172,26 @@ fn create_history_send() -> Operation {
     Operation::SendWithOptions { payload: vec![1; PAYLOAD_BYTES].into(), options: Default::default() }
 }
 
-/// Creates a group with a history of five messages, and returns the retained bytes of a backup.
+/// Creates a group with a history of five messages, and returns the retained bytes of the primary.
 fn create_history(simulation: &mut Simulation) -> Result<u64, Violation> {
     let settings = GroupSettings { history_ms: 86_400_000, ..GroupSettings::default() };
     let options = CreateOptions { settings, ..CreateOptions::default() }.into();
     call_history_group(simulation, Operation::CreateWithOptions { members: Vec::new(), options })?;
     (0..5).try_for_each(|_| call_history_group(simulation, create_history_send()))?;
-    let history_bytes = get_stored_bytes(simulation, list_replicas(simulation)[1]);
+    let history_bytes = get_stored_bytes(simulation, list_replicas(simulation)[0]);
     assert!(history_bytes >= 5 * PAYLOAD_BYTES as u64);
     Ok(history_bytes)
+}
+
+fn grow_history(simulation: &mut Simulation, message_count: usize, interval: Duration) -> TestResult {
+    (0..message_count).try_for_each(|_| {
+        simulation.start_feature_call(SENDER, "feature/history", create_history_send());
+        simulation.advance_time(interval)
+    })
+}
+
+fn count_retained_messages(simulation: &Simulation) -> u64 {
+    simulation.get_counter(list_replicas(simulation)[0], "shard_retained_messages")
 }
 
 #[test]
@@ -231,14 +244,61 @@ fn history_that_has_outgrown_an_absent_needed_disk_gives_way_after_its_return() 
     let backup = list_replicas(&simulation)[1];
     apply_faults(&mut simulation, [Fault::SetQuota(backup, SMALL_QUOTA_BYTES), Fault::Kill(backup)])?;
     simulation.advance_time(SECOND * 5)?;
-    for _ in 0..1000 {
-        simulation.start_feature_call(SENDER, "feature/history", create_history_send());
-        simulation.advance_time(MILLISECOND * 5)?;
-    }
+    grow_history(&mut simulation, 1000, MILLISECOND * 5)?;
     simulation.apply_fault(Fault::Start(backup))?;
     simulation.advance_time(SECOND * 30)?;
     assert!((SMALL_QUOTA_BYTES / 2..SMALL_QUOTA_BYTES).contains(&get_stored_bytes(&simulation, backup)));
     assert_eq!(fill_backlog(&mut simulation, 10)?, 10);
+    Ok(())
+}
+
+#[test]
+fn history_gives_way_to_refused_sends_after_the_quota_of_one_needed_disk_is_lowered() -> TestResult {
+    let mut simulation = start_without_receiver(|configuration| configuration.settings.write_quorum = 5)?;
+    create_history(&mut simulation)?;
+    grow_history(&mut simulation, 600, MILLISECOND * 5)?;
+    simulation.advance_time(SECOND)?;
+    simulation.apply_fault(Fault::SetQuota(list_replicas(&simulation)[1], SMALL_QUOTA_BYTES))?;
+    simulation.advance_time(SECOND * 90)?;
+    assert_eq!((count_retained_messages(&simulation), fill_backlog(&mut simulation, 1)?), (605, 0));
+    simulation.advance_time(SECOND * 90)?;
+    assert!((400..440).contains(&count_retained_messages(&simulation)));
+    assert_eq!(fill_backlog(&mut simulation, 10)?, 10);
+    Ok(())
+}
+
+#[test]
+fn growth_on_a_disk_that_no_commit_needed_drops_no_history_when_another_host_is_lost() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    create_history(&mut simulation)?;
+    let replicas = list_replicas(&simulation);
+    simulation.apply_fault(Fault::SetQuota(replicas[4], SMALL_QUOTA_BYTES))?;
+    grow_history(&mut simulation, 1000, MILLISECOND * 5)?;
+    simulation.advance_time(SECOND * 30)?;
+    simulation.apply_fault(Fault::Kill(replicas[3]))?;
+    simulation.advance_time(SECOND * 10)?;
+    assert_eq!(fill_backlog(&mut simulation, 1)?, 0);
+    simulation.advance_time(SECOND * 90)?;
+    simulation.decommission_peer(replicas[3])?;
+    simulation.advance_time(SECOND * 30)?;
+    assert_eq!(simulation.find_newest_directory().unwrap().storage_host_count(), 4);
+    assert_eq!(count_retained_messages(&simulation), 1005);
+    Ok(())
+}
+
+#[test]
+fn replica_on_a_small_disk_moves_to_a_spare_host_before_history_is_dropped() -> TestResult {
+    for rank in 0..2 {
+        let mut simulation = start_without_receiver(|configuration| {
+            (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
+        })?;
+        let mut replicas = list_replicas(&simulation);
+        replicas.retain(|&peer| simulation.get_counter(peer, "shard_replicas") > 0);
+        create_history(&mut simulation)?;
+        simulation.apply_fault(Fault::SetQuota(replicas[rank], SMALL_QUOTA_BYTES))?;
+        grow_history(&mut simulation, 600, MILLISECOND * 100)?;
+        assert_eq!(count_retained_messages(&simulation), 605, "rank {rank}");
+    }
     Ok(())
 }
 

@@ -104,7 +104,10 @@ impl Server<'_> {
                 }
                 match row.map(|row| self.decide_call(received.caller, &received.call, row)) {
                     Ok(Ok((sequence, effect))) => self.log_call(received, Ok(sequence), effect),
-                    Ok(Err(refusal)) => self.log_call(received, Err(refusal), None),
+                    Ok(Err(refusal)) => {
+                        self.record_shortage(refusal);
+                        self.log_call(received, Err(refusal), None);
+                    }
                     Err(waiting::RowUnavailable) => self.request_repetition(received.from, received.call.group.clone()),
                 }
             }

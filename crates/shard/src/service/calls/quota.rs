@@ -133,6 +133,19 @@ impl Server<'_> {
         }
     }
 
+    /// Makes histories give way to a call that was refused for space, if that shortage lasts.
+    pub(super) fn record_shortage(&mut self, refusal: Refusal) {
+        let required_bytes = match refusal.reason {
+            DiskFull => 1,
+            DiskShareReached => {
+                let payload_bytes = u64::from(self.context.directory.settings().max_payload_bytes);
+                refusal.value / FREE_SPACE_MULTIPLE + payload_bytes
+            }
+            _ => return,
+        };
+        self.log.record_shortage(self.context.now, required_bytes);
+    }
+
     /// Drops the message that a send has replaced, if [`Self::make_room`] may have counted on that.
     pub(super) fn trim_above_max_bytes(&mut self, name: &GroupName) {
         let is_above = |group: &Group| group.get_settings().max_bytes.is_some_and(|max| get_own_bytes(group) > max);
