@@ -20,7 +20,7 @@ At first every snapshot raised the base. A small needed disk that had missed the
 
 **Cost.** An ack is about 12 bytes longer. A disk that could hold all shards only by being over two thirds full, beside much larger ones, leaves some shards under-replicated unless their write quorum can do without it.
 New data still displaces the history of the shards that a small needed disk has taken. If one needed disk is full for another reason than growth, such as a lowered quota, sends are refused and the history stays.
-The base is not stored, so a restart cancels the drop that was due in its last seconds.
+The base is not stored, so a restart cancels the drop that was due in its last seconds. Bugs 341 and 342 have changed both.
 
 **Tests.** Those of `live_size.rs`, `small_disk_that_every_commit_would_need_costs_neither_the_history_nor_the_sends` and
 `history_that_has_outgrown_an_absent_needed_disk_gives_way_after_its_return` in `testing/sim/tests/scripted/disks.rs`,

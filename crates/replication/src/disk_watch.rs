@@ -13,6 +13,8 @@ const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 const INTERVAL_PER_REPLICA: Duration = Duration::from_millis(1);
 /// A host counts as full for this long each time that its disk becomes scarce beside emptier ones.
 const MOVE_REQUEST_DURATION: Duration = Duration::from_secs(30);
+/// After resigning for a slow disk, a host declines primary roles for this long. Their new holders measure it meanwhile.
+const SLOW_MARK_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct DiskWatch {
@@ -35,12 +37,15 @@ pub(crate) struct DiskWatch {
     move_deadline: Option<Time>,
     /// Whether a shard has required space since it became scarce.
     is_space_required: bool,
+    /// Present while the disk is reported as slow.
+    slow_deadline: Option<Time>,
 }
 
 fn is_significant_change(previous: DiskReport, current: DiskReport) -> bool {
     let (previous_bytes, free_bytes) = (previous.space.get_free_bytes(), current.space.get_free_bytes());
     previous.is_stalled != current.is_stalled
         || previous.are_writes_failing != current.are_writes_failing
+        || previous.is_slow != current.is_slow
         || current.live.has_shrunk_from(previous.live, current.space)
         || (previous_bytes == 0) != (free_bytes == 0)
         || previous_bytes.abs_diff(free_bytes) > (previous_bytes / 4).max(current.space.capacity_bytes / 1024)
@@ -52,7 +57,13 @@ impl DiskWatch {
         let were_writes_failing = storage.are_writes_failing();
         let space = storage.get_space();
         let are_writes_failing = were_writes_failing || storage.are_writes_failing();
-        DiskReport { space, live: self.live, is_stalled: self.is_stalled, are_writes_failing }
+        DiskReport {
+            space,
+            live: self.live,
+            is_stalled: self.is_stalled,
+            are_writes_failing,
+            is_slow: self.slow_deadline.is_some(),
+        }
     }
 
     /// Records the size of the copies. A change of `copy_count` means that log entries have not caused its change.
@@ -74,13 +85,17 @@ impl DiskWatch {
         storage.set_live_record(self.live.create_record(copy_count, space));
     }
 
+    pub fn mark_slow(&mut self, now: Time) {
+        self.slow_deadline = Some(now + SLOW_MARK_DURATION);
+    }
+
     pub fn request_move(&mut self, now: Time) {
         self.move_deadline.get_or_insert(now + MOVE_REQUEST_DURATION);
     }
 
     /// Does nothing if the disk has gained room since the report that the primary has seen, or if another shard needs it.
     pub fn exempt_growth(&mut self, space: Space) {
-        if space.get_lasting().get_free_bytes() == 0 && !self.is_space_required {
+        if self.live.has_outgrown(space) && !self.is_space_required {
             self.live.exempt_growth();
         }
     }
@@ -110,6 +125,7 @@ impl DiskWatch {
         let congestion = self.congestion.filter(|(count, _)| *count == checkpoint_count);
         self.congestion = storage.is_congested().then(|| congestion.unwrap_or((checkpoint_count, now)));
         self.is_stalled = self.get_stall_deadline().is_some_and(|deadline| deadline <= now);
+        self.slow_deadline.take_if(|deadline| *deadline <= now);
         let report = self.create_report(storage);
         self.move_deadline = self.move_deadline.filter(|_| report.space.is_scarce());
         self.is_space_required &= report.space.is_scarce();
@@ -128,6 +144,6 @@ impl DiskWatch {
         let stall_deadline = self.get_stall_deadline().filter(|_| !self.is_stalled);
         let announcement_time = self.is_announcement_due.then_some(self.next_announcement_time);
         let move_deadline = self.move_deadline.filter(|_| self.is_requesting_move);
-        [stall_deadline, announcement_time, move_deadline].into_iter().flatten().min()
+        [stall_deadline, announcement_time, move_deadline, self.slow_deadline].into_iter().flatten().min()
     }
 }

@@ -53,8 +53,9 @@ impl LiveSize {
         *self = Self { base_bytes, copied_bytes: add_change(self.copied_bytes), ..Self::new(bytes) };
     }
 
-    pub fn has_grown(self) -> bool {
-        self.bytes > self.base_bytes
+    /// Returns whether growth has left more live data than a disk with this `space` can hold.
+    pub fn has_outgrown(self, space: Space) -> bool {
+        self.bytes > self.base_bytes.max(space.get_lasting().capacity_bytes)
     }
 
     /// Adds the growth to the base.
@@ -178,6 +179,8 @@ mod tests {
     fn copies_that_almost_fill_all_replicas_make_nothing_droppable() {
         let (space, mut live) = create_replica(290, &[0, 210]);
         live.record_copy(280, space);
+        let restarted = LiveSize::from_record(live.create_record(2, space), 280, 2);
+        assert_eq!(get_droppable_bytes([(space, restarted); 3]), 0);
         assert_eq!(get_droppable_bytes([(space, live); 3]), 0);
     }
 

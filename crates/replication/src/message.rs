@@ -156,6 +156,8 @@ pub(crate) struct DiskReport {
     pub is_stalled: bool,
     /// Whether `space` is full because of a device error.
     pub are_writes_failing: bool,
+    /// Whether a primary on this host has recently resigned for its slow syncs.
+    pub is_slow: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -259,11 +259,15 @@ impl Backend for MemoryDisk {
 
     fn get_progress(&self) -> Progress {
         let DiskState { engine, durable_count, .. } = &*self.lock_state();
-        let EngineStatistics { checkpoint_count, segment_bytes, key_overhead, .. } = engine.statistics;
+        let EngineStatistics {
+            checkpoint_count, segment_bytes, state_bytes, replaced_state_bytes, key_overhead, ..
+        } = engine.statistics;
         Progress {
             durable_count: *durable_count,
             checkpoint_count,
             segment_bytes,
+            state_bytes,
+            replaced_state_bytes,
             key_overhead,
             size_shift: engine.size_shift,
         }
@@ -278,7 +282,7 @@ impl Backend for MemoryDisk {
         let quota_bytes = state.quota_bytes.unwrap_or(1 << 50);
         (
             if state.is_full || state.are_writes_failing {
-                state.engine.statistics.segment_bytes
+                state.engine.statistics.segment_bytes - state.engine.statistics.replaced_state_bytes
             } else {
                 quota_bytes.saturating_sub(state.unavailable_bytes)
             },

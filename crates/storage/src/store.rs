@@ -23,6 +23,9 @@ pub struct Progress {
     pub durable_count: u64,
     pub checkpoint_count: u64,
     pub segment_bytes: u64,
+    /// See [`crate::EngineStatistics`].
+    pub state_bytes: u64,
+    pub replaced_state_bytes: u64,
     pub key_overhead: crate::KeyOverhead,
     /// Multiplies the sizes that make checkpoints due by `2^size_shift`.
     pub size_shift: u32,
@@ -329,8 +332,11 @@ impl<B: Backend> Storage for Store<B> {
     }
 
     fn start_compaction(&mut self) {
-        if self.backend.get_progress().segment_bytes > 0 {
-            self.backend.send_command(Command::StartCompaction(self.get_space()));
+        let progress = self.backend.get_progress();
+        if progress.segment_bytes > 0 {
+            let space = self.get_space();
+            let used_bytes = space.used_bytes + progress.replaced_state_bytes;
+            self.backend.send_command(Command::StartCompaction(Space { used_bytes, ..space }));
         }
     }
 
@@ -360,7 +366,10 @@ impl<B: Backend> Storage for Store<B> {
     fn get_space(&self) -> Space {
         let progress = self.backend.get_progress();
         let Sizes { state_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
-        let used_bytes = progress.segment_bytes + state_bytes + row_bytes;
+        // A record counts once while a checkpoint replaces it. The capacity leaves room for the second copy.
+        let stored_state_bytes = progress.state_bytes.saturating_sub(progress.replaced_state_bytes);
+        let stored_bytes = progress.segment_bytes.saturating_sub(progress.replaced_state_bytes);
+        let used_bytes = stored_bytes + state_bytes.saturating_sub(stored_state_bytes) + row_bytes;
         let (capacity_bytes, lasting_bytes) = self.backend.get_capacity_bytes(used_bytes);
         Space { used_bytes, capacity_bytes, unavailable_bytes: lasting_bytes.saturating_sub(capacity_bytes) }
     }

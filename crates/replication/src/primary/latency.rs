@@ -28,9 +28,17 @@ pub(super) struct LatencyCheck {
     comparison_time: Time,
     /// The replica that recent comparisons have found slow, and for how long, less a quarter of the time between.
     outlier: Option<(Endpoint, Duration)>,
+    /// The reports about the local disk since its last fast sync.
+    local_report_count: u32,
 }
 
 impl LatencyCheck {
+    /// Returns whether the controllers have ignored a report about the local disk. They move the replicas of only one
+    /// slow host at a time, but a handover needs no copy.
+    pub fn must_resign(&self) -> bool {
+        self.local_report_count > 1
+    }
+
     pub fn is_outlier(&self, replica: Endpoint) -> bool {
         self.outlier.is_some_and(|(outlier, _)| outlier == replica)
     }
@@ -57,6 +65,7 @@ impl Primary {
     }
 
     fn compare_replicas(&mut self, environment: &mut Environment) {
+        let floor_latency = self.get_floor_latency(environment.context);
         let (context, check) = (environment.context, &mut self.latency_check);
         let followers = self.followers.iter().filter(|follower| follower.is_measured());
         let mut latencies: Vec<_> =
@@ -67,11 +76,22 @@ impl Primary {
         let interval = context.now - std::mem::replace(&mut check.comparison_time, context.now);
         let previous_outlier = check.outlier.take().filter(|_| interval < MEASUREMENT_INTERVAL);
         let [.., (other_latency, _), (latency, replica)] = latencies[..] else { return };
+        // A slow follower is suspended, so it must not hide a slow primary.
+        let is_local_slow = is_much_slower(check.sync_latency, floor_latency);
+        check.local_report_count *= u32::from(is_local_slow);
+        let (other_latency, latency, replica) = match is_local_slow {
+            true => (floor_latency, check.sync_latency, context.local),
+            false => (other_latency, latency, replica),
+        };
         let distance =
             if replica == context.local { Duration::ZERO } else { context.get_round_trip(replica).smoothed_time() };
         if is_much_slower(latency.saturating_sub(distance), other_latency) {
             match previous_outlier.filter(|(previous, _)| *previous == replica) {
                 Some((_, slow_time)) if slow_time + interval >= SLOW_DURATION => {
+                    check.local_report_count += u32::from(is_local_slow);
+                    if check.must_resign() {
+                        environment.host.disk_watch.mark_slow(context.now);
+                    }
                     self.report_slow(environment, replica, latency)
                 }
                 outlier => check.outlier = Some((replica, outlier.map_or(Duration::ZERO, |(_, time)| time + interval))),

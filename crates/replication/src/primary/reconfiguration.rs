@@ -105,6 +105,7 @@ impl Primary {
         }
         let must_leave = stall_deadline.is_some_and(|deadline| deadline <= context.now)
             || environment.host.disk_watch.is_stalled
+            || self.latency_check.must_resign()
             || environment.host.is_stopping;
         let is_complete = copy.is_complete(environment);
         self.is_settled &= std::mem::replace(&mut self.is_local_complete, is_complete) == is_complete;
@@ -260,6 +261,7 @@ impl Primary {
         let is_acceptable = |follower: &&Follower| {
             let is_preferred = target.first() == Some(&follower.endpoint)
                 && !self.is_slow(follower)
+                && follower.disk.is_none_or(|disk| !disk.is_slow)
                 && !follower.suspension.is_active();
             let is_chosen = is_preferred || (blocks_target && target.contains(&follower.endpoint));
             (must_leave || (is_chosen && (follower.is_complete || !self.is_local_complete)))

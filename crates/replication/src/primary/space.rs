@@ -196,8 +196,7 @@ impl Primary {
             let (follower, is_needed) = (&mut self.followers[rank], position < needed.len());
             if let Some(DiskReport { live, .. }) = follower.disk
                 && !is_needed
-                && is_over_capacity(space.get_lasting())
-                && live.has_grown()
+                && live.has_outgrown(space)
                 && std::mem::replace(&mut follower.pause.exempted_size, live) != live
             {
                 follower.send_message(environment, Lane::Data, ToBackup::ExemptGrowth);

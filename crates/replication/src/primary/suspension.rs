@@ -104,7 +104,7 @@ impl Drains {
 
 impl Primary {
     /// Returns the latency of a write quorum of the fastest replicas that the floor allows.
-    fn get_floor_latency(&self, context: &Context) -> Duration {
+    pub(super) fn get_floor_latency(&self, context: &Context) -> Duration {
         let followers = self.followers.iter().filter(|follower| follower.is_measured());
         let mut latencies: SmallVec<[Duration; 8]> = followers.map(|next| next.get_latency(context.now)).collect();
         let local_waiting_time = self.local_waiting_since.map_or(Duration::ZERO, |since| context.now - since);

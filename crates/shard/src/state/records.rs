@@ -259,8 +259,7 @@ impl StateMachine for ShardState {
     fn estimate_stored_bytes(&self) -> u64 {
         self.sizes.get_stored_bytes().saturating_add(
             self.sizes.estimate_record_bytes(self.groups.len())
-                // A name is in its record, and in the key of its first row.
-                + 2 * self.groups.get_key_bytes() as u64
+                + self.groups.get_key_bytes() as u64
                 + self.sizes.list_bytes
                 + CALLER_BYTES * self.history.callers.len() as u64
                 + NOTICE_BYTES * self.notices.len() as u64

@@ -359,3 +359,63 @@ fn restarts_with_a_lower_quota_drop_no_history_that_the_previous_quota_allowed()
         assert_eq!(harness.describe_group("chat").retained_message_count, 1140);
     }
 }
+
+fn create_compact_group(harness: &mut Harness, name: &str, history_ms: u64) {
+    let settings = GroupSettings { history_ms, ..GroupSettings::default() };
+    let options = CreateOptions { is_compact: true, settings, ..CreateOptions::default() }.into();
+    harness.call_group(name, Operation::CreateWithOptions { members: Vec::new(), options }).unwrap();
+}
+
+fn set_key(harness: &mut Harness, name: &str, key: String, text: &str) {
+    harness.call_group(name, create_text_send(text, SendOptions { key: Some(key), ..Default::default() })).unwrap();
+}
+
+/// Grows the history of `chat` until it gives way, and returns the percentage of the quota that is then in use.
+fn measure_use_after_drop(harness: &mut Harness) -> u64 {
+    let mut previous_count = 0;
+    while let count = harness.describe_group("chat").retained_message_count
+        && count > std::mem::replace(&mut previous_count, count)
+    {
+        harness.call_group("chat", create_send()).unwrap();
+        harness.advance_time(SECOND);
+    }
+    restart_with_quota(harness, QUOTA_BYTES);
+    let history_bytes = harness.describe_group("chat").retained_bytes;
+    harness.call_group("chat", Operation::Purge).unwrap();
+    harness.advance_time(30 * SECOND);
+    (history_bytes + harness.get_stored_bytes()) * 100 / QUOTA_BYTES
+}
+
+#[test]
+fn neither_one_long_compact_key_nor_empty_groups_displace_more_history_than_they_take() {
+    for is_compact in [true, false] {
+        let mut harness = create_history();
+        create_compact_group(&mut harness, "list", 0);
+        set_key(&mut harness, "list", "!".repeat(255), "x");
+        if is_compact {
+            (0..10_000).for_each(|number| set_key(&mut harness, "list", number.to_string(), "x"));
+        } else {
+            (0..4000).for_each(|number| _ = harness.create_group(&format!("{number:x<255}"), &[], Default::default()));
+        }
+        let percent = measure_use_after_drop(&mut harness);
+        assert!((62..70).contains(&percent), "is_compact {is_compact}: {percent}% are in use");
+    }
+}
+
+#[test]
+fn history_of_removals_gives_way_before_a_refusal_and_by_no_more_than_is_needed() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    (0..50).for_each(|number| create_compact_group(&mut harness, &number.to_string(), 3_600_000));
+    for number in 0..30_000 {
+        for text in ["x", ""] {
+            set_key(&mut harness, &(number % 50).to_string(), format!("{number:x<200}"), text);
+        }
+        harness.advance_time(SECOND / 20);
+        let stored_bytes = harness.host.statistics().retained_messages * 3 * 220;
+        assert!(
+            stored_bytes < QUOTA_BYTES * 4 / 5 && (number < 10_000 || stored_bytes > QUOTA_BYTES * 3 / 5),
+            "{number}: {stored_bytes}"
+        );
+    }
+}

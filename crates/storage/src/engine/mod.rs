@@ -110,6 +110,8 @@ pub struct EngineStatistics {
     pub segment_bytes: u64,
     /// The part of `segment_bytes` that is state.
     pub state_bytes: u64,
+    /// The part of `state_bytes` that a checkpoint has replaced, and that the next compaction frees if space is scarce.
+    pub replaced_state_bytes: u64,
     /// What keys add to the rows at present.
     pub key_overhead: KeyOverhead,
     /// The size of the segments that compactions wrote.
@@ -202,6 +204,8 @@ impl<D: Directory> Engine<D> {
         let [state_bytes, row_bytes]: [u64; 2] =
             self.manifest.tables.each_ref().map(|table| table.iter().map(|next| next.segment.get_file_bytes()).sum());
         (self.statistics.state_bytes, self.statistics.segment_bytes) = (state_bytes, state_bytes + row_bytes);
+        let live_bytes = policy::estimate_live_state_bytes(&self.manifest.tables[Table::State as usize]);
+        self.statistics.replaced_state_bytes = state_bytes.saturating_sub(live_bytes + live_bytes / 8).min(live_bytes);
         let row_segments = self.manifest.tables[Table::Rows as usize].iter().map(|next| &*next.segment);
         self.statistics.key_overhead = row_segments.fold(KeyOverhead::default(), KeyOverhead::add_segment);
     }

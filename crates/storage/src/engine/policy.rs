@@ -41,18 +41,23 @@ fn find_mergeable_suffix(mut segments: Vec<&TableSegment>, segment_bytes: u64) -
     segments.split_off(start)
 }
 
+/// Returns the estimated size of the records in the state's `segments` that no later one replaces.
+pub(super) fn estimate_live_state_bytes(segments: &[TableSegment]) -> u64 {
+    let estimate_segment = |(index, next)| {
+        let is_replaced =
+            |hash| segments[index + 1..].iter().any(|newer: &TableSegment| newer.segment.may_contain_prefix(hash));
+        estimate_live_bytes(next, |sample| !sample.is_empty && !is_replaced(hash_key_prefix(&sample.key)))
+    };
+    segments.iter().enumerate().map(estimate_segment).sum()
+}
+
 /// Returns a suffix of `segments`, because the order of the state's segments matters.
 pub(super) fn select_state_inputs(segments: &[TableSegment], space: Space, segment_bytes: u64) -> Vec<&TableSegment> {
     if segments.iter().any(|next| !next.lost_blocks.is_empty()) {
         return Vec::new();
     }
-    let (mut live_bytes, mut file_bytes) = (0, 0);
-    for (index, next) in segments.iter().enumerate() {
-        let is_replaced = |hash| segments[index + 1..].iter().any(|newer| newer.segment.may_contain_prefix(hash));
-        live_bytes +=
-            estimate_live_bytes(next, |sample| !sample.is_empty && !is_replaced(hash_key_prefix(&sample.key)));
-        file_bytes += next.segment.get_file_bytes();
-    }
+    let live_bytes = estimate_live_state_bytes(segments);
+    let file_bytes: u64 = segments.iter().map(|next| next.segment.get_file_bytes()).sum();
     let max_dead_bytes = if space.is_scarce() { live_bytes / 8 } else { live_bytes / 2 + segment_bytes / 8 };
     if file_bytes - live_bytes > max_dead_bytes || segments.iter().any(|next| next.is_damaged) {
         return segments.iter().collect();

@@ -146,7 +146,7 @@ impl Capacity {
         let reading = reading.unwrap_or_else(|| self.read_space(shared, now, segment_bytes, used_bytes));
         self.last_reading.set(Some(reading));
         let is_retrying = shared.retrying_thread_count.load(Ordering::Relaxed) > 0;
-        let capacity_bytes = if is_retrying { segment_bytes } else { reading.capacity_bytes };
+        let capacity_bytes = if is_retrying { segment_bytes.min(used_bytes) } else { reading.capacity_bytes };
         (capacity_bytes.min(self.quota_bytes), reading.lasting_bytes.min(self.quota_bytes))
     }
 
@@ -158,7 +158,9 @@ impl Capacity {
         let yielding_bytes = get_reserve_file_bytes(&shared.directory) + shared.damaged_bytes.load(Ordering::Relaxed);
         let left_bytes = space.available_bytes.saturating_add(segment_bytes + log_bytes + yielding_bytes);
         // Acks and purges can change every record, and a checkpoint then writes the whole state again.
-        let kept_bytes = log_bytes + get_reserve_bytes(&space) + shared.state_bytes.load(Ordering::Relaxed);
+        let replaced_bytes = shared.replaced_state_bytes.load(Ordering::Relaxed);
+        let state_bytes = shared.state_bytes.load(Ordering::Relaxed).saturating_sub(replaced_bytes);
+        let kept_bytes = log_bytes + get_reserve_bytes(&space) + state_bytes;
         let capacity_bytes = left_bytes.saturating_sub(kept_bytes);
         // Another program alone never makes the budget scarce: it lowers it only until two thirds are in use, and not at
         // all while the disk is full. An unknown budget starts as the whole disk.

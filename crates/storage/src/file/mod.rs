@@ -210,6 +210,8 @@ impl Backend for FileBackend {
             durable_count: self.shared.durable_count.load(Ordering::Acquire),
             checkpoint_count: self.shared.observed.checkpoint_count.load(Ordering::Acquire),
             segment_bytes: self.shared.observed.row_bytes.load(Ordering::Relaxed),
+            state_bytes: self.shared.state_bytes.load(Ordering::Relaxed),
+            replaced_state_bytes: self.shared.replaced_state_bytes.load(Ordering::Relaxed),
             key_overhead: *self.shared.key_overhead.lock(),
             size_shift: 0,
         }

@@ -110,6 +110,7 @@ pub(super) struct Shared {
     is_device_error: AtomicBool,
     /// The size of the state's segments.
     pub(super) state_bytes: AtomicU64,
+    pub(super) replaced_state_bytes: AtomicU64,
     pub(super) key_overhead: Mutex<crate::KeyOverhead>,
     /// The size of the segments of the storage that was set aside as damaged.
     pub(super) damaged_bytes: AtomicU64,
@@ -134,6 +135,7 @@ impl Shared {
             retrying_thread_count: AtomicU64::default(),
             is_device_error: AtomicBool::default(),
             state_bytes: AtomicU64::default(),
+            replaced_state_bytes: AtomicU64::default(),
             key_overhead: Mutex::default(),
             damaged_bytes: AtomicU64::default(),
             is_closing: AtomicBool::default(),
@@ -144,6 +146,7 @@ impl Shared {
     /// See [`Observed::store_statistics`].
     pub(super) fn store_statistics(&self, statistics: EngineStatistics) -> bool {
         self.state_bytes.store(statistics.state_bytes, Ordering::Relaxed);
+        self.replaced_state_bytes.store(statistics.replaced_state_bytes, Ordering::Relaxed);
         *self.key_overhead.lock() = statistics.key_overhead;
         self.observed.store_statistics(statistics)
     }

@@ -254,15 +254,19 @@ fn history_that_has_outgrown_an_absent_needed_disk_gives_way_after_its_return() 
 
 #[test]
 fn history_gives_way_to_refused_sends_after_the_quota_of_one_needed_disk_is_lowered() -> TestResult {
-    let mut simulation = start_without_receiver(|configuration| configuration.settings.write_quorum = 5)?;
+    let mut simulation = start_without_receiver(|configuration| {
+        shrink_thresholds(configuration);
+        configuration.settings.write_quorum = 5;
+    })?;
     create_history(&mut simulation)?;
     grow_history(&mut simulation, 600, MILLISECOND * 5)?;
-    simulation.advance_time(SECOND)?;
+    simulation.advance_time(SECOND * 30)?;
     simulation.apply_fault(Fault::SetQuota(list_replicas(&simulation)[1], SMALL_QUOTA_BYTES))?;
     simulation.advance_time(SECOND * 90)?;
     assert_eq!((count_retained_messages(&simulation), fill_backlog(&mut simulation, 1)?), (605, 0));
     simulation.advance_time(SECOND * 90)?;
-    assert!((400..440).contains(&count_retained_messages(&simulation)));
+    let retained_count = count_retained_messages(&simulation);
+    assert!((400..440).contains(&retained_count), "{retained_count} messages are retained");
     assert_eq!(fill_backlog(&mut simulation, 10)?, 10);
     Ok(())
 }

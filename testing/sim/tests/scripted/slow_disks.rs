@@ -77,6 +77,16 @@ fn slow_primary_leaves_the_write_quorum_until_it_is_healthy() -> TestResult {
 }
 
 #[test]
+fn slow_primary_and_slower_backup_both_leave_the_write_quorum() -> TestResult {
+    let (mut simulation, replicas) = start_hosts(5, 1)?;
+    simulation.apply_fault(Fault::SetDiskCondition(replicas[0], DiskCondition::Delayed(MILLISECOND * 500)))?;
+    simulation.apply_fault(Fault::SetDiskCondition(replicas[1], SLOW_DISK))?;
+    measure_sends(&mut simulation, MILLISECOND * 50, SECOND * 30)?;
+    assert_eq!(count_slow_sends(&mut simulation, MILLISECOND * 50, SECOND * 100)?, 0);
+    simulation.check_convergence()
+}
+
+#[test]
 fn stalled_backup_does_not_rejoin_between_sends() -> TestResult {
     check_exclusion(1, STALLING_DISK, SECOND * 9)
 }

@@ -29,6 +29,9 @@ pub(super) struct Calls {
     rate_samples: listing::RateSamples,
     /// When the last scan for expired idempotency keys started.
     key_scan_clock: Option<ClockMillis>,
+    /// The index of the last entry that has shrunk the histories, and whether it was uncommitted at the last review.
+    shrink_index: u64,
+    was_shrink_uncommitted: bool,
 }
 
 /// A call that has yet to be answered.

@@ -173,6 +173,11 @@ impl Server<'_> {
     ///
     /// A group can reach its share only once four fifths of the disk are used, so the live data must shrink to two thirds.
     pub fn reclaim_space(&mut self, host_history_bytes: u64) {
+        // The backups' reports must show the previous drop, or it would be repeated.
+        let is_uncommitted = self.log.get_commit_index() < self.service.calls.shrink_index;
+        if std::mem::replace(&mut self.service.calls.was_shrink_uncommitted, is_uncommitted) || is_uncommitted {
+            return;
+        }
         let space = self.get_lasting_space();
         if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(space.get_free_bytes() / 64) {
             self.append_entry(Entry::FoldNames);
@@ -189,13 +194,15 @@ impl Server<'_> {
     pub(in crate::service) fn shrink_histories(&mut self, range: Range<HashPrefix>, fraction: f64) {
         let releases = self.state.groups.iter_range(range).filter_map(|(name, group)| {
             let random_number = xxh3_64_with_seed(&self.context.now.0.to_le_bytes(), name.get_hash());
-            let byte_count = group.get_sizes().history_group_bytes as f64 * fraction;
+            let byte_count =
+                group.get_history_start().map_or(0, |_| group.get_sizes().retained_bytes) as f64 * fraction;
             let through = find_release_end(group, byte_count, f64::from(random_number as u32) / 2f64.powi(32));
             (through > 0 || (byte_count > 0.0 && group.needs_trim()))
                 .then(|| Entry::ReleaseHistory { group: name.clone(), through })
         });
         for entry in releases.collect::<Vec<_>>() {
-            self.append_lazy_entry(entry);
+            self.append_entry(entry);
+            self.service.calls.shrink_index = self.log.get_last_index();
         }
     }
 }

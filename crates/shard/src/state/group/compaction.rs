@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+/// The usual encoded size of an element of a map, without its key string.
+const ELEMENT_BYTES: usize = 5;
+
 type StoredCompaction =
     (BTreeMap<String, Sequence>, BTreeMap<Sequence, u32>, BTreeMap<Sequence, Option<String>>, u64, Sequence);
 
@@ -26,12 +29,20 @@ pub(crate) struct Compaction {
     /// The removals in `latest`.
     #[serde(skip)]
     latest_removals: BTreeSet<Sequence>,
+    /// The total length of the keys in `latest` and `transient`.
+    #[serde(skip)]
+    key_bytes: usize,
+}
+
+fn count_key_bytes(latest: &BTreeMap<String, Sequence>, transient: &BTreeMap<Sequence, Option<String>>) -> usize {
+    latest.keys().chain(transient.values().flatten()).map(String::len).sum()
 }
 
 impl From<StoredCompaction> for Compaction {
     fn from((latest, sizes, transient, byte_count, last_leave_sequence): StoredCompaction) -> Self {
         let latest_removals = latest.values().copied().filter(|sequence| transient.contains_key(sequence)).collect();
-        Self { latest, sizes, transient, byte_count, last_leave_sequence, latest_removals }
+        let key_bytes = count_key_bytes(&latest, &transient);
+        Self { latest, sizes, transient, byte_count, last_leave_sequence, latest_removals, key_bytes }
     }
 }
 
@@ -42,9 +53,9 @@ impl Compaction {
             || self.latest.get(key).is_some_and(|sequence| !self.latest_removals.contains(sequence))
     }
 
-    /// Estimates the encoded size of the keys and their sequences, from the first key.
+    /// Estimates the encoded size of the keys, the sequences and the sizes.
     pub fn estimate_key_bytes(&self) -> usize {
-        self.latest.first_key_value().map_or(0, |(key, _)| (key.len() + size_of::<Sequence>()) * self.latest.len())
+        self.key_bytes + ELEMENT_BYTES * (self.latest.len() + self.sizes.len() + self.transient.len())
     }
 
     pub fn get_message_count(&self) -> usize {
@@ -90,26 +101,33 @@ impl Compaction {
         self.latest_removals.extend(is_removal.then_some(sequence));
         let replaced = self.latest.get_mut(key).map(|latest| std::mem::replace(latest, sequence));
         replaced.iter().for_each(|replaced| _ = self.latest_removals.remove(replaced));
+        let replaced_key = replaced.and_then(|replaced| self.transient.remove(&replaced)).flatten();
+        self.key_bytes += key.len() * (usize::from(is_removal) + usize::from(replaced.is_none()));
+        self.key_bytes -= replaced_key.map_or(0, |key| key.len());
         match replaced {
             None => _ = self.latest.insert(key.into(), sequence),
             Some(replaced) if replaced <= self.last_leave_sequence => _ = self.transient.insert(replaced, None),
-            Some(replaced) => {
-                self.transient.remove(&replaced);
-                self.drop_message(replaced);
-            }
+            Some(replaced) => self.drop_message(replaced),
         }
         if self.latest.len() > MAX_GROUP_KEYS
             && let Some(oldest) = self.latest_removals.pop_first()
             && let Some(Some(removed_key)) = self.transient.get_mut(&oldest)
         {
-            self.latest.remove(&std::mem::take(removed_key));
+            let removed_key = std::mem::take(removed_key);
+            self.forget_removed_key(removed_key);
         }
+    }
+
+    /// Removes `key`, which has been taken out of `transient`, from `latest`.
+    fn forget_removed_key(&mut self, key: String) {
+        self.key_bytes -= key.len() * (1 + usize::from(self.latest.remove(&key).is_some()));
     }
 
     /// Drops the values of a deleted group, as soon as they are not owed.
     pub(super) fn clear_values(&mut self) {
         self.transient.extend(std::mem::take(&mut self.latest).into_values().map(|sequence| (sequence, None)));
         self.latest_removals.clear();
+        self.key_bytes = count_key_bytes(&self.latest, &self.transient);
     }
 
     /// Drops the removals outside `owed`, and the replaced messages that no ended membership is owed.
@@ -118,7 +136,7 @@ impl Compaction {
             !contains_sequence(if key.is_some() { owed } else { owed_after_leave }, sequence)
         };
         for (sequence, key) in self.transient.extract_if(.., is_obsolete).collect::<Vec<_>>() {
-            key.into_iter().for_each(|key| _ = self.latest.remove(&key));
+            key.into_iter().for_each(|key| self.forget_removed_key(key));
             self.latest_removals.remove(&sequence);
             self.drop_message(sequence);
         }

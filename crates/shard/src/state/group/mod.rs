@@ -93,7 +93,7 @@ pub(crate) struct Sizes {
     pub recipient_count: u64,
     pub message_count: u64,
     pub retained_bytes: u64,
-    /// `retained_bytes` if the group has a history, and otherwise 0.
+    /// `retained_bytes` and the compact keys in the record if the group has a history, and otherwise 0.
     pub history_group_bytes: u64,
     /// The size of the rows of idempotency keys.
     pub key_bytes: u64,
@@ -169,14 +169,16 @@ impl Group {
         let compaction = self.get_compaction();
         let retained_bytes = self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count));
         let admin_count = if self.lifecycle == Lifecycle::Live { self.admins.len().saturating_sub(1) } else { 0 };
+        let compact_key_bytes = compaction.map_or(0, Compaction::estimate_key_bytes) as u64;
         Sizes {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
             retained_bytes,
-            history_group_bytes: self.get_history_start().map_or(0, |_| retained_bytes),
+            history_group_bytes: self
+                .get_history_start()
+                .map_or(0, |_| retained_bytes.saturating_add(compact_key_bytes)),
             key_bytes: self.keys.get_byte_count(),
-            list_bytes: (admin_count * size_of::<PeerId>() + compaction.map_or(0, Compaction::estimate_key_bytes))
-                as u64,
+            list_bytes: (admin_count * size_of::<PeerId>()) as u64 + compact_key_bytes,
             unstored_bytes: self.unstored_bytes,
         }
     }
