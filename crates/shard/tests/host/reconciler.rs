@@ -5,7 +5,7 @@ use listcast_directory::testing::create_admission;
 use listcast_directory::{Change, DirectoryUpdate, PeerState};
 use listcast_group::delivery::{FanOut, Report};
 use listcast_group::protocol::{ToMember, ToShard};
-use listcast_group::{Operation, Position, get_head_position};
+use listcast_group::{GroupUpdate, Operation, Position, get_head_position};
 use listcast_shard::ShardOutput;
 use listcast_storage::CrashOutcome;
 use listcast_wire::{PeerId, PeerIndex};
@@ -282,5 +282,29 @@ fn time_without_an_ack_adds_up_across_restarts_unless_the_group_waits_for_its_tu
         let second = find_expiry_second(lifetime_seconds, true, does_host_restart);
         assert!((Some(64)..Some(4 * 64)).contains(&second), "{lifetime_seconds}, {does_host_restart}: {second:?}");
         assert_eq!(find_expiry_second(lifetime_seconds, false, does_host_restart), None);
+    }
+}
+
+#[test]
+fn wait_for_a_turn_counts_as_progress_after_the_node_has_gone_down() {
+    for (is_acknowledging, busy_seconds, retained_count) in [(true, 70, 1), (true, 230, 1), (false, 70, 0)] {
+        let mut harness = Harness::new(DAY);
+        let update = GroupUpdate { retention_ms: Some(Some(64_000)), ..GroupUpdate::default() };
+        harness.run_call(Operation::Update(update), None).unwrap();
+        save_message(&mut harness);
+        for second in 1..=busy_seconds {
+            harness.advance_time(SECOND);
+            for status in harness.take_statuses(CALLER).concat() {
+                let idle_millis = Some(if is_acknowledging { 40 } else { second * 1000 });
+                let received = Some(Position::from_sequence(1));
+                let report = Report { received, idle_millis, ..create_report(get_group(), status.acknowledged) };
+                harness.send_message(ToShard::Reports(vec![report]));
+            }
+        }
+        harness.announce_change(Change::SetState { index: PeerIndex(CALLER.into()), state: PeerState::Down });
+        harness.advance_time(SECOND * 63);
+        assert_eq!(harness.host.statistics().retained_messages, retained_count, "{is_acknowledging}, {busy_seconds}");
+        harness.advance_time(SECOND * 23);
+        assert_eq!(harness.host.statistics().retained_messages, 0);
     }
 }

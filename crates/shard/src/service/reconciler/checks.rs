@@ -145,7 +145,8 @@ impl Server<'_> {
         if let Some(time) = watch.change_time.filter(|_| is_reminder_due) {
             watch.expect_reports(self.context, group, self.log.get_last_index(), time);
         } else if is_reminder_due {
-            let max_interval = self.context.directory.settings().retention / 16;
+            let group_retention = Duration::from_millis(group.get_retention_millis(&self.state.header));
+            let max_interval = self.context.directory.settings().retention.min(group_retention) / 16;
             let max_interval =
                 if laggards.is_receipt_missing { max_interval.min(MAX_REMINDER_INTERVAL) } else { max_interval };
             watch.reminder_time = now + watch.backoff.next_delay(timeout, max_interval);

@@ -108,6 +108,14 @@ fn find_ignored_millis((peer, report): (PeerId, &Report), group: &Group) -> Opti
     })
 }
 
+/// Returns whether a group has waited for its turn while the application made progress, for a tick beyond what is logged.
+fn has_unlogged_progress((peer, report): (PeerId, &Report), group: &Group, header: &Header) -> bool {
+    let logged_clock = group.find_recipient(peer).and_then(|recipient| group.find_idle_start_clock(recipient));
+    logged_clock.zip(report.idle_millis).is_some_and(|(logged_clock, idle_millis)| {
+        logged_clock + get_tick_millis(group.get_retention_millis(header)) <= header.clock.saturating_sub(idle_millis)
+    })
+}
+
 /// Returns what the `report` of `peer` says about a stall. A short wait, which each subscription starts with, says nothing.
 fn classify_report(now: Time, (peer, report): (PeerId, &Report), group: &Group, header: &Header) -> Option<Stall> {
     let retention_millis = group.get_retention_millis(header);
@@ -117,7 +125,6 @@ fn classify_report(now: Time, (peer, report): (PeerId, &Report), group: &Group, 
             false => Some(Stall::Denied),
         };
     };
-    // A long wait is logged unasked, so that it still counts if the node is down when the messages are a period old.
     let tick_millis = get_tick_millis(retention_millis);
     (wait_millis >= tick_millis && group.find_recipient(peer)?.progress_clock + tick_millis <= header.clock)
         .then_some(Stall::Denied)
@@ -200,7 +207,12 @@ impl Server<'_> {
         let reported = watch.reports.entry(peer).or_default();
         let received = (endpoint.incarnation, report.received.unwrap_or(report.acknowledged));
         (reported.incarnation, reported.received) = received.max((reported.incarnation, reported.received));
-        let is_expected = reported.stall != Stall::NotAsked || report.wait_millis > Some(0);
+        // Waits are logged unasked, because the node may be down when the messages are due.
+        let is_awaiting_turn = report.received.is_some()
+            && !report.is_ignored
+            && (self.state.groups.get(name))
+                .is_some_and(|group| has_unlogged_progress((peer, report), group, &self.state.header));
+        let is_expected = reported.stall != Stall::NotAsked || report.wait_millis > Some(0) || is_awaiting_turn;
         let mut entry = None;
         if (is_expected || (report.is_ignored && report.idle_millis > Some(ACK_DELAY_MILLIS)))
             && let Some(group) = self.state.groups.get(name)

@@ -1,6 +1,6 @@
 //! Adds up for how long the successive processes of a peer have left a message unacknowledged.
 
-use super::Group;
+use super::{Group, Recipient};
 use crate::state::entry::ClockMillis;
 use listcast_wire::{Incarnation, PeerId};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,12 @@ impl Idleness {
 }
 
 impl Group {
+    /// Returns the clock since which `recipient` has been owed a message without making progress.
+    pub fn find_idle_start_clock(&self, recipient: &Recipient) -> Option<ClockMillis> {
+        let message_clock = self.backlog.get_clock_after(recipient.get_first_owed(self.last_sequence)? - 1)?;
+        Some(message_clock.max(recipient.progress_clock))
+    }
+
     pub fn find_idleness(&self, peer: PeerId) -> Option<Idleness> {
         self.get_extras().idle_peers.get(&peer).copied()
     }
