@@ -60,7 +60,8 @@ pub struct Report {
     pub received: Option<Position>,
     /// The time since the application last made progress in this group, or `None` if it has not in this process.
     pub idle_millis: Option<u64>,
-    /// Whether the application has had a message throughout `idle_millis`, and has not acknowledged it.
+    /// Whether the application has had a message throughout `idle_millis`, and has not acknowledged it: one of this
+    /// group, or one that the group waits behind in a process without any ack.
     pub is_ignored: bool,
     /// For how long a subscriber with room has waited for the group's next message. `idle_millis` then proves nothing.
     pub wait_millis: Option<u64>,

@@ -117,8 +117,9 @@ impl Inbox {
         if !membership.apply_ack(context.now, sequence, event_id) {
             return;
         }
-        if self.subscriber.is_some() {
+        if let Some(subscriber) = self.subscriber {
             self.activity_time = Some(context.now);
+            self.backpressure.record_ack(context.now, subscriber.is_full);
             self.holders.record_ack(key);
         }
         self.reports.queue_report(context, key, membership);

@@ -72,7 +72,6 @@ impl BlockedGroups {
 
 impl Inbox {
     pub(super) fn deliver_events(&mut self, context: &Context, outbox: &mut Outbox, sink: &mut dyn EventSink) {
-        self.update_holder_activity(context.now, sink);
         while let Some(key) = self.changed.pop_front() {
             if self.table.entries.get_mut(key).is_some_and(|membership| std::mem::take(&mut membership.is_changed)) {
                 // A changed group does not overtake those that wait.
@@ -108,7 +107,7 @@ impl Inbox {
     ) {
         self.table.entries[key].record_resumption(context.now);
         let was_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full);
-        let old_position = self.table.entries[key].delivered;
+        let (old_position, was_ignored) = (self.table.entries[key].delivered, self.is_ignored(key));
         let has_event = self.write_events(context, outbox, sink, key, max_event_count)
             && (was_full || !self.pause_if_refused(sink, key));
         let membership = &mut self.table.entries[key];
@@ -137,6 +136,11 @@ impl Inbox {
         self.buffers.discard_through(key, membership.delivered.max(membership.acknowledged).sequence);
         let has_delivered = membership.delivered != old_position;
         self.update_wait(context.now, key, has_delivered);
+        if let Some(ack_time) = self.backpressure.ack_time.filter(|_| has_delivered && !was_ignored) {
+            // A repeated delivery keeps the progress that the group has made while it waited for its turn.
+            let membership = &mut self.table.entries[key];
+            membership.progress_time = membership.progress_time.max(ack_time);
+        }
         self.schedule_fetch(context, key);
     }
 
@@ -172,6 +176,7 @@ impl Inbox {
     /// Lets a paused group deliver again, after its last ack if `should_rewind`.
     pub fn resume_group(&mut self, group: &str, should_rewind: bool) {
         let Some(key) = self.table.find_key(group) else { return };
+        self.keep_holder_progress(key);
         self.table.entries[key].update_rare_fields(|fields| {
             (fields.is_paused, fields.awaited_holder, fields.is_resumed) = (false, None, true)
         });

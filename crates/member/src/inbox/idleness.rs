@@ -5,6 +5,39 @@ use super::table::Key;
 use listcast_group::{EventSink, SubscriberId};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// What the application has done while its subscriber had no room, so that groups waited for their turn.
+#[derive(Default)]
+pub(super) struct Backpressure {
+    /// The last ack in that state during the present subscription.
+    pub ack_time: Option<Time>,
+    has_acknowledged: bool,
+    /// The time in that state since the last ack: that of the ended intervals, and the start of the present one.
+    ended_duration: Duration,
+    start_time: Option<Time>,
+}
+
+impl Backpressure {
+    #[inline]
+    pub fn record_ack(&mut self, now: Time, is_full: bool) {
+        let start_time = is_full.then_some(now);
+        let ack_time = self.ack_time.max(start_time);
+        *self = Self { ack_time, has_acknowledged: true, ended_duration: Duration::ZERO, start_time };
+    }
+
+    /// Must follow the deliveries of each flush.
+    #[inline]
+    pub fn update_state(&mut self, now: Time, is_full: bool) {
+        if is_full != self.start_time.is_some() {
+            (self.ended_duration, self.start_time) = (self.get_idle_duration(now), is_full.then_some(now));
+        }
+    }
+
+    fn get_idle_duration(&self, now: Time) -> Duration {
+        self.ended_duration + self.start_time.map_or(Duration::ZERO, |time| now - time)
+    }
+}
 
 /// The progress of the shared subscribers that have had no room for a group.
 #[derive(Default)]
@@ -77,16 +110,38 @@ impl Inbox {
             && (self.subscriber.is_none() || membership.acknowledged.sequence < membership.delivered.sequence)
     }
 
+    /// Must precede the end of a pause, so that the group keeps the progress that its holder has made meanwhile.
+    pub(super) fn keep_holder_progress(&mut self, key: Key) {
+        if self.table.entries[key].get_rare_fields().awaited_holder.is_some() {
+            self.table.entries[key].progress_time = self.find_progress_time(key).unwrap_or_default();
+        }
+    }
+
+    /// Returns a group's idle time, and whether it continues that of earlier processes.
+    pub(super) fn find_idleness(&self, now: Time, key: Key) -> (Option<Duration>, bool) {
+        let (membership, is_ignored) = (&self.table.entries[key], self.is_ignored(key));
+        let idle_duration = self.find_progress_time(key).map(|time| now - time);
+        let blocked_duration = self.backpressure.get_idle_duration(now);
+        if is_ignored || blocked_duration.is_zero() || !self.is_blocked() || membership.get_rare_fields().is_paused {
+            return (idle_duration, is_ignored);
+        }
+        // Each subscription starts with deliveries, which are no progress unless an ack follows.
+        (idle_duration.map(|duration| duration.max(blocked_duration)), !self.backpressure.has_acknowledged)
+    }
+
+    fn is_blocked(&self) -> bool {
+        self.subscriber.is_none_or(|subscriber| subscriber.is_full)
+    }
+
     /// Returns when the application last made progress in a group, if it has in this process.
-    pub(super) fn find_progress_time(&self, key: Key) -> Option<Time> {
+    fn find_progress_time(&self, key: Key) -> Option<Time> {
         let membership = &self.table.entries[key];
         let own_time = Some(membership.progress_time).filter(|&time| time != Time::default());
-        let is_blocked = self.subscriber.is_none_or(|subscriber| subscriber.is_full);
         if self.is_ignored(key) {
             Some(membership.progress_time)
         } else if let Some(holder) = membership.get_rare_fields().awaited_holder {
             own_time.max(self.holders.ack_times.get(&holder).copied().flatten())
-        } else if is_blocked && !membership.get_rare_fields().is_paused {
+        } else if self.is_blocked() && !membership.get_rare_fields().is_paused {
             // A group that waits for its turn makes progress for as long as the subscriber does.
             own_time.max(self.activity_time)
         } else {

@@ -77,6 +77,7 @@ pub(crate) struct Inbox {
     /// When a subscriber last acknowledged something, or got an event of a group in which it was caught up.
     activity_time: Option<Time>,
     holders: idleness::HolderActivity,
+    backpressure: idleness::Backpressure,
     /// Since when the subscription has lacked the next message of each group that is incomplete.
     wait_start_times: FxHashMap<Key, Time>,
     pub absence: AbsenceState,
@@ -108,6 +109,7 @@ impl Inbox {
             subscriber: None,
             activity_time: None,
             holders: Default::default(),
+            backpressure: Default::default(),
             wait_start_times: FxHashMap::default(),
             absence: AbsenceState::default(),
             changed: VecDeque::new(),
@@ -142,7 +144,7 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.buffers) = (subscriber, Default::default(), Default::default());
-        self.holders = Default::default();
+        (self.holders, self.backpressure.ack_time) = Default::default();
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
@@ -350,6 +352,7 @@ impl Inbox {
     /// Delivers what the inputs and the sink's room allow, and sends the fetches and reports that are due.
     #[inline]
     pub fn flush(&mut self, context: &Context, outbox: &mut Outbox, sink: &mut dyn EventSink) {
+        self.update_holder_activity(context.now, sink);
         if self.reports.is_due(context.now) {
             self.send_reports(context, outbox);
         }
@@ -364,6 +367,8 @@ impl Inbox {
         if !self.changed.is_empty() || !self.blocked.is_empty() {
             self.deliver_events(context, outbox, sink);
         }
+        let is_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full) && !self.acks.is_draining;
+        self.backpressure.update_state(context.now, is_full);
         if !self.fetches.is_empty() {
             self.send_fetches(context, outbox);
         }

@@ -92,12 +92,13 @@ impl Inbox {
         let get_millis = |time: Time| (context.now - time).as_millis() as u64;
         let positions = (!membership.is_unchecked()).then(|| (membership.acknowledged, membership.get_received()));
         let (acknowledged, received) = positions.unwrap_or_default();
+        let (idle_duration, is_ignored) = self.find_idleness(context.now, key);
         Report {
             group: membership.name.clone(),
             acknowledged,
             received: Some(received).filter(|&received| received != acknowledged),
-            idle_millis: self.find_progress_time(key).map(get_millis),
-            is_ignored: self.is_ignored(key),
+            idle_millis: idle_duration.map(|duration| duration.as_millis() as u64),
+            is_ignored,
             wait_millis: self.find_wait_start(context.now, key).map(get_millis),
         }
     }

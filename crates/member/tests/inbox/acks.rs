@@ -1,6 +1,7 @@
 //! Invalid cursors and acks, confirmed acks, and the report of a stalled application.
 
 use crate::harness::*;
+use listcast_group::Position;
 use listcast_group::delivery::{BehindMask, Broadcast, Report, ReportMode, SizeClass};
 use listcast_group::protocol::Interval;
 use listcast_member::Notice;
@@ -241,4 +242,58 @@ fn valid_ack_of_a_former_member_is_accepted_while_its_status_is_fetched_again() 
     assert_eq!(harness.member.poll_notice(), None);
     harness.ack(0, 3, 0);
     assert_eq!(harness.take_error_message(), r#"the ack 3 of group "group-0" is beyond its last sequence 2"#);
+}
+
+fn set_capacity(harness: &mut Harness, capacity: usize) -> Vec<String> {
+    harness.sink.capacity = capacity;
+    harness.call_member(|member, _, _| member.resume_subscriber(SUBSCRIBER));
+    harness.read_events()
+}
+
+#[test]
+fn repeated_delivery_keeps_the_progress_of_the_wait_for_its_turn() {
+    for (is_paused, is_acknowledging) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut harness = Harness::new();
+        (0..3).for_each(|number| _ = harness.set_status(number, 3, &[Interval::open(1, 1)]));
+        harness.push_statuses();
+        harness.read_events();
+        match is_paused {
+            true => harness.sink.refused_group = Some(get_group(0)),
+            false => harness.sink.capacity = 0,
+        }
+        harness.subscribe(None);
+        harness.read_events();
+        harness.advance_time(2 * RETENTION);
+        harness.ack(2, is_acknowledging.into(), 0);
+        if harness.sink.refused_group.take().is_some() {
+            harness.call_member(|member, _, _| member.resume_group(&get_group(0), false));
+        }
+        assert!(set_capacity(&mut harness, usize::MAX).contains(&"3".to_owned()));
+        let report = request_report(&mut harness, SECOND);
+        assert_eq!(report.is_stalled(RETENTION_MILLIS), !is_acknowledging, "is_paused: {is_paused}, {report:?}");
+        assert!(request_report(&mut harness, RETENTION).is_stalled(RETENTION_MILLIS));
+    }
+}
+
+#[test]
+fn time_without_room_and_without_an_ack_adds_up_across_subscriptions() {
+    let mut harness = Harness::new();
+    (0..2).for_each(|number| _ = harness.set_status(number, 3, &[Interval::open(1, 1)]));
+    harness.statuses.values_mut().for_each(|status| status.acknowledged = Position::from_sequence(1));
+    harness.sink.capacity = 0;
+    harness.push_statuses();
+    let run_subscription = |harness: &mut Harness| {
+        harness.call_member(|member, _, _| member.unsubscribe(SUBSCRIBER));
+        harness.advance_time(RETENTION);
+        harness.subscribe(None);
+        harness.advance_time(RETENTION);
+        harness.read_events();
+        let report = request_report(harness, RETENTION * 3 / 8);
+        (report.is_stalled(RETENTION_MILLIS), report.is_ignored)
+    };
+    let reports = [(); 3].map(|()| run_subscription(&mut harness));
+    assert_eq!(reports, [(false, true), (false, true), (true, true)]);
+    harness.ack(1, 2, 0);
+    let reports = [(); 3].map(|()| run_subscription(&mut harness));
+    assert_eq!(reports, [(false, false), (false, false), (true, false)]);
 }
