@@ -375,3 +375,20 @@ fn gaps_of_many_memberships_stay_for_seven_periods_after_they_arose() {
     assert_eq!(take_notices(&mut harness, PERIOD / 8), []);
     assert_eq!(harness.fetch_backlog(OFFLINE, "chat").0.intervals.len(), 1000);
 }
+
+#[test]
+fn gap_of_a_rejoined_member_stays_for_seven_periods_after_the_period_has_shrunk() {
+    for (quarter_count, expected_counts) in [(27, (0, 2)), (40, (1, 1))] {
+        let mut harness = create_chat(0, Some(20 * PERIOD));
+        remove_members(&mut harness, 0);
+        harness.call_group("chat", Operation::Join { peer: Some(OFFLINE_PEER) }).unwrap();
+        while harness.host.statistics().retained_messages > 0 {
+            harness.advance_time(SECOND);
+        }
+        set_retention(&mut harness, PERIOD);
+        harness.advance_time(quarter_count * PERIOD / 4);
+        harness.announce_arrival(OFFLINE);
+        let notice_count = take_notices(&mut harness, PERIOD / 8).len().min(1);
+        assert_eq!((notice_count, harness.fetch_backlog(OFFLINE, "chat").0.intervals.len()), expected_counts);
+    }
+}

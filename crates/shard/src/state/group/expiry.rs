@@ -180,8 +180,7 @@ impl Group {
 
     /// Returns the clock after which the oldest message that `recipient` is owed expires.
     pub fn get_expiry_clock(&self, recipient: &Recipient, header: &Header) -> Option<ClockMillis> {
-        let message_clock = self.backlog.get_clock_after(recipient.get_first_owed(self.last_sequence)? - 1)?;
-        Some(message_clock.max(recipient.progress_clock) + self.get_expiry_delay(header))
+        Some(self.find_idle_start_clock(recipient)? + self.get_expiry_delay(header))
     }
 
     /// Returns the clock after which the history, the held messages or the completed memberships shrink.
@@ -215,9 +214,12 @@ impl Group {
     fn count_outdated_intervals(&self, recipient: &Recipient, header: &Header) -> usize {
         let delay_millis = recipient.get_first_owed(Sequence::MAX).map_or(0, |_| self.get_expiry_delay(header));
         let notice_clock = header.generations.get_first_notice_clock();
-        let is_gap_outdated = !header.is_upgraded() || recipient.progress_clock + delay_millis < notice_clock;
-        let through =
-            if is_gap_outdated { recipient.expired_through } else { recipient.get_expired_before(notice_clock) };
+        let dated_through = recipient.get_expired_before(notice_clock);
+        // A recorded clock overrides the estimate, because `delay_millis` may have been longer at the expiry.
+        let is_gap_recent = delay_millis > 0 && dated_through < recipient.get_expired_before(ClockMillis::MAX);
+        let is_gap_outdated =
+            !header.is_upgraded() || (!is_gap_recent && recipient.progress_clock + delay_millis < notice_clock);
+        let through = if is_gap_outdated { recipient.expired_through } else { dated_through };
         recipient.count_outdated_intervals(header.generations.get_first_notice_index(), through)
     }
 
