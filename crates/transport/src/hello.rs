@@ -3,10 +3,11 @@
 //! Each hello carries a challenge and echoes the challenge of the hello that it answers. A challenge is a cookie that
 //! its issuer can verify without state, so a replayed hello creates nothing. An answer also carries a proof under the
 //! pair key, so only the owner of an exchange key can claim it. All hellos of one protocol version
-//! have one size. Those of every version start with the kind and the step, and end with the MAC.
+//! have one size, unless they name a route. Those of every version start with the kind and the step, and end with the MAC.
 
 use crate::crypto::{ClusterSecret, Credentials, MacKey, PairKey, Purpose};
 use crate::packet::{ADDRESS_SIZE, COUNTER_SIZE, KeyId, encode_address, kind, read_address, read_array, read_counter};
+use crate::route::{MAX_RELAY_COUNT, Route, encode_route};
 use bytes::{Buf, BufMut};
 use listcast_wire::{PairMac, Time};
 use std::net::SocketAddr;
@@ -114,6 +115,8 @@ pub(crate) struct Hello {
     /// In step 0, a copy of `challenge`.
     pub echo: Challenge,
     pub cluster_ids: ClusterIds,
+    /// The relays that the answered hello has passed, if this answer may take another path than their reverse.
+    pub request_route: Option<Route>,
 }
 
 impl Hello {
@@ -128,14 +131,18 @@ impl Hello {
         self.challenge.encode(&mut buffer);
         self.echo.encode(&mut buffer);
         buffer.extend_from_slice(self.cluster_ids.0.as_flattened());
+        if let Some(route) = &self.request_route {
+            buffer.push(route.len() as u8);
+            buffer.extend(encode_route(route));
+        }
         buffer.extend(receiver.map_or([0; PROOF_SIZE], |(receiver, key)| key.compute_mac(receiver, &buffer)));
         append_mac(secret, buffer)
     }
 
     /// Verifies neither the MAC, the proof nor the signature.
     pub fn decode(datagram: &[u8]) -> Option<Self> {
-        let input = &mut datagram.get(1..).filter(|_| datagram.len() == HELLO_SIZE)?;
-        Some(Self {
+        let input = &mut datagram.get(1..datagram.len().checked_sub(PROOF_SIZE + MAC_SIZE)?)?;
+        let hello = Self {
             step: input.try_get_u8().ok()?,
             credentials: Credentials {
                 identity_key: read_array(input)?,
@@ -146,6 +153,12 @@ impl Hello {
             challenge: Challenge::decode(input)?,
             echo: Challenge::decode(input)?,
             cluster_ids: ClusterIds([read_array(input)?, read_array(input)?]),
-        })
+            request_route: match input.try_get_u8().map(usize::from) {
+                Ok(count @ ..=MAX_RELAY_COUNT) => Some((0..count).map(|_| read_address(input)).collect::<Option<_>>()?),
+                Ok(_) => return None,
+                Err(_) => None,
+            },
+        };
+        input.is_empty().then_some(hello)
     }
 }

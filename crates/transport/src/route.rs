@@ -1,24 +1,31 @@
 //! Paths through several relays, which make reachability transitive: one witness keeps a peer live, so every peer that has
 //! a chain of working links to it must be able to use that chain.
 //!
-//! A search is a random walk. Each relay forwards the content to its destination, and passes the search on to one further
-//! peer. A hello is answered through the same relays. The reply to a probe names them, so it may take any path.
+//! A search is a random walk. Each relay forwards the content to its destination, also over a route that it knows, and
+//! passes the search on to one further peer. Some walks start at a controller, because the leader has a route to every
+//! primary. So a route is found at random only once. A reply names the relays of its request, so it may take any path.
 
 use crate::crypto::{ClusterSecret, Purpose};
 use crate::detour::{SCAN_LENGTH, get_probe_interval};
 use crate::packet::{ADDRESS_SIZE, MAC_SIZE, encode_address, kind, read_address, read_array};
 use listcast_directory::Directory;
 use listcast_wire::{PeerIndex, RateBudget, Time};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
 
 pub(crate) const MAX_RELAY_COUNT: usize = 6;
 const MAX_CACHED_ROUTE_COUNT: usize = 32;
 const MAX_RECENT_ADDRESS_COUNT: usize = 16;
 /// The share of a search's steps that go to a peer whose link has recently worked. The others discover further links.
 const KNOWN_HOP_PROBABILITY: f64 = 0.75;
+/// The share of the searches that start at a controller.
+const CONTROLLER_HOP_PROBABILITY: f64 = 0.5;
+/// A hello that follows an answer by this much shows that the answer was lost. Sooner, it may be a copy over another path.
+const LOST_ANSWER_AGES: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(30);
 const IS_SEARCH: u8 = 0x80;
 
 /// The addresses of the relays to a neighbor, the nearest first. A direct path has none.
@@ -89,15 +96,27 @@ pub(crate) struct RouteFinder {
     recent_sources: VecDeque<SocketAddr>,
     /// The latest addresses whose handshake has timed out and not succeeded since, the newest first.
     silent_addresses: VecDeque<SocketAddr>,
+    /// The latest addresses that have not completed a handshake after an answer, and the time of the first such answer.
+    answered_addresses: VecDeque<(SocketAddr, Time)>,
     /// For the searches of this process, and for those of others.
     budgets: [RateBudget; 2],
+    shared_route_budget: RateBudget,
     random: SmallRng,
 }
 
 impl RouteFinder {
     pub fn new(seed: u64) -> Self {
-        let (routes, recent_sources, silent_addresses, budgets) = Default::default();
-        Self { routes, recent_sources, silent_addresses, budgets, random: SmallRng::seed_from_u64(seed) }
+        let (routes, recent_sources, silent_addresses, answered_addresses, budgets, shared_route_budget) =
+            Default::default();
+        Self {
+            routes,
+            recent_sources,
+            silent_addresses,
+            answered_addresses,
+            budgets,
+            shared_route_budget,
+            random: SmallRng::seed_from_u64(seed),
+        }
     }
 
     pub fn record_source(&mut self, address: SocketAddr) {
@@ -110,6 +129,21 @@ impl RouteFinder {
 
     pub fn has_timed_out(&self, address: SocketAddr) -> bool {
         self.silent_addresses.contains(&address)
+    }
+
+    /// Records the answer to a first hello from `address`, and returns whether an earlier answer seems lost.
+    pub fn record_answer(&mut self, now: Time, address: SocketAddr) -> bool {
+        self.answered_addresses.retain(|&(_, time)| now - time < LOST_ANSWER_AGES.end);
+        if let Some(&(_, time)) = self.answered_addresses.iter().find(|&&(other, _)| other == address) {
+            return LOST_ANSWER_AGES.contains(&(now - time));
+        }
+        self.answered_addresses.truncate(MAX_RECENT_ADDRESS_COUNT - 1);
+        self.answered_addresses.push_front((address, now));
+        false
+    }
+
+    pub fn record_handshake(&mut self, address: SocketAddr) {
+        self.answered_addresses.retain(|&(other, _)| other != address);
     }
 
     pub fn record_route(&mut self, destination: SocketAddr, route: &[SocketAddr]) {
@@ -125,6 +159,31 @@ impl RouteFinder {
         self.routes.iter().find(|&&(other, _)| other == destination).map(|(_, route)| route)
     }
 
+    /// Returns the latest route through several relays to any destination, unless the rate limit is reached. The links across a
+    /// partition lead to all peers behind it.
+    pub fn take_shared_route(
+        &mut self,
+        now: Time,
+        directory: &Directory,
+        destination: SocketAddr,
+        late_ack_delay: Duration,
+    ) -> Option<Route> {
+        let (_, route) = self.routes.iter().find(|(_, route)| route.len() > 1)?;
+        let route: Route = route.iter().copied().take_while(|&relay| relay != destination).collect();
+        let (interval, burst) = get_probe_interval(directory, late_ack_delay);
+        let is_new = !route.is_empty() && self.find_route(destination) != Some(&route);
+        (is_new && self.shared_route_budget.try_charge_cost(now, interval, burst)).then_some(route)
+    }
+
+    /// Returns the envelope that completes the search in `envelope` over a known route, without a loop.
+    pub fn complete_search(&self, envelope: &AddressEnvelope) -> Option<AddressEnvelope> {
+        let route = self.find_route(*envelope.next_hops.last()?)?;
+        let (previous_hops, next_hops) = (envelope.previous_hops.clone(), [&route[..], &envelope.next_hops].concat());
+        let has_loop = route.iter().any(|relay| previous_hops.contains(relay));
+        Some(AddressEnvelope { previous_hops, next_hops, is_search: false })
+            .filter(|completed| envelope.is_search && !has_loop && completed.count_relays() <= MAX_RELAY_COUNT + 1)
+    }
+
     /// Returns the next peer of the search in `envelope`, unless the rate limit is reached. It may be marked down, which
     /// a partition causes. `known_peers` have recently been reached directly.
     pub fn select_next_hop(
@@ -133,11 +192,19 @@ impl RouteFinder {
         (directory, local): (&Directory, Option<PeerIndex>),
         envelope: &AddressEnvelope,
         known_peers: &[PeerIndex],
-        late_ack_delay: std::time::Duration,
+        late_ack_delay: Duration,
     ) -> Option<SocketAddr> {
         let (interval, burst) = get_probe_interval(directory, late_ack_delay);
         let budget = &mut self.budgets[usize::from(!envelope.previous_hops.is_empty())];
         budget.try_charge_cost(now, interval, burst).then_some(())?;
+        if envelope.previous_hops.is_empty() && self.random.random_bool(CONTROLLER_HOP_PROBABILITY) {
+            let controllers = directory.controllers().iter().filter(|&&index| Some(index) != local);
+            let records = controllers.filter_map(|&index| directory.get_peer(index));
+            let candidates = records.filter(|record| record.is_live() && !envelope.next_hops.contains(&record.address));
+            if let Some(record) = candidates.choose(&mut self.random) {
+                return Some(record.address);
+            }
+        }
         let cached_hop = self.find_route(*envelope.next_hops.last()?).map(|route| route[0]);
         if cached_hop.is_some_and(|hop| !envelope.previous_hops.contains(&hop)) && self.random.random() {
             return cached_hop;
@@ -149,7 +216,10 @@ impl RouteFinder {
         let (known_hops, other_hops): (Vec<_>, Vec<_>) = (indexes.filter(|&index| Some(index) != local))
             .filter_map(|index| Some((index, directory.get_peer(index)?.address)))
             .filter(|(_, address)| !envelope.previous_hops.contains(address) && !envelope.next_hops.contains(address))
-            .partition(|(index, address)| known_peers.contains(index) || self.recent_sources.contains(address));
+            .partition(|(index, address)| {
+                let is_first_relay = self.routes.iter().any(|(_, route)| route[0] == *address);
+                is_first_relay || known_peers.contains(index) || self.recent_sources.contains(address)
+            });
         let is_known =
             other_hops.is_empty() || (!known_hops.is_empty() && self.random.random_bool(KNOWN_HOP_PROBABILITY));
         if is_known { known_hops } else { other_hops }.choose(&mut self.random).map(|&(_, address)| address)

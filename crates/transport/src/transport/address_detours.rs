@@ -1,7 +1,8 @@
 //! Detours for introduced neighbors, so that a peer joins, and controllers agree, through any peer that reaches both ends.
 //!
-//! An unanswered hello is also sent through relays. An answer takes the path of its request, and a neighbor's packets take
-//! the path of its latest handshake. The same envelopes carry the packets of any neighbor that needs several relays.
+//! An unanswered hello is also sent through relays. An answer takes the path of its request, and searches for another if
+//! that hello is repeated. A neighbor's packets take the path of its latest handshake.
+//! The same envelopes carry the packets of any neighbor that needs several relays.
 
 use super::Transport;
 use crate::neighbor_table::NeighborId;
@@ -55,7 +56,7 @@ impl Transport {
         }
     }
 
-    /// Sends results of `create_probe` over the last known route to `destination`, and, if `needs_walks`, on random walks.
+    /// Sends results of `create_probe` over the known routes to `destination`, and, if `needs_walks`, on random walks.
     pub(super) fn search_route(
         &mut self,
         now: Time,
@@ -64,7 +65,10 @@ impl Transport {
         needs_walks: bool,
         mut create_probe: impl FnMut(&mut Self) -> Vec<u8>,
     ) {
-        if let Some(route) = self.routes.find_route(destination).cloned() {
+        let late_ack_delay = self.late_acks.get_delay(now);
+        let shared_route =
+            directory.and_then(|directory| self.routes.take_shared_route(now, directory, destination, late_ack_delay));
+        for route in self.routes.find_route(destination).cloned().into_iter().chain(shared_route) {
             let probe = create_probe(self);
             self.statistics.detour_probes_sent += 1;
             self.queue_through_relays(&route, destination, probe);
@@ -125,16 +129,18 @@ impl Transport {
         datagram: &[u8],
     ) -> Option<()> {
         let (mut envelope, content) = AddressEnvelope::decode(&self.protector.secret, datagram)?;
-        let next_hop = *envelope.next_hops.first()?;
+        envelope.next_hops.first()?;
         self.routes.record_source(from);
         envelope.previous_hops.push(from);
         let is_continued = envelope.is_search && envelope.count_relays() <= MAX_RELAY_COUNT;
         if let Some(relay) = is_continued.then(|| self.select_next_hop(now, directory, &envelope)).flatten() {
             self.queue_datagram(relay, envelope.encode(&self.protector.secret, content));
         }
-        envelope.next_hops.remove(0);
-        envelope.is_search = false;
-        self.queue_datagram(next_hop, envelope.encode(&self.protector.secret, content));
+        let completed = self.routes.complete_search(&envelope);
+        for mut envelope in [AddressEnvelope { is_search: false, ..envelope }].into_iter().chain(completed) {
+            let next_hop = envelope.next_hops.remove(0);
+            self.queue_datagram(next_hop, envelope.encode(&self.protector.secret, content));
+        }
         self.statistics.datagrams_relayed += 1;
         Some(())
     }

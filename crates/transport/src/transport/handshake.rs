@@ -113,14 +113,16 @@ impl Transport {
             challenge,
             echo: previous.map_or(challenge, |hello| hello.challenge),
             cluster_ids: self.keys.cluster_ids,
+            request_route: None,
         }
     }
 
-    /// Handles a hello from the address `from`, whose answer takes `route`.
+    /// Handles a hello from the address `from`, to which `return_route` leads back through its relays.
     pub(super) fn handle_hello(
         &mut self,
         now: Time,
-        (from, route): (SocketAddr, &[SocketAddr]),
+        directory: Option<&Directory>,
+        (from, return_route): (SocketAddr, &[SocketAddr]),
         datagram: &[u8],
     ) -> Result<(), Rejection> {
         let (version, step) = read_hello_prefix(datagram).ok_or(Rejection::Invalid)?;
@@ -164,6 +166,7 @@ impl Transport {
             return Ok(());
         }
         let key = self.find_or_derive_pair_key(remote_key).ok_or(Rejection::Invalid)?;
+        let route = hello.request_route.as_deref().unwrap_or(return_route);
         if is_fresh {
             if !verify_hello_proof(&key, &self.exchange_key(), datagram) {
                 return Err(Rejection::Invalid);
@@ -171,8 +174,20 @@ impl Transport {
             self.complete_handshake(now, address, route, &hello).ok_or(Rejection::Invalid)?;
         }
         if hello.step < FINAL_STEP {
-            let answer = self.create_hello(now, from, Some(&hello));
-            self.queue_through_relays(route, from, answer.encode(&self.protector.secret, Some((&remote_key, &key))));
+            let encode_answer = |this: &Self, names_route: bool| {
+                let request_route = names_route.then(|| return_route.iter().rev().copied().collect());
+                let answer = Hello { request_route, ..this.create_hello(now, from, Some(&hello)) };
+                answer.encode(&this.protector.secret, Some((&remote_key, &key)))
+            };
+            self.queue_through_relays(route, from, encode_answer(self, hello.request_route.is_some()));
+            if hello.step == 0 && self.routes.record_answer(now, from) {
+                // The reverse of the hello's path may be cut.
+                let answer = encode_answer(self, true);
+                if !route.is_empty() {
+                    self.queue_datagram(from, answer.clone());
+                }
+                self.search_route(now, directory, from, true, |_| answer.clone());
+            }
         }
         Ok(())
     }
@@ -246,6 +261,7 @@ impl Transport {
             (introduction.route, introduction.route_kept_until) = (route.to_vec(), now + REVALIDATION_INTERVAL);
             self.routes.record_route(address, route);
         }
+        self.routes.record_handshake(address);
         let relay = route.first().copied();
         self.routes.record_source(relay.unwrap_or(address));
         let is_first_relay = self.relays.hello_relay.is_none();

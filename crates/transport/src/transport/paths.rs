@@ -69,18 +69,22 @@ impl Transport {
         if let Path::Detour(relay) = incoming.path {
             self.relays.working_relays.add_peer(relay);
         }
+        let route = decode_route(header.probe_route);
+        let is_shortcut = !route.is_empty() && route.len() < link.path.route.len();
         match header.probe_reply {
             Some(reply) if [MAX_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE].contains(&reply.size.into()) => {
                 link.path_mtu.confirmed_size = Some(reply.size)
             }
-            Some(ProbeReply { path, .. }) if path == Path::Direct || link.path.is_searching => {
-                link.path.select_path(now, path, &decode_route(header.probe_route));
+            Some(ProbeReply { path, .. }) if path == Path::Direct || link.path.is_searching || is_shortcut => {
+                link.path.select_path(now, path, &route);
                 (link.path.is_searching, link.path.is_confirmed) = (false, true);
                 link.sender.handle_path_change(now);
-                address.into_iter().for_each(|address| self.routes.record_route(address, &link.path.route));
+                let mut relays = route;
                 if let Path::Detour(relay) = path {
                     self.relays.working_relays.add_peer(relay);
+                    relays.extend(directory.and_then(|directory| Some(directory.get_peer(relay)?.address)));
                 }
+                address.into_iter().for_each(|address| self.routes.record_route(address, &relays));
             }
             _ => {}
         }
@@ -116,6 +120,16 @@ impl Transport {
             if needs_search {
                 self.probe_routes(now, directory, id, PayloadHeader { is_probe: true, ..reply }, true);
             }
+        }
+    }
+
+    /// Probes the direct path, and the current route without its first relay, which may only have known the rest.
+    pub(super) fn probe_shorter_paths(&mut self, now: Time, directory: Option<&Directory>, id: NeighborId) {
+        self.send_probe(now, directory, id, Path::Direct, 0);
+        if let [_, route @ ..] = &self.neighbors[id].get_route().to_vec()[..]
+            && !route.is_empty()
+        {
+            self.send_path_packet(directory, id, (Path::Routed, route), create_probe_header(now), 0);
         }
     }
 

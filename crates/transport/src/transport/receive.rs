@@ -58,7 +58,7 @@ impl Transport {
                 Err(self.relay_by_address(now, directory, from, datagram).ok_or(Rejection::Invalid).err()?)
             }
             Some(kind::FROM_ADDRESS_RELAY) => self.handle_routed_datagram(now, directory, arrival, datagram)?,
-            _ => Err(self.handle_hello(now, (from, &[]), datagram).err()?),
+            _ => Err(self.handle_hello(now, directory, (from, &[]), datagram).err()?),
         };
         self.count_result(result)
     }
@@ -84,7 +84,7 @@ impl Transport {
                 self.handle_packet(now, directory, (Arrival { path: Path::Routed, ..arrival }, &route), content)
             }
             Some(kind::INTRODUCED) => self.handle_packet(now, directory, (arrival, &[]), content),
-            _ => Err(self.handle_hello(now, (source, &route), content).err()?),
+            _ => Err(self.handle_hello(now, directory, (source, &route), content).err()?),
         })
     }
 

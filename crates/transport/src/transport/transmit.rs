@@ -65,7 +65,7 @@ impl Transport {
                     self.cut_path_until = now + CUT_PATH_LIFETIME;
                 }
                 if link.path.take_direct_probe(now) {
-                    self.send_probe(now, directory, id, Path::Direct, 0);
+                    self.probe_shorter_paths(now, directory, id);
                 }
                 return Some((path, address));
             }

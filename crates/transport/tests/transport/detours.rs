@@ -2,8 +2,9 @@
 
 use crate::failures::create_warm_network;
 use crate::network::{Network, create_frame, get_address};
+use listcast_directory::Change;
 use listcast_transport::Destination;
-use listcast_wire::Lane;
+use listcast_wire::{Lane, PeerIndex};
 
 /// Sends `count` frames in each direction between nodes 0 and 1, and asserts that they arrive.
 fn exchange_frames(network: &mut Network, count: u64) {
@@ -146,4 +147,49 @@ fn ends_of_a_chain_of_six_relays_exchange_frames_at_the_smallest_mtu_until_the_d
         });
         assert_eq!(relayed_counts[2], relayed_counts[3]);
     }
+}
+
+#[test]
+fn unadmitted_peer_whose_links_are_all_one_way_exchanges_frames_with_every_peer() {
+    let mut network = create_warm_network(5, 0);
+    network.restart_node(4, crate::network::SECRET);
+    network.blocked.extend([(0, 4), (1, 4), (4, 2), (4, 3)]);
+    for (from, to) in (0..4).flat_map(|other| [(4, other), (other, 4)]) {
+        network.nodes[to].events.clear();
+        network.send_to(from, Destination::Address(get_address(to)), Lane::Control, "frame".into());
+        network.run_for_millis(4000);
+        assert_eq!(network.list_frames(to), ["frame"], "from {from} to {to}");
+    }
+}
+
+#[test]
+fn every_peer_finds_the_sole_link_between_two_sites_once_a_controller_uses_it() {
+    const NODE_COUNT: usize = 200;
+    let (controller, near_end, far_end) = (0, 2, 3);
+    let mut network = Network::new_unadmitted(NODE_COUNT, 0);
+    let pairs = (0..NODE_COUNT).step_by(2).flat_map(|even| (1..NODE_COUNT).step_by(2).map(move |odd| (even, odd)));
+    pairs.filter(|&pair| pair != (near_end, far_end)).for_each(|(even, odd)| network.block_pair(even, odd));
+    // Returns the number of `senders` whose frame of the last second has arrived.
+    let send_frames = |network: &mut Network, senders: &[usize], to: usize, second_count: u64| {
+        for second in 1..=second_count {
+            senders.iter().for_each(|&from| network.send_frame(from, to, Lane::Data, create_frame(second, 10)));
+            network.nodes[to].events.clear();
+            network.run_for_millis(1000);
+        }
+        network.list_frames(to).iter().filter(|&frame| *frame == create_frame(second_count, 10)).count()
+    };
+    // Among four peers, a random walk finds the link.
+    (0..4).for_each(|node| network.admit_node(node));
+    network.apply_change(Change::SetControllers { controllers: vec![PeerIndex(controller as u32)] });
+    network.publish_directory(0..4);
+    assert_eq!(send_frames(&mut network, &[controller], 1, 10), 1);
+
+    (4..NODE_COUNT).for_each(|node| network.admit_node(node));
+    network.publish_directory(0..NODE_COUNT);
+    let members = Vec::from_iter((4..NODE_COUNT).step_by(2));
+    assert_eq!(send_frames(&mut network, &members, 1, 12), members.len());
+    let relayed_count = network.get_statistics(controller).datagrams_relayed;
+    assert_eq!(send_frames(&mut network, &members, 1, 1), members.len());
+    assert_eq!(network.get_statistics(controller).datagrams_relayed, relayed_count);
+    assert_eq!(send_frames(&mut network, &members, 5, 2), members.len());
 }
