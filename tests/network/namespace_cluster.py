@@ -73,6 +73,9 @@ class Node:
         with enter_namespace(self.namespace):
             run_shell(script)
 
+    def initialize_cluster(self, *arguments: str) -> None:
+        subprocess.run([BINARY, "init", *self.arguments, *arguments], check=True, capture_output=True)
+
     def start_process(self, seed: "Node", *arguments: str) -> None:
         self.kill_process()
         command = [BINARY, "node", *self.arguments, "--listen", f"0.0.0.0:{PORT}", "--api", self.api_address]
@@ -124,7 +127,7 @@ class Cluster:
 
     async def start_nodes(self, node_count: int) -> None:
         founder, *others = (self.add_node() for _ in range(node_count))
-        subprocess.run([BINARY, "init", *founder.arguments, "--shards", "8"], check=True, capture_output=True)
+        founder.initialize_cluster("--shards", "8")
         founder.start_process(others[0])
         for node in others:
             node.start_process(founder)

@@ -73,6 +73,18 @@ async def test_node_follows_a_change_of_its_address(cluster: Cluster, role: str)
     await send_to_all_groups(cluster.nodes, 5)
 
 
+async def test_only_storage_node_follows_a_change_of_its_address(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        node.kill_process()
+    founder = cluster.add_node()
+    founder.initialize_cluster("--replicas", "1")
+    founder.start_process(founder)
+    await wait_until("it is ready", 10, lambda: founder.get_field("is_ready"))
+    await add_relay(cluster, founder)
+    founder.run_shell(f"ip address delete {founder.ip}/24 dev eth0; ip address add 192.0.2.100/24 dev eth0")
+    await wait_until("it has the new address", 15, lambda: founder.get_field("address") == f"192.0.2.100:{PORT}")
+
+
 async def test_nodes_keep_their_addresses_through_a_link_flap(cluster: Cluster) -> None:
     """The address of the API is the only one that is left meanwhile, like that of a container bridge."""
     await create_groups(cluster)

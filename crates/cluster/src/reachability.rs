@@ -38,6 +38,8 @@ pub(crate) struct Reachability {
     silent_attempt_count: u32,
     /// Whether nobody is known to have reached this process at its advertised address.
     is_address_unconfirmed: bool,
+    /// The last check had no primary or controller to ask, and no peer has answered since.
+    pub lacks_witness: bool,
 }
 
 impl Reachability {
@@ -79,7 +81,7 @@ impl Reachability {
     /// Records that `from` has answered a ping at the address that the directory lists for this process. `has_quorum` is
     /// true if either of the two is part of a quorum.
     pub fn handle_pong(&mut self, now: Time, from: Endpoint, has_quorum: bool) {
-        (self.silent_attempt_count, self.is_address_unconfirmed) = (0, false);
+        (self.silent_attempt_count, self.is_address_unconfirmed, self.lacks_witness) = (0, false, false);
         match self.targets.contains(&from) {
             true if has_quorum => {
                 self.last_witness = Some(from);
@@ -115,7 +117,9 @@ impl Reachability {
         let controller = controllers.filter(|&controller| controller != local).cycle().nth(rotation);
         let targets = [primary, controller.filter(|_| attempt >= 2 || primary.is_none())];
         if targets == [None, None] {
-            return self.finish_check(now);
+            self.finish_check(now);
+            self.lacks_witness = true;
+            return;
         }
         self.silent_attempt_count = self.silent_attempt_count.saturating_add(1);
         let other =

@@ -80,7 +80,8 @@ impl EventLoop<'_> {
             Command::SetAddresses { seed_addresses, new_address } => {
                 self.is_resolving_seeds = false;
                 let current_address = self.supervisor.peer_options.advertised_address;
-                self.new_address = new_address.filter(|&address| address != current_address && !peer.is_ready());
+                self.new_address =
+                    new_address.filter(|&address| address != current_address && peer.may_be_unreachable());
                 peer.set_seeds(seed_addresses);
                 self.supervisor.update_source_ip();
             }

@@ -208,7 +208,15 @@ impl Cluster {
 
     /// Returns whether the process may depend on its seeds to reach the controllers.
     pub fn needs_seeds(&self) -> bool {
-        self.is_searching || self.reachability.is_in_doubt() || !self.is_ready()
+        self.is_searching || self.reachability.is_in_doubt() || self.may_be_unreachable()
+    }
+
+    /// Returns whether the advertised address may be out of date. A cluster's only storage node stays ready if nobody answers.
+    pub fn may_be_unreachable(&self) -> bool {
+        let are_peers_silent = |directory: &Directory| {
+            directory.peer_count() > 1 && (self.reachability.lacks_witness || directory.live_peer_count() == 1)
+        };
+        !self.is_ready() || self.follower.directory().is_some_and(are_peers_silent)
     }
 
     /// Replaces the seeds, for example after their names were resolved again.

@@ -203,6 +203,11 @@ impl Peer {
         self.cluster.needs_seeds()
     }
 
+    /// Returns whether the driver should replace an advertised address that is no longer valid.
+    pub fn may_be_unreachable(&self) -> bool {
+        self.cluster.may_be_unreachable()
+    }
+
     /// Replaces the addresses at which the peer looks for its cluster.
     pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
         self.controller.set_seeds(seeds.clone());
