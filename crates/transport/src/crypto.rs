@@ -59,7 +59,7 @@ impl Credentials {
     }
 }
 
-fn derive_peer_id(identity_key: &[u8]) -> PeerId {
+pub(crate) fn derive_peer_id(identity_key: &[u8]) -> PeerId {
     PeerId(copy_prefix(digest::digest(&digest::SHA256, identity_key).as_ref()))
 }
 

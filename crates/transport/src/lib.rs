@@ -12,6 +12,7 @@
 
 mod congestion;
 mod crypto;
+mod delivery_rate;
 mod detour;
 mod dialer;
 mod fragments;

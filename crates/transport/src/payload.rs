@@ -80,7 +80,8 @@ pub(crate) struct PayloadHeader<'a> {
     /// Whether this probe takes the place of a retransmission.
     pub is_stall_probe: bool,
     pub probe_reply: Option<ProbeReply>,
-    /// The encoded addresses of the relays that the answered probe has passed, if its path was [`Path::Routed`].
+    /// The encoded addresses of the relays that the answered probe has passed, if its path was [`Path::Routed`]. Empty if
+    /// the reply returns through them: behind a NAT, the addresses that one end sees are of no use to the other.
     pub probe_route: &'a [u8],
 }
 
@@ -163,7 +164,7 @@ impl<'a> PayloadHeader<'a> {
             header.probe_reply = Some(ProbeReply { path, size: input.try_get_u16().ok()? });
             if path == Path::Routed {
                 let relay_count = usize::from(input.try_get_u8().ok()?);
-                (1..=MAX_RELAY_COUNT).contains(&relay_count).then_some(())?;
+                (relay_count <= MAX_RELAY_COUNT).then_some(())?;
                 header.probe_route = input.split_off(..relay_count * ADDRESS_SIZE)?;
             }
         }

@@ -81,6 +81,11 @@ impl SendQueue {
         self.lanes.iter().map(|queue| queue.charged_bytes).sum()
     }
 
+    /// The same for the reliable `lane` and those of a higher priority.
+    pub fn get_bytes_ahead(&self, lane: Lane) -> usize {
+        self.lanes[..=lane as usize].iter().map(|queue| queue.charged_bytes).sum()
+    }
+
     pub fn has_frames(&self) -> bool {
         self.lanes.iter().any(|queue| !queue.frames.is_empty())
     }

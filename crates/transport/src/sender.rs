@@ -4,6 +4,7 @@
 //! sequence and content when it is retransmitted in a new packet.
 
 use crate::congestion::CongestionWindow;
+use crate::delivery_rate::DeliveryRate;
 use crate::payload::{Ack, MAX_SEGMENTS_IN_FLIGHT, SegmentHeader};
 use crate::send_queue::{Fragment, SendQueue};
 use bytes::Bytes;
@@ -62,6 +63,8 @@ struct StallTimers {
     report_at: Time,
     give_up_at: Time,
     timeout_count: u32,
+    /// Whether no reply to a probe has caused a retransmission since the latest timeout.
+    awaits_probe_reply: bool,
 }
 
 /// What the link must do after a timeout.
@@ -76,6 +79,7 @@ pub(crate) struct TimeoutOutcome {
 
 pub(crate) struct Sender {
     pub queue: SendQueue,
+    pub delivery_rate: DeliveryRate,
     pub retransmission_timeout: Duration,
     pub is_lossy: bool,
     /// Whether the segment that empties the queue asks for an immediate acknowledgment.
@@ -96,6 +100,7 @@ impl Sender {
     pub fn new(first_sequence: u64) -> Self {
         Self {
             queue: SendQueue::default(),
+            delivery_rate: DeliveryRate::default(),
             retransmission_timeout: RoundTripEstimator::INITIAL.get_timeout(),
             is_lossy: false,
             is_ack_urgent: false,
@@ -208,6 +213,9 @@ impl Sender {
         if acked_bytes == 0 && acked_count == 0 {
             return false;
         }
+        if let Some(timers) = self.timers.as_ref().filter(|_| was_window_limited && self.queue.has_frames()) {
+            self.delivery_rate.add_sample(now, acked_bytes, now - timers.started_at);
+        }
         self.window.record_delivery(now, acked_bytes, round_trip_time);
         if was_window_limited && newest_transmission_number > self.recovery_transmission_number {
             self.window.handle_ack(acked_bytes);
@@ -278,12 +286,15 @@ impl Sender {
             report_at: now + UNRESPONSIVE_TIMEOUT + self.retransmission_timeout * if self.is_lossy { 4 } else { 1 },
             give_up_at: now + GIVE_UP_TIMEOUT,
             timeout_count: 0,
+            awaits_probe_reply: false,
         });
     }
 
-    /// Retransmits at once and postpones the report, because the neighbor answered on a new path.
+    /// Retransmits at once and postpones the report, because the neighbor answered on a new path. Later replies
+    /// cause no further copies, whose acknowledgments would look late.
     pub fn handle_path_change(&mut self, now: Time) {
-        let Some(timers) = self.timers.as_mut().filter(|timers| timers.timeout_count > 0) else { return };
+        let Some(timers) = self.timers.as_mut().filter(|timers| timers.awaits_probe_reply) else { return };
+        timers.awaits_probe_reply = false;
         timers.report_at = timers.report_at.max(now + UNRESPONSIVE_TIMEOUT);
         timers.retransmit_at = now + self.retransmission_timeout + REPEAT_MARGIN;
         self.set_state(0, SegmentState::Pending);
@@ -307,6 +318,7 @@ impl Sender {
         if now >= timers.retransmit_at {
             outcome.is_retransmitting = true;
             timers.timeout_count += 1;
+            timers.awaits_probe_reply = true;
             // Otherwise backoff starts late, so that random loss is rarely mistaken for a failure.
             let (doubling_count, max_interval) = match is_backoff_steep {
                 true => (3 * (timers.timeout_count - 1), GIVE_UP_TIMEOUT / 2),

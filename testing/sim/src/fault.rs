@@ -52,6 +52,8 @@ pub enum Fault {
     SetLinkQuality(LinkQuality),
     /// Sets the time that is added to every datagram from the peer.
     SetDelay(PeerNumber, Duration),
+    /// Limits the bytes per second that the peer receives.
+    LimitDownlink(PeerNumber, u64),
     /// Sets the size above which all links silently drop IP packets.
     SetMtu(usize),
 }
@@ -104,6 +106,9 @@ impl Simulation {
             Fault::RemovePartition(partition) => self.cluster.network.partitions.retain(|other| *other != partition),
             Fault::SetLinkQuality(quality) => self.cluster.network.quality = quality,
             Fault::SetDelay(peer, delay) => self.cluster.machines[peer].interface.extra_delay = delay,
+            Fault::LimitDownlink(peer, rate) => {
+                self.cluster.machines[peer].interface.downlink_bytes_per_second = Some(rate)
+            }
             Fault::SetMtu(mtu) => self.cluster.network.mtu = mtu,
         }
         Ok(())
@@ -119,6 +124,7 @@ impl Simulation {
         for peer in self.cluster.list_current_peers() {
             self.set_disk_condition(peer, DiskCondition::Healthy);
             self.cluster.machines[peer].interface.extra_delay = Duration::ZERO;
+            self.cluster.machines[peer].interface.downlink_bytes_per_second = None;
             self.drive_machine(peer, |driver| driver.resume_process());
             self.set_application_hung(peer, false);
             self.start_peer(peer)?;

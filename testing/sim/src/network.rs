@@ -106,6 +106,7 @@ pub(crate) struct Interface {
     downlink_idle_time: Time,
     /// Added to every datagram that the peer sends.
     pub extra_delay: Duration,
+    pub downlink_bytes_per_second: Option<u64>,
 }
 
 pub(crate) struct Network {
@@ -132,9 +133,15 @@ impl Network {
     }
 
     /// Returns when a datagram starts to pass the link that is busy until `idle_time`, unless its queue is full.
-    fn queue_datagram(&self, now: Time, idle_time: &mut Time, byte_count: usize) -> Option<Time> {
+    fn queue_datagram(
+        &self,
+        now: Time,
+        idle_time: &mut Time,
+        bytes_per_second: u64,
+        byte_count: usize,
+    ) -> Option<Time> {
         let start = Some(now.max(*idle_time)).filter(|&start| start - now <= MAX_QUEUE_DELAY)?;
-        *idle_time = Time(start.0 + (byte_count + self.model.framing_bytes) as u64 * 1_000_000 / self.bytes_per_second);
+        *idle_time = Time(start.0 + (byte_count + self.model.framing_bytes) as u64 * 1_000_000 / bytes_per_second);
         Some(start)
     }
 
@@ -146,9 +153,9 @@ impl Network {
 
     /// Returns when the process gets a datagram that reaches its downlink now, unless it is dropped.
     pub fn queue_arrival(&self, now: Time, destination: &mut Interface, byte_count: usize) -> Option<Time> {
-        match self.model.has_socket_buffers {
-            true => self.queue_datagram(now, &mut destination.downlink_idle_time, byte_count),
-            false => Some(now),
+        match destination.downlink_bytes_per_second.or(self.model.has_socket_buffers.then_some(self.bytes_per_second)) {
+            Some(rate) => self.queue_datagram(now, &mut destination.downlink_idle_time, rate, byte_count),
+            None => Some(now),
         }
     }
 
@@ -161,7 +168,7 @@ impl Network {
         (from, to): (PeerNumber, PeerNumber),
         byte_count: usize,
     ) -> [Option<Time>; 2] {
-        if self.queue_datagram(now, &mut source.uplink_idle_time, byte_count).is_none()
+        if self.queue_datagram(now, &mut source.uplink_idle_time, self.bytes_per_second, byte_count).is_none()
             || self.partitions.iter().any(|partition| partition.blocks_link(from, to))
             || byte_count + PACKET_HEADER_BYTES > self.mtu
             || random.random_bool(self.quality.loss_probability)

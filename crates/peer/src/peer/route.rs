@@ -4,14 +4,16 @@ use super::{DrainPhase, Peer, UnflushedRoles};
 use crate::message::Message;
 use listcast_cluster::ClusterOutput;
 use listcast_controller::ControllerOutput;
+use listcast_directory::Context;
 use listcast_directory::control::Recipient;
 use listcast_forward::ForwardOutput;
 use listcast_group::EventSink;
+use listcast_group::delivery::get_report_period;
 use listcast_member::MemberOutput;
 use listcast_shard::ShardOutput;
 use listcast_storage::StorageHealth;
-use listcast_transport::Destination;
-use listcast_wire::{Lane, Time};
+use listcast_transport::{Destination, Transport};
+use listcast_wire::{Endpoint, Lane, Time};
 use std::mem::take;
 use std::time::Duration;
 
@@ -182,6 +184,8 @@ impl Peer {
                 // The reconciler repairs a multicast. Another next hop would be behind the same slow link.
                 ForwardOutput::Send { to, lane, .. }
                     if lane != Lane::Control && !self.network.transport.has_room_for_repairable_frame(to, lane) => {}
+                ForwardOutput::Send { to, lane: Lane::LastHop, .. }
+                    if is_multicast_late(&context, &self.network.transport, to) => {}
                 ForwardOutput::Send { to, lane, frame } => {
                     let (directory, destination) = (Some(context.directory), Destination::Admitted(to));
                     if self.network.transport.send_frame(now, directory, destination, lane, frame.clone()).is_err() {
@@ -205,4 +209,12 @@ impl Peer {
         }
         has_directory_work
     }
+}
+
+/// Returns whether a multicast would wait in the queue to the member `to` until that member's report is overdue. The member
+/// would then fetch the message too, and the copies would keep its link saturated.
+fn is_multicast_late(context: &Context, transport: &Transport, to: Endpoint) -> bool {
+    let get_max_delay = || get_report_period(context.directory.live_peer_count(), Duration::MAX) * 3 / 2;
+    transport.get_queued_bytes() > 0
+        && transport.estimate_spare_bytes(context.now, to, Lane::Data, get_max_delay()) == Some(0)
 }

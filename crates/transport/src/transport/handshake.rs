@@ -5,7 +5,7 @@
 
 use super::Transport;
 use super::receive::Rejection;
-use crate::crypto::PairKey;
+use crate::crypto::{PairKey, derive_peer_id};
 use crate::hello::{
     Challenge, FINAL_STEP, HELLO_SIZE, Hello, VERSION_QUERY_STEP, encode_version_query, read_hello_prefix,
     verify_hello, verify_hello_proof,
@@ -180,8 +180,11 @@ impl Transport {
                 answer.encode(&this.protector.secret, Some((&remote_key, &key)))
             };
             self.queue_through_relays(route, from, encode_answer(self, hello.request_route.is_some()));
-            if hello.step == 0 && self.routes.record_answer(now, from) {
-                // The reverse of the hello's path may be cut.
+            if hello.step == 0
+                && find_listed_address(directory, &hello) == Some(from)
+                && self.routes.record_answer(now, from)
+            {
+                // The reverse of the hello's path may be cut. An outsider's replay must not start a search.
                 let answer = encode_answer(self, true);
                 if !route.is_empty() {
                     self.queue_datagram(from, answer.clone());
@@ -318,4 +321,10 @@ impl Transport {
         let name = Name::Introduced(Box::new(introduction));
         Some(self.insert_neighbor(Session::new(name, key, self.protector.packet_counter, hello.next_packet_number)))
     }
+}
+
+/// Returns the address that `directory` lists for the peer that `hello` names.
+fn find_listed_address(directory: Option<&Directory>, hello: &Hello) -> Option<SocketAddr> {
+    let index = directory?.find_index(&derive_peer_id(&hello.credentials.identity_key))?;
+    Some(directory?.get_peer(index)?.address)
 }

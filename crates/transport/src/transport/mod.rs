@@ -33,6 +33,7 @@ use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerReco
 use listcast_wire::{DirectoryVersion, Endpoint, Lane, PairMac, PeerId, Time};
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 /// Sends and receives the frames of one process.
 ///
@@ -238,7 +239,7 @@ impl Transport {
     }
 
     /// Returns about how much later than the other peers of its site `endpoint` has answered.
-    pub fn get_excess_delay(&self, endpoint: Endpoint) -> std::time::Duration {
+    pub fn get_excess_delay(&self, endpoint: Endpoint) -> Duration {
         let session = self.neighbors.find_admitted(endpoint).map(|id| &self.neighbors[id].session);
         session.map(|session| session.get_excess_delay(&self.conditions)).unwrap_or_default()
     }
@@ -264,6 +265,13 @@ impl Transport {
         let link = self.neighbors.find_admitted(to).and_then(|id| self.neighbors[id].link.as_ref());
         link.is_none_or(|link| link.sender.queue.get_charged_bytes() < REPAIRABLE_NEIGHBOR_RESERVE)
             && (self.queued_bytes < REPAIRABLE_TOTAL_LIMIT || !lane.is_reliable())
+    }
+
+    /// Returns how many further bytes on the reliable `lane` would reach `to` within `duration`. It is `None` unless that link
+    /// has recently had a lasting backlog.
+    pub fn estimate_spare_bytes(&self, now: Time, to: Endpoint, lane: Lane, duration: Duration) -> Option<usize> {
+        let sender = &self.neighbors[self.neighbors.find_admitted(to)?].link.as_ref()?.sender;
+        Some(sender.delivery_rate.estimate_bytes(now, duration)?.saturating_sub(sender.queue.get_bytes_ahead(lane)))
     }
 
     /// Returns the counters and the current sizes.

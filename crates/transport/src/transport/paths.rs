@@ -69,9 +69,12 @@ impl Transport {
         if let Path::Detour(relay) = incoming.path {
             self.relays.working_relays.add_peer(relay);
         }
-        let route = decode_route(header.probe_route);
+        let is_routed_reply = header.probe_reply.is_some_and(|reply| reply.path == Path::Routed);
+        let is_reverse_reply = is_routed_reply && header.probe_route.is_empty();
+        let route = if is_reverse_reply { return_route.to_vec() } else { decode_route(header.probe_route) };
         let is_shortcut = !route.is_empty() && route.len() < link.path.route.len();
         match header.probe_reply {
+            _ if is_routed_reply && route.is_empty() => {}
             Some(reply) if [MAX_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE].contains(&reply.size.into()) => {
                 link.path_mtu.confirmed_size = Some(reply.size)
             }
@@ -103,10 +106,11 @@ impl Transport {
             };
             // The reply takes every path, because any may be cut in this direction. After a relayed probe, the
             // direct copy is itself a probe, which ends the detour if this direction does not need it.
-            if is_detour && !is_return_path {
+            if is_detour {
+                let reply = PayloadHeader { probe_route: &[], ..reply };
                 self.send_path_packet(directory, id, (incoming.path, return_route), reply, 0);
             }
-            if current != Path::Direct {
+            if current != Path::Direct && !is_return_path {
                 let route = self.neighbors[id].get_route().to_vec();
                 self.send_path_packet(directory, id, (current, &route), reply, 0);
             }

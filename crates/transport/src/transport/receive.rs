@@ -264,6 +264,8 @@ impl Transport {
         (link.path.is_searching, link.path.needs_route) = (false, false);
         self.statistics.repaired_losses += u64::from(is_repair);
         if let Some(delay) = stall_duration {
+            // Without a duplicate, the rest of the stall was caused by loss.
+            let delay = if ack.has_duplicate { delay } else { delay.min(sample) };
             // The margin keeps the next equally late acknowledgment from causing a retransmission.
             self.late_acks.record_delay(now, delay + delay / 2);
         }

@@ -1,7 +1,7 @@
 //! Partial and one-way partitions.
 
 use crate::failures::create_warm_network;
-use crate::network::{Network, create_frame, get_address};
+use crate::network::{Datagram, Network, SECRET, create_frame, get_address};
 use listcast_directory::Change;
 use listcast_transport::Destination;
 use listcast_wire::{Lane, PeerIndex};
@@ -152,7 +152,7 @@ fn ends_of_a_chain_of_six_relays_exchange_frames_at_the_smallest_mtu_until_the_d
 #[test]
 fn unadmitted_peer_whose_links_are_all_one_way_exchanges_frames_with_every_peer() {
     let mut network = create_warm_network(5, 0);
-    network.restart_node(4, crate::network::SECRET);
+    network.restart_node(4, SECRET);
     network.blocked.extend([(0, 4), (1, 4), (4, 2), (4, 3)]);
     for (from, to) in (0..4).flat_map(|other| [(4, other), (other, 4)]) {
         network.nodes[to].events.clear();
@@ -192,4 +192,32 @@ fn every_peer_finds_the_sole_link_between_two_sites_once_a_controller_uses_it() 
     assert_eq!(send_frames(&mut network, &members, 1, 1), members.len());
     assert_eq!(network.get_statistics(controller).datagrams_relayed, relayed_count);
     assert_eq!(send_frames(&mut network, &members, 5, 2), members.len());
+}
+
+#[test]
+fn route_works_although_its_relays_have_translated_source_addresses() {
+    let mut network = create_warm_network(4, 0);
+    [(0, 1), (0, 3), (2, 1)].into_iter().for_each(|(first, second)| network.block_pair(first, second));
+    network.translated.extend([(0, 2), (2, 3), (3, 1)]);
+    for _ in 0..8 {
+        network.send_frame(0, 1, Lane::Data, "frame".into());
+        network.run_for_millis(1000);
+    }
+    let retransmission_count = network.get_statistics(0).retransmissions;
+    exchange_frames(&mut network, 50);
+    assert_eq!(network.get_statistics(0).retransmissions, retransmission_count);
+}
+
+#[test]
+fn hello_that_is_replayed_from_another_address_starts_no_search() {
+    let mut network = Network::new(5, 0);
+    network.send_to(0, Destination::Address(get_address(1)), Lane::Control, "frame".into());
+    network.run_for_millis(100);
+    let replay = Datagram { from: 2, ..std::mem::take(&mut network.capture).remove(0) };
+    network.nodes[2].is_paused = true;
+    for _ in 0..5 {
+        network.deliver_datagram(replay.clone());
+        network.run_for_millis(1000);
+    }
+    assert_eq!(network.capture.len(), 5);
 }

@@ -184,3 +184,34 @@ fn silent_neighbor_gets_one_retransmission_and_the_next_when_it_answers_a_probe(
     network.run_for_millis(510);
     assert_eq!(network.list_frames(1), [create_frame(0, 1000)]);
 }
+
+#[test]
+fn replies_to_all_probes_of_one_timeout_cause_one_retransmission() {
+    let mut network = create_warm_network(10, 0);
+    network.max_datagram_size = 500;
+    network.send_frame(0, 1, Lane::Data, create_frame(0, 1000));
+    let counts = Vec::from_iter((0..1000).map(|_| {
+        network.run_for_millis(1);
+        network.get_statistics(0).retransmissions
+    }));
+    // The timeout itself causes the other one.
+    assert_eq!(counts.windows(10).map(|counts| counts[9] - counts[0]).max(), Some(2));
+}
+
+#[test]
+fn stall_that_ends_with_the_prompt_ack_of_a_later_segment_does_not_stretch_the_timeout() {
+    let mut network = create_warm_network(2, 0);
+    let counts = [(); 5].map(|()| {
+        let retransmission_count = network.get_statistics(0).retransmissions;
+        network.blocked.insert((0, 1));
+        network.send_frame(0, 1, Lane::Data, "lost".into());
+        network.run_for_millis(80);
+        let count = network.get_statistics(0).retransmissions - retransmission_count;
+        network.blocked.clear();
+        network.send_frame(0, 1, Lane::Data, "delivered".into());
+        network.run_for_millis(20);
+        network.assert_quiescent();
+        count
+    });
+    assert!(counts.iter().all(|&count| count >= 2), "{counts:?}");
+}

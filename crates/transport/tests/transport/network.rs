@@ -23,6 +23,11 @@ pub fn get_alias(node: usize) -> SocketAddr {
     SocketAddr::from(([192, 0, 2, 2], 1000 + node as u16))
 }
 
+/// The address that a NAT gives to the datagrams of `from` to `to`. Only `to` can send to it.
+fn get_translated_address(from: usize, to: usize) -> SocketAddr {
+    SocketAddr::from(([198, 51, 100, to as u8], 1000 + from as u16))
+}
+
 pub fn create_identity(node: usize) -> Identity {
     Identity::from_seed(std::array::from_fn(|index| node.to_le_bytes()[index % 8]))
 }
@@ -64,6 +69,8 @@ pub struct Network {
     pub duplication_rate: f64,
     /// Directions, as (from, to), in which every datagram is lost.
     pub blocked: BTreeSet<(usize, usize)>,
+    /// Directions, as (from, to), in which a NAT replaces the source address.
+    pub translated: BTreeSet<(usize, usize)>,
     /// Datagrams to this address are lost.
     pub unreachable_address: Option<SocketAddr>,
     /// Every datagram that was transmitted.
@@ -86,6 +93,7 @@ impl Network {
             max_sent_size: MAX_DATAGRAM_SIZE,
             duplication_rate: 0.0,
             blocked: BTreeSet::new(),
+            translated: BTreeSet::new(),
             unreachable_address: None,
             capture: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
@@ -156,7 +164,10 @@ impl Network {
     pub fn deliver_datagram(&mut self, mut datagram: Datagram) {
         let node = &mut self.nodes[datagram.to];
         if !node.is_paused {
-            let from = get_address(datagram.from);
+            let from = match self.translated.contains(&(datagram.from, datagram.to)) {
+                true => get_translated_address(datagram.from, datagram.to),
+                false => get_address(datagram.from),
+            };
             let received = node.transport.handle_datagram(self.now, node.directory.as_ref(), from, &mut datagram.bytes);
             if let Some(ReceivedFrames { source, frames, .. }) = received {
                 let frames = frames.into_iter().map(|frame| frame.into_owned().into());
@@ -201,7 +212,9 @@ impl Network {
             for bytes in buffer.chunks(transmit.segment_size.unwrap_or(buffer.len())) {
                 assert!(bytes.len() <= self.max_sent_size, "a datagram has {} bytes", bytes.len());
                 let to = usize::from(transmit.destination.port() - 1000);
-                if self.unreachable_address != Some(transmit.destination) {
+                let is_foreign_flow = (self.translated.iter())
+                    .any(|&(_, other)| other != from && get_translated_address(to, other) == transmit.destination);
+                if self.unreachable_address != Some(transmit.destination) && !is_foreign_flow {
                     self.transmit_datagram(Datagram { from, to, bytes: bytes.to_vec() });
                 }
             }

@@ -239,3 +239,31 @@ fn member_that_lags_in_many_groups_together_receives_each_message_once() -> Test
     }
     Ok(())
 }
+
+#[test]
+fn member_behind_a_slow_link_catches_up_although_each_group_lags_by_only_a_few_messages() -> TestResult {
+    const GROUP_COUNT: usize = 1000;
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.group_count, configuration.settings.initial_shard_count) = (GROUP_COUNT + 1, 8);
+    })?;
+    for group in 1..=GROUP_COUNT {
+        let create = Action::Create { members: vec![RECEIVER], is_open: true };
+        assert!(matches!(simulation.complete_call(SENDER, group, create)?, CallResult::Acknowledged(_)));
+    }
+    apply_faults(&mut simulation, [Fault::Kill(RECEIVER), Fault::LimitDownlink(RECEIVER, 1_500_000)])?;
+    simulation.schedule_fault(SECOND * 12, Fault::Start(RECEIVER));
+    let send_count = 20 * GROUP_COUNT;
+    for group in (1..=GROUP_COUNT).cycle().take(send_count) {
+        let send = simulation.create_send(SENDER, 4096, false);
+        simulation.start_call(SENDER, group, send, SECOND * 10).unwrap();
+        // Bursts exceed the budget of unacknowledged frames, so the multicasts are queued.
+        if group % 10 == 0 {
+            simulation.advance_time(MILLISECOND * 40)?;
+        }
+    }
+    let records = simulation.get_history().records.iter().filter(|record| record.peer == RECEIVER);
+    let lag = send_count - records.filter(|record| matches!(record.observation, Observation::Message { .. })).count();
+    assert!(lag < 25, "the member lacks {lag} messages");
+    simulation.heal_faults()?;
+    simulation.check_convergence()
+}
