@@ -7,6 +7,8 @@
 mod congestion;
 #[path = "../../crates/transport/src/crypto.rs"]
 mod crypto;
+#[path = "../../crates/transport/src/delivery_rate.rs"]
+mod delivery_rate;
 #[path = "../../crates/transport/src/detour.rs"]
 mod detour;
 #[path = "../../crates/transport/src/fragments.rs"]
