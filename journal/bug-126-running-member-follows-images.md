@@ -24,6 +24,6 @@ Storing every group's position: it grows with the memberships, and is still inex
 every running member fetches the status of each of its groups, and delivers it only then. One unsynced write of a small file per 100 ms of deliveries, or per 10 s in a cluster of over 64 peers. After a restore, an ack
 with an `id` of a message that this process has not delivered is refused as `unavailable` until its check has ended. None of this was measured.
 
-**Not covered.** An ack with an `id` that is in flight through the restore.
+**Later fixes.** An ack call in flight through the restore is [134](bug-134-ack-in-flight-through-restore.md), and a dropped `joined` or `left` is [137](bug-137-left-is-dropped-after-restore.md).
 
 **Test.** crates/member/tests/inbox/forks.rs; `sends_through_images_of_running_nodes_are_delivered_or_within_a_gap_without_a_recovery` in testing/sim/tests/scripted/histories.rs.

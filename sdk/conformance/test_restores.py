@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from cluster import Cluster, wait_until
-from driver import get_result
+from driver import get_error, get_result
 
 IS_SHARED = pytest.mark.parametrize("is_shared", [False, True])
 
@@ -114,6 +114,16 @@ def test_ack_of_a_lost_history_covers_no_later_event(environment, is_shared):
     client.call("ack_message", index=6)
     wait_until(lambda: environment.get_cursor() >= 2, "the ack of the first gap")
     assert environment.get_cursor() == 2, "an unprocessed gap was acknowledged"
+
+
+def test_durable_ack_that_is_in_flight_through_a_restore_is_refused(environment):
+    client = start_reader(environment, False)
+    restore_cluster(environment)
+    ack = client.start_call("ack_durably", group=environment.group, sequence=5)
+    send_messages(environment, 5)
+    environment.proxy.is_accepting = True
+    assert get_error(ack) == ("refused", "invalid_request")
+    assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
 
 
 def test_membership_events_arrive_although_a_lost_history_had_their_ids(environment):

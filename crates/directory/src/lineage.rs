@@ -8,12 +8,16 @@ use crate::{ClusterSettings, Directory};
 use listcast_wire::{DirectoryVersion, Endpoint};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// A position from before the oldest retained generation is accepted unchecked.
 const MAX_GENERATION_COUNT: usize = 1024;
 
 /// A history that has continued for more generations after a fork is taken to share none.
 const RECENT_GENERATION_COUNT: usize = 16;
+
+/// Stands for the time under release 0.1.0, so that every conversion of a cluster's data has the same first generation.
+const IMPORTED_GENERATION: (DirectoryVersion, u64) = (0, 0);
 
 /// The random ID that a cluster gets with its second voter. No image of the founder alone has it.
 pub type FinalId = [u8; 16];
@@ -43,7 +47,7 @@ impl Lineage {
     pub fn start_generation(&mut self, version: DirectoryVersion, generation_id: u64, settings: &ClusterSettings) {
         // A founder that starts alone may be an old image. If shards need two replicas, it has served nothing yet.
         if self.final_id.is_none() && settings.get_min_replica_count() > 1 {
-            self.generations.clear();
+            self.generations.retain(|&generation| generation == IMPORTED_GENERATION);
         }
         if self.generations.len() >= MAX_GENERATION_COUNT {
             self.generations.remove(1);
@@ -60,6 +64,11 @@ impl Lineage {
 }
 
 impl Directory {
+    /// Records that the cluster of this imported directory may have served under release 0.1.0.
+    pub fn add_imported_generation(&mut self) {
+        Arc::make_mut(&mut Arc::make_mut(&mut self.contents).lineage).generations.push_front(IMPORTED_GENERATION);
+    }
+
     /// The cluster's final ID, once it has had two voters.
     pub fn final_id(&self) -> Option<FinalId> {
         self.contents.lineage.final_id

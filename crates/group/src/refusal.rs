@@ -38,6 +38,7 @@ pub enum RefusalReason {
     TooManyCompactMessages,
     TooManyKeyReuses,
     UnknownKeyOrigin,
+    SequenceUndone,
 }
 
 /// A shard's refusal of a call.
@@ -97,6 +98,10 @@ impl Refusal {
             SequenceNotFound => (
                 Code::InvalidRequest,
                 format!("group {group:?} has no message with that sequence; its last sequence is {value}"),
+            ),
+            SequenceUndone => (
+                Code::InvalidRequest,
+                format!("a restore has undone the acknowledged messages of group {group:?} after sequence {value}"),
             ),
             SequenceBeforeFirst => (
                 Code::InvalidRequest,

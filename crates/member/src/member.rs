@@ -85,6 +85,9 @@ impl Member {
                 return self.calls.completions.push_back((token, Err(error)));
             }
             self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id));
+            if let Some(version) = self.inbox.find_ack_version(&request.group, (*sequence, *event_id), None) {
+                return self.calls.submit_call(context, &mut self.outbox, token, request, Some(version));
+            }
         }
         if let Some(request) = self.queries.submit_request(context.now, token, request) {
             self.calls.submit_request(context, &mut self.outbox, token, request);
@@ -140,6 +143,11 @@ impl Member {
     /// Returns the record that the driver stores for the next process.
     pub fn take_delivery_record(&mut self) -> DeliveryRecord {
         self.inbox.take_delivery_record()
+    }
+
+    /// Like [`Member::take_delivery_record`], for a peer that restarts within its process. It also lists the memberships.
+    pub fn take_restart_record(&mut self) -> DeliveryRecord {
+        self.inbox.take_restart_record()
     }
 
     /// Ends the subscription of `subscriber`. Events that were not acknowledged come again in the next one.
@@ -214,6 +222,11 @@ impl Member {
                     fan_out.as_ref().map_or(0, |fan_out| fan_out.destinations.version()),
                 );
                 let call = self.calls.handle_reply(context, &mut self.outbox, counter, result, fan_out, credit);
+                if let Some((group, Operation::ReadMessages { after, .. })) = &call
+                    && let Some((_, Ok(Response::Messages(page)))) = self.calls.completions.back()
+                {
+                    self.inbox.record_page(group, *after, page);
+                }
                 if let Some((group, Operation::Ack { sequence, event_id })) = call.filter(|_| is_saved) {
                     self.inbox.handle_saved_ack(context, &group, (sequence, event_id));
                 }
@@ -255,7 +268,9 @@ impl Member {
     /// Redirects the calls and fetches whose primary has changed.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
         self.outbox.remove_stale_hints(context, update);
-        self.inbox.follow_history(context);
+        if let Some(version) = self.inbox.follow_history(context) {
+            self.calls.set_fork_versions(|group, ack| self.inbox.find_ack_version(group, ack, Some(version)));
+        }
         self.inbox.reroute_fetches(context, &self.outbox, update);
         self.calls.reroute_calls(context, &mut self.outbox);
     }

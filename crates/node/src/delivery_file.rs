@@ -60,7 +60,7 @@ impl DeliveryWriter {
         if let Some(task) = self.write_task.take() {
             task.join().await;
         }
-        if peer.has_delivery_record_changed() {
+        if peer.has_delivery_record_changed() || peer.needs_restart() {
             self.start_save(peer).join().await;
         }
     }

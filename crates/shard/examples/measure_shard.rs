@@ -97,6 +97,7 @@ impl Measurement {
             floor: counter,
             session,
             is_operator: true,
+            fork_version: None,
             group: group.clone(),
             operation,
         };

@@ -140,6 +140,19 @@ async fn data_directories_of_each_release_are_read() {
     }
 }
 
+#[tokio::test]
+async fn every_conversion_of_a_backup_gives_the_same_cluster_id() {
+    let mut cluster_ids = Vec::new();
+    for _ in 0..2 {
+        let (cluster, _resources) =
+            start_archive(&get_fixture_directory().join(format!("{}.tar.xz", RELEASES[0])), BASE_PORT).await;
+        let mut socket = crate::support::JsonSocket::connect(&cluster, 0).await;
+        let session = socket.call_ok(serde_json::json!({"op": "session"})).await;
+        cluster_ids.push(session["cluster_id"].as_str().unwrap().to_owned());
+    }
+    assert_eq!(cluster_ids[0], cluster_ids[1]);
+}
+
 /// The other replicas would hide that one node could not read its files.
 fn assert_no_storage_was_discarded(cluster: &LocalCluster) {
     for index in 0..PEER_COUNT {

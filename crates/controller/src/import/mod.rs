@@ -37,6 +37,10 @@ pub(crate) fn import_log(checkpoint: &[u8], records: &[Vec<u8>]) -> Result<Optio
         convert::apply_batch(&mut state, batch)?;
     }
     let (final_id, last_voters) = (state.directory.cluster_id(), list_voters(&members));
+    // An image of a founder that has served nothing must get a new `cluster_id` at each start.
+    if last_voters.len() > 1 || state.directory.settings().get_min_replica_count() == 1 {
+        state.directory.add_imported_generation();
+    }
     Ok(Some(ImportedLog { state, last_term, last_index, committed_voters, last_voters, final_id }))
 }
 

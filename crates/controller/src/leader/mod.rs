@@ -37,7 +37,7 @@ use crate::output::OutputQueue;
 use crate::state::{Batch, State, find_peer};
 use crate::{ControllerOptions, ControllerOutput};
 use admission::Roster;
-use commands::DecommissionProgress;
+use commands::{DecommissionProgress, RefusedCommands};
 use connectivity::ConnectivityChecks;
 use detector::Detector;
 use draft::Draft;
@@ -89,6 +89,7 @@ pub(crate) struct Leader {
     status_queries: VecDeque<(Sender, u64)>,
     commands: VecDeque<(Sender, u64, OperatorCommand)>,
     deferred: DeferredCommands,
+    refused_commands: RefusedCommands,
     pending_restore: Option<AcceptedLoss>,
     /// The directory's restored version when `shards` was built. A restore changes every assignment.
     restored_version: DirectoryVersion,
@@ -132,6 +133,7 @@ impl Leader {
             status_queries: VecDeque::new(),
             commands: VecDeque::new(),
             deferred: DeferredCommands::default(),
+            refused_commands: RefusedCommands::new(),
             pending_restore: None,
             restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),

@@ -4,10 +4,12 @@ use crate::harness::{Cluster, get_peer_id};
 use listcast_directory::control::{OperatorCommand, ToController};
 use listcast_directory::{ClusterSettings, HostId, ShardReport};
 use listcast_wire::get_encoded_length;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 fn send_command(cluster: &mut Cluster, command: OperatorCommand) {
-    cluster.send_request(0, ToController::Command { token: 0, command });
+    static NEXT_TOKEN: AtomicU64 = AtomicU64::new(0);
+    cluster.send_request(0, ToController::Command { token: NEXT_TOKEN.fetch_add(1, Ordering::Relaxed), command });
 }
 
 #[test]
@@ -70,6 +72,23 @@ fn holder_is_not_removed_for_copies_whose_failure_is_not_detected_yet() {
         send_command(&mut cluster, command);
         cluster.run_for(Duration::from_secs(5));
         assert!(cluster.directory.find_index(&peer_id).is_some(), "{command:?}");
+    }
+}
+
+#[test]
+fn retransmission_of_a_refused_removal_has_no_effect() {
+    let mut cluster = Cluster::start_settled(1, 5, 1);
+    (3..5).for_each(|node| cluster.kill_node(node));
+    cluster.run_for(Duration::from_secs(10));
+    let command = OperatorCommand::Revoke { peer_id: get_peer_id(2) };
+    cluster.send_request(1, ToController::Command { token: 7, command });
+    cluster.run_for(Duration::from_secs(3));
+    (3..5).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_settled();
+    for (token, expected) in [(7, false), (8, true)] {
+        cluster.send_request(1, ToController::Command { token, command });
+        cluster.run_for(Duration::from_secs(3));
+        assert_eq!(cluster.directory.is_revoked(&get_peer_id(2)), expected);
     }
 }
 

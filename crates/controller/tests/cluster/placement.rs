@@ -241,13 +241,13 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
         let missing_replicas = vec![target[0], target[1], target[4]];
         ToController::Shards(vec![ShardReport::Blocked { shard, epoch, missing_replicas, best_holder }])
     };
-    let request = ToController::Command {
-        token: 0,
+    let create_command = |token| ToController::Command {
+        token,
         command: OperatorCommand::RecoverShard { shard, epoch, wall_time: Duration::ZERO },
     };
-    assert_eq!(send_request(primary, request.clone()), blocked);
+    assert_eq!(send_request(primary, create_command(1)), blocked);
     send_request(successor, create_report(None));
-    assert_eq!(send_request(primary, request.clone()), blocked);
+    assert_eq!(send_request(primary, create_command(2)), blocked);
     send_request(successor, create_report(Some(target[2])));
     assert_eq!(
         send_request(
@@ -260,8 +260,8 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
         blocked
     );
 
-    let recovered = send_request(primary, request.clone());
-    assert_eq!(send_request(primary, request), recovered);
+    let recovered = send_request(primary, create_command(3));
+    assert_eq!(send_request(primary, create_command(4)), recovered);
     assert!(recovered.epoch > epoch && listcast_directory::is_loss_between(epoch, recovered.epoch));
     assert_eq!(recovered.primary, target[2]);
     let members = recovered.active.unwrap().members;

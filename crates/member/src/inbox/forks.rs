@@ -9,7 +9,7 @@ use super::table::Key;
 use super::{Inbox, Notice};
 use listcast_directory::Context;
 use listcast_group::delivery::GroupStatus;
-use listcast_group::{ErrorCode, GroupName, OperationError, Position, Sequence, SubscriberId};
+use listcast_group::{ErrorCode, EventId, GroupName, MessagePage, OperationError, Position, Sequence, SubscriberId};
 use listcast_wire::{DirectoryVersion, Time};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -29,6 +29,8 @@ pub(super) struct ForkChecks {
     unresolved_keys: BTreeSet<Key>,
     /// The highest sequence of each group's ack calls that has been claimed. Its retry passes once the check has ended.
     claimed_calls: FxHashMap<GroupName, Sequence>,
+    /// The pages of this generation have shown a group's sequences after the first and up to the second.
+    page_ranges: FxHashMap<GroupName, (Sequence, Sequence)>,
     /// The group of the last delivery, until that is sampled.
     pub delivered_key: Option<Key>,
 }
@@ -42,9 +44,10 @@ fn may_fork_within_gap(fork_point: Position, status: &GroupStatus) -> bool {
 
 impl Inbox {
     /// Must follow each change of the directory. In a new generation, every membership waits for its fork point.
-    pub fn follow_history(&mut self, context: &Context) {
+    /// Returns the version of that point.
+    pub fn follow_history(&mut self, context: &Context) -> Option<DirectoryVersion> {
         if !self.history.is_changed_in(context.directory) {
-            return;
+            return None;
         }
         self.sample_delivery();
         let is_first_generation = !self.history.has_generation();
@@ -55,6 +58,11 @@ impl Inbox {
         self.forks.claimed_calls.clear();
         if version.is_some() {
             (self.buffers, self.forks.proof_deadline) = (Default::default(), context.now + PROOF_TIMEOUT);
+            self.forks.page_ranges.clear();
+            for group in &self.history.record.memberships {
+                let key = self.table.find_or_insert_key(group);
+                self.table.entries[key].update_rare_fields(|fields| fields.was_member = true);
+            }
         }
         // The samples of an older record have been checked when its generation ended.
         if version.is_some() && version == self.history.fork_version {
@@ -76,6 +84,7 @@ impl Inbox {
             self.forks.unresolved_keys.insert(key);
             self.mark_changed(key);
         }
+        version
     }
 
     /// Returns whether an ack or a cursor of `sequence` needs [`Self::claim_position`].
@@ -114,6 +123,13 @@ impl Inbox {
 
     /// Refuses an ack call whose `sequence` a lost history may have given out, until its gap has been delivered.
     pub fn check_ack_call(&mut self, group: &GroupName, sequence: Sequence) -> Result<(), OperationError> {
+        // An application that has read up to `sequence` in pages relies only on the position at which those began.
+        let page_range = self
+            .forks
+            .page_ranges
+            .get(group)
+            .filter(|(_, through)| sequence <= *through && self.history.may_have_lost(sequence));
+        let sequence = page_range.map_or(sequence, |&(after, _)| after.min(sequence));
         if sequence > 0
             && self.history.may_have_lost(sequence)
             && self.forks.claimed_calls.get(group).is_none_or(|&claimed| claimed < sequence)
@@ -142,6 +158,39 @@ impl Inbox {
         Ok(())
     }
 
+    /// Records a `page` that the application has read after the sequence `after`.
+    pub fn record_page(&mut self, group: &GroupName, after: Sequence, page: &MessagePage) {
+        let Some(through) =
+            page.messages.last().map(|last| last.sequence).filter(|_| self.history.fork_version.is_some())
+        else {
+            return;
+        };
+        if self.forks.page_ranges.len() >= MAX_CLAIMED_CALL_COUNT {
+            self.forks.page_ranges.clear();
+        }
+        let range = self.forks.page_ranges.entry(group.clone()).or_insert((after, through));
+        let is_contiguous = after <= range.1 && range.0 <= through;
+        *range = if is_contiguous { (after.min(range.0), through.max(range.1)) } else { (after, through) };
+    }
+
+    /// Returns the version whose fork point the shard must check an ack call against, if the application has `ack` from
+    /// an earlier history. `missed_version` is the result of a [`Self::follow_history`] since the call was made.
+    pub fn find_ack_version(
+        &self,
+        group: &GroupName,
+        ack: (Sequence, EventId),
+        missed_version: Option<DirectoryVersion>,
+    ) -> Option<DirectoryVersion> {
+        let version = self.table.find_key(group.as_str()).and_then(|key| {
+            let membership = &self.table.entries[key];
+            let is_delivered = (1..=membership.get_delivered_sequence()).contains(&ack.0);
+            self.named
+                .find_version(key, ack)
+                .or(membership.get_rare_fields().unchecked_version.filter(|_| is_delivered))
+        });
+        version.or(missed_version.filter(|_| self.history.may_have_lost(ack.0)))
+    }
+
     /// Returns the version whose fork point the group waits for.
     pub(super) fn find_fork_version(&self, key: Key) -> Option<DirectoryVersion> {
         let fields = self.table.entries[key].get_rare_fields();
@@ -165,16 +214,23 @@ impl Inbox {
         let membership = &mut self.table.entries[key];
         let fields = membership.get_rare_fields();
         if fields.unchecked_version.is_some() {
-            membership.update_rare_fields(|fields| fields.unchecked_version = None);
+            membership.update_rare_fields(|fields| (fields.unchecked_version, fields.was_member) = (None, false));
             self.forks.unchecked_count -= 1;
-            let was_member = membership.is_member() || (!membership.has_status() && fields.delivered_sequence > 0);
+            // A sample may be of a membership that had ended before the fork.
+            let was_sampled = !membership.has_status()
+                && fields.delivered_sequence > 0
+                && (status.intervals.is_empty() || membership.is_beyond(fork_point));
+            let was_member = membership.is_member() || fields.was_member || was_sampled;
             if membership.is_beyond(fork_point) {
                 membership.discard_undone_state(fork_point, &status.intervals);
                 self.acks.lower_target(key, membership.acknowledged);
                 self.history.mark_undone();
             }
-            // No interval is left that a gap or a `left` could belong to.
-            if was_member && status.intervals.is_empty() && self.history.may_have_lost(0) {
+            // No interval reaches past the fork that a gap or a `left` could belong to.
+            let mut leaves = status.intervals.iter().map(|interval| interval.get_leave_position());
+            let is_undone = leaves.all(|leave| leave.is_some_and(|leave| leave.event_id <= fork_point.event_id));
+            if was_member && is_undone && self.history.may_have_lost(0) {
+                (self.history.record.owes_notice, self.history.has_record_changed) = (true, true);
                 self.absence.raise_notice(context.now);
             }
         } else if fields.named_version.is_some() {
@@ -218,17 +274,42 @@ impl Inbox {
 
     #[inline]
     pub fn has_delivery_record_changed(&self) -> bool {
-        self.history.has_record_changed || (self.forks.delivered_key.is_some() && !self.history.is_record_outdated)
+        self.history.has_record_changed
+            || (self.forks.delivered_key.is_some() && !self.history.is_record_outdated)
+            || (self.history.record.owes_notice && !self.absence.is_due())
+            || (!self.history.record.memberships.is_empty() && self.are_memberships_checked())
+    }
+
+    fn are_memberships_checked(&self) -> bool {
+        self.history.has_generation() && self.forks.unchecked_count == 0
+    }
+
+    /// Returns the record with all current memberships, so that the next member notices those that a restore has undone.
+    pub fn take_restart_record(&mut self) -> DeliveryRecord {
+        let mut record = self.take_delivery_record();
+        if self.history.has_generation() {
+            let memberships =
+                self.table.entries.iter().filter(|(_, next)| next.is_member() || next.get_rare_fields().was_member);
+            record.memberships = memberships.map(|(_, next)| next.name.clone()).collect();
+        }
+        record
     }
 
     pub fn take_delivery_record(&mut self) -> DeliveryRecord {
         self.sample_delivery();
         self.history.has_record_changed = false;
-        self.history.get_record().clone()
+        self.history.record.owes_notice &= self.absence.is_due();
+        if self.are_memberships_checked() {
+            self.history.record.memberships = Vec::new();
+        }
+        self.history.record.clone()
     }
 
     pub fn restore_delivery_record(&mut self, record: DeliveryRecord) {
-        self.history.restore_record(record);
+        if record.owes_notice {
+            self.absence.raise_notice(Time::default());
+        }
+        self.history.record = record;
     }
 
     pub(super) fn remove_membership(&mut self, key: Key) {

@@ -24,11 +24,15 @@ pub struct DeliveryRecord {
     is_undone: bool,
     /// Recently delivered sequences, by which the next process finds that out.
     samples: VecDeque<(GroupName, Sequence)>,
+    /// The groups of a peer that has restarted within its process, until the next one has checked them.
+    pub(super) memberships: Vec<GroupName>,
+    /// Whether the application has yet to acknowledge the `long_absence` of an undone membership.
+    pub(super) owes_notice: bool,
 }
 
 #[derive(Default)]
 pub(super) struct History {
-    record: DeliveryRecord,
+    pub record: DeliveryRecord,
     pub has_record_changed: bool,
     /// The last generations of the directory, and the index floor of its last restore.
     generation_ids: Vec<u64>,
@@ -45,14 +49,6 @@ pub(super) struct History {
 }
 
 impl History {
-    pub fn get_record(&self) -> &DeliveryRecord {
-        &self.record
-    }
-
-    pub fn restore_record(&mut self, record: DeliveryRecord) {
-        self.record = record;
-    }
-
     pub fn has_generation(&self) -> bool {
         !self.generation_ids.is_empty()
     }
@@ -93,7 +89,12 @@ impl History {
     /// Records that the application has no unchecked position of an earlier history.
     pub fn update_record(&mut self) {
         let (generation_ids, index_floor) = (self.generation_ids.clone(), self.index_floor);
-        self.record = DeliveryRecord { generation_ids, index_floor, ..DeliveryRecord::default() };
+        self.record = DeliveryRecord {
+            generation_ids,
+            index_floor,
+            owes_notice: self.record.owes_notice,
+            ..DeliveryRecord::default()
+        };
         (self.is_record_outdated, self.has_record_changed) = (false, true);
     }
 

@@ -42,6 +42,8 @@ pub(super) struct RareFields {
     pub delivered_sequence: Sequence,
     /// The first version of a generation in which the positions and the status have yet to be checked.
     pub unchecked_version: Option<DirectoryVersion>,
+    /// Whether the previous process had this membership, until that check.
+    pub was_member: bool,
     /// The version whose fork point a position with a named history waits for.
     pub named_version: Option<DirectoryVersion>,
     /// The highest position of the application that waits for its fork point, and the shared subscriber that gave it.

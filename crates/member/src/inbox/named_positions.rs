@@ -5,7 +5,7 @@ use super::Inbox;
 use super::table::Key;
 use listcast_directory::Context;
 use listcast_group::{
-    ErrorCode, EventSink, HistoryId, HistoryPosition, OperationError, Position, Sequence, SubscriberId,
+    ErrorCode, EventId, EventSink, HistoryId, HistoryPosition, OperationError, Position, Sequence, SubscriberId,
 };
 use listcast_wire::DirectoryVersion;
 use rustc_hash::FxHashMap;
@@ -31,6 +31,13 @@ pub(super) struct NamedPositions {
 }
 
 impl NamedPositions {
+    /// Returns the version that an unchecked position waits for, if that covers `sequence` and `event_id`.
+    pub fn find_version(&self, key: Key, (sequence, event_id): (Sequence, EventId)) -> Option<DirectoryVersion> {
+        let mut claims = self.claims.get(&key)?.iter();
+        let claim = claims.find(|claim| sequence <= claim.position.sequence && event_id <= claim.position.event_id);
+        claim.map(|claim| claim.fork_version)
+    }
+
     pub fn has_output(&self) -> bool {
         self.is_history_changed || !self.fork_points.is_empty()
     }

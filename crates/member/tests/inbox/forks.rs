@@ -2,9 +2,12 @@
 
 use crate::harness::{Harness, SECOND, get_group};
 use listcast_directory::{Change, Delta};
+use listcast_group::credit::Credit;
 use listcast_group::delivery::BehindMask;
-use listcast_group::protocol::Interval;
-use listcast_group::{ErrorCode, Operation, Position, Request, Sequence, SubscriberId};
+use listcast_group::protocol::{Interval, ToMember};
+use listcast_group::{
+    ErrorCode, MessageInfo, MessagePage, Operation, Position, Request, Response, Sequence, SubscriberId,
+};
 use listcast_member::{Member, Notice};
 
 const JOIN_INDEX: u64 = 10;
@@ -231,4 +234,63 @@ fn undone_membership_gives_long_absence_and_keeps_its_reused_range() {
             assert_eq!(harness.read_events(), ["joined 1001", "Lost 1..=3", "4"]);
         }
     }
+}
+
+#[test]
+fn undone_join_gives_long_absence_until_it_is_acknowledged_also_after_a_restart_within_the_process() {
+    let mut ended_interval = Interval::open(1, 2);
+    ended_interval.close(0, 3);
+    for (intervals, should_restart) in [(&[][..], true), (&[ended_interval], false)] {
+        let mut harness = create_reader(0);
+        restart_shard(&mut harness, 0, 0);
+        harness.set_status(0, 0, intervals).acknowledged = Position::default();
+        accept_loss(&mut harness);
+        if should_restart {
+            let record = harness.member.take_restart_record();
+            harness.member = Member::new(2);
+            harness.member.restore_delivery_record(record);
+        }
+        harness.publish_directory();
+        harness.read_events();
+        assert!(harness.member.is_absence_notice_due());
+        restart_process(&mut harness, true);
+        assert!(harness.member.is_absence_notice_due());
+        harness.call_member(|member, context, _| member.get_absence_state().record_event(context.now));
+        harness.member.get_absence_state().confirm_event();
+        assert!(harness.member.has_delivery_record_changed());
+        restart_process(&mut harness, true);
+        assert!(!harness.member.is_absence_notice_due());
+    }
+}
+
+#[test]
+fn ack_after_a_recovery_is_trusted_for_the_sequences_that_pages_have_shown() {
+    for (pages, expected) in [([(0, 2), (2, 4)], None), ([(0, 2), (3, 4)], Some(ErrorCode::Unavailable))] {
+        let mut harness = create_reader(0);
+        restart_shard(&mut harness, 0, 4);
+        accept_loss(&mut harness);
+        restart_process(&mut harness, false);
+        for (after, sequence) in pages {
+            let request = Request::new(get_group(0), Operation::ReadMessages { after, limit: 2 });
+            harness.call_member(|member, context, _| member.submit_request(context, 6, request));
+            let messages =
+                vec![MessageInfo { sequence, sender: Default::default(), key: None, payload: Default::default() }];
+            let page = MessagePage { messages, first_available_sequence: 1, next_after: None };
+            let (counter, result) = (harness.calls.pop().unwrap().counter, Ok(Response::Messages(page.into())));
+            harness.deliver_message(ToMember::Reply { counter, result, fan_out: None, credit: Credit::INITIAL });
+            assert!(harness.member.poll_completion().is_some());
+        }
+        assert_eq!(submit_ack(&mut harness, 4), expected);
+    }
+}
+
+#[test]
+fn ack_call_of_an_earlier_generation_names_its_fork_point() {
+    let mut harness = create_reader(5);
+    assert_eq!(submit_ack(&mut harness, 5), None);
+    assert_eq!(harness.calls.pop().unwrap().fork_version, None);
+    restart_shard(&mut harness, 1, 6);
+    harness.publish_directory();
+    harness.advance_time(3 * SECOND);
+    assert_eq!(harness.calls.pop().unwrap().fork_version, Some(harness.directory.version()));
 }

@@ -6,7 +6,7 @@ use listcast_group::delivery::{
     BehindMask, Broadcast, Fetch, FetchAnswer, GenerationTag, GroupStatus, MessageBatch, MulticastMessage, Report,
     SizeClass,
 };
-use listcast_group::protocol::{Interval, Message, ToMember, ToShard};
+use listcast_group::protocol::{Call, Interval, Message, ToMember, ToShard};
 use listcast_group::{EventRef, EventSink, GroupName, Position, Sequence, SubscribeOptions, SubscriberId};
 use listcast_member::{Member, MemberOutput, Notice};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
@@ -66,6 +66,7 @@ pub struct Harness {
     pub fetches: Vec<Fetch>,
     pub fetch_times: BTreeSet<Time>,
     pub reports: Vec<Report>,
+    pub calls: Vec<Call>,
     /// What the shard answers for every group.
     pub fork_point: Position,
     pub directory: Directory,
@@ -98,9 +99,9 @@ impl Harness {
         let mut directory = Directory::new([1; 16], settings);
         directory.apply_changes(vec![admit_peer(0), admit_peer(1), set_primary]).unwrap();
         let (member, sink) = (Member::new(1), Sink { events: Vec::new(), capacity: usize::MAX, refused_group: None });
-        let (statuses, fetches, fetch_times, reports, fork_point) = Default::default();
+        let (statuses, fetches, fetch_times, reports, calls, fork_point) = Default::default();
         let mut harness =
-            Self { member, sink, statuses, fetches, fetch_times, reports, fork_point, directory, now: Time(0) };
+            Self { member, sink, statuses, fetches, fetch_times, reports, calls, fork_point, directory, now: Time(0) };
         harness.subscribe(None);
         harness
     }
@@ -134,6 +135,7 @@ impl Harness {
                     self.fetches.extend(fetches);
                 }
                 MemberOutput::ToShard { message: ToShard::Reports(reports), .. } => self.reports.extend(reports),
+                MemberOutput::ToShard { message: ToShard::Call(call), .. } => self.calls.push(call),
                 _ => {}
             }
         }

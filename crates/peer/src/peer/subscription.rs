@@ -65,7 +65,7 @@ impl Peer {
 
     /// Returns the record that the driver stores for the next run.
     pub fn take_delivery_record(&mut self) -> DeliveryRecord {
-        self.member.take_delivery_record()
+        if self.needs_restart() { self.member.take_restart_record() } else { self.member.take_delivery_record() }
     }
 
     /// Ends a subscription. Events that were not acknowledged come again in the next one.

@@ -35,6 +35,7 @@ fn create_call(counter: u64, operation: Operation) -> ToShard {
         floor: counter,
         session: None,
         is_operator: false,
+        fork_version: None,
         group: get_group_name(),
         operation,
     })

@@ -3,8 +3,8 @@
 
 use super::ShardState;
 use super::entry::{ClockMillis, MAX_COUNTER};
-use listcast_group::Position;
 use listcast_group::delivery::{GenerationTag, GroupStatus};
+use listcast_group::{GroupName, Position};
 use listcast_wire::DirectoryVersion;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -52,13 +52,17 @@ impl ShardState {
     /// Returns the sequence and the log index that the group of `status` had reached before the generations from `version`
     /// on. The sequence also covers the later messages that are no longer retained, up to the first that is.
     pub fn find_fork_point(&self, status: &GroupStatus, version: DirectoryVersion) -> Position {
+        let sequence = status.last_sequence.max(self.get_sequence_bound(&status.group));
+        self.find_fork_point_before(&status.group, Position { sequence, event_id: status.log_index }, version)
+    }
+
+    /// Like [`Self::find_fork_point`], for a `group` that now ends at `end`.
+    pub fn find_fork_point_before(&self, group: &GroupName, end: Position, version: DirectoryVersion) -> Position {
         let point = self.header.fork_points.0.iter().find(|point| point.generation.0 >= version);
-        let first_sequence =
-            point.and_then(|point| self.groups.get(&status.group)?.backlog.find_first_since(point.clock));
-        let last_sequence = status.last_sequence.max(self.get_sequence_bound(&status.group));
+        let first_sequence = point.and_then(|point| self.groups.get(group)?.backlog.find_first_since(point.clock));
         Position {
-            sequence: first_sequence.map_or(last_sequence, |first| first - 1),
-            event_id: point.map_or(status.log_index, |point| point.index),
+            sequence: first_sequence.map_or(end.sequence, |first| first - 1),
+            event_id: point.map_or(end.event_id, |point| point.index),
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::state::rows::hash_message;
 use listcast_group::RefusalReason::*;
 use listcast_group::protocol::Call;
 use listcast_group::{
-    CreateOptions, ErrorCode, EventId, GroupName, MAX_GROUP_MEMBERS, Operation, Refusal, SendRef, Sequence,
+    CreateOptions, ErrorCode, EventId, GroupName, MAX_GROUP_MEMBERS, Operation, Position, Refusal, SendRef, Sequence,
 };
 use listcast_wire::PeerId;
 
@@ -42,7 +42,7 @@ impl Server<'_> {
             Operation::CreateWithOptions { members, options } => {
                 self.decide_create(name, members, options.clone(), row)
             }
-            &Operation::Ack { sequence, event_id } => self.decide_ack(name, caller, (sequence, event_id), row),
+            &Operation::Ack { sequence, event_id } => self.decide_ack(call, caller, (sequence, event_id), row),
             operation => {
                 let group = self.state.groups.get(name).ok_or(GroupNotFound)?;
                 let is_purge = *operation == Operation::Purge;
@@ -122,8 +122,9 @@ impl Server<'_> {
     }
 
     /// An ack is valid after a leave or a deletion too, and so is its repetition once the membership is forgotten.
-    fn decide_ack(&self, name: &GroupName, caller: PeerId, ack: (Sequence, EventId), row: StoredRow) -> Decision {
-        let ((sequence, event_id), last_sequence) = (ack, self.get_last_sequence(name, &row));
+    fn decide_ack(&self, call: &Call, caller: PeerId, ack: (Sequence, EventId), row: StoredRow) -> Decision {
+        let name = &call.group;
+        let ((sequence, mut event_id), last_sequence) = (ack, self.get_last_sequence(name, &row));
         let group = self.state.groups.get(name);
         let recipient = group.and_then(|group| group.find_recipient(caller));
         let is_name_known = group.is_some() || matches!(row, StoredRow::DeletedName(_));
@@ -132,6 +133,14 @@ impl Server<'_> {
             return Err(Refusal { reason: SequenceNotFound, value: last_sequence });
         }
         require(recipient.is_some() || event_id > 0 || self.state.find_live_group(name).is_none(), NotMember)?;
+        if let Some(version) = call.fork_version {
+            let fork_point =
+                self.state.find_fork_point_before(name, Position { sequence: last_sequence, event_id }, version);
+            if sequence > fork_point.sequence {
+                return Err(Refusal { reason: SequenceUndone, value: fork_point.sequence });
+            }
+            event_id = event_id.min(fork_point.event_id);
+        }
         // The effect counts as progress, so a repeated ack must have none.
         let is_progress = recipient
             .is_some_and(|next| next.acknowledged.advance(&next.intervals, sequence, event_id) > next.acknowledged);
