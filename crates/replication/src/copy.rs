@@ -247,6 +247,10 @@ impl BatchWriter<'_> {
         self.log.get_last_index() + self.open_batch.entry_count
     }
 
+    pub fn has_legacy_entries(&self) -> bool {
+        self.log.history.get_legacy_index() > 0
+    }
+
     pub fn get_uncommitted_bytes(&self) -> u64 {
         self.log.get_bytes_between(self.commit_index, self.log.get_last_index()) + self.open_batch.bytes.len() as u64
     }

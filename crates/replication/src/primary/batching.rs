@@ -5,7 +5,7 @@ use super::space::QuorumSpace;
 use crate::StateMachine;
 use crate::copy::{BatchWriter, ShardCopy};
 use crate::live_size::LiveSize;
-use listcast_directory::Assignment;
+use listcast_directory::{Assignment, ClusterSettings};
 use listcast_storage::{Space, Storage};
 use listcast_wire::Time;
 use std::time::Duration;
@@ -84,6 +84,15 @@ impl LogHandle<'_> {
     /// Returns the size of the entries that are not committed.
     pub fn get_uncommitted_bytes(&self) -> u64 {
         self.writer.get_uncommitted_bytes()
+    }
+
+    /// Returns whether a write quorum may lack rows that an earlier release has logged, even once they are committed.
+    /// A full follower acknowledges those entries with a hole. See `journal/bug-302-full-backups.md`.
+    pub fn may_lack_legacy_rows(&self, settings: &ClusterSettings) -> bool {
+        let has_complete_quorum = self.assignment.active.as_ref().is_some_and(|active| {
+            settings.get_write_quorum(active.members.len()) + active.incomplete_members.len() <= active.members.len()
+        });
+        !(has_complete_quorum && self.assignment.is_activated()) && self.writer.has_legacy_entries()
     }
 
     /// Returns the controllers' record of the shard.

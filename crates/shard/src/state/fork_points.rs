@@ -4,7 +4,7 @@
 use super::ShardState;
 use super::entry::{ClockMillis, MAX_COUNTER};
 use listcast_group::delivery::{GenerationTag, GroupStatus};
-use listcast_group::{GroupName, Position};
+use listcast_group::{GroupName, Position, Sequence};
 use listcast_wire::DirectoryVersion;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -47,6 +47,15 @@ impl ShardState {
         let points = &mut header.fork_points.0;
         points.drain(..points.len().saturating_sub(MAX_FORK_POINT_COUNT - 1));
         points.push_back(ForkPoint { generation, index, clock: header.clock });
+    }
+
+    /// Returns whether `name` retains the message `sequence`, and that may precede the oldest fork point. Earlier
+    /// releases recorded none, so that is true of all their messages.
+    pub fn may_precede_fork_points(&self, name: &GroupName, sequence: Sequence) -> bool {
+        self.groups.get(name).zip(self.header.fork_points.0.front()).is_some_and(|(group, point)| {
+            group.is_retained(sequence)
+                && group.backlog.find_first_since(point.clock).is_none_or(|first| sequence < first)
+        })
     }
 
     /// Returns the sequence and the log index that the group of `status` had reached before the generations from `version`

@@ -3,7 +3,10 @@
 use crate::harness::{DAY, Harness, OFFLINE_PEER};
 use crate::lifetime::rewrite_disk;
 use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack, create_text_send};
+use listcast_directory::Change;
+use listcast_group::protocol::ToMember;
 use listcast_group::{ErrorCode, GroupSettings, Operation, Response, SendOptions};
+use listcast_shard::ShardOutput;
 
 /// The length and the encoding of the entries `Upgrade` and `FoldNames`. The latter has no effect on a new shard.
 const UPGRADE_ENTRY: [u8; 2] = [1, 11];
@@ -60,4 +63,29 @@ fn archived_member_proves_that_a_key_from_before_the_upgrade_is_of_its_group() {
         assert_eq!(harness.host.statistics().archived_recipients, 1);
         assert_eq!(harness.call_group("chat", send.clone()), expected);
     }
+}
+
+#[test]
+fn retry_of_a_send_from_before_the_upgrade_waits_for_a_write_quorum_of_complete_replicas() {
+    let create_send =
+        |key: &str| create_text_send("x", SendOptions { idempotency_key: Some(key.into()), ..SendOptions::default() });
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+    harness.call_group("chat", create_send("before")).unwrap();
+    harness.apply_change(Change::StartGeneration { generation_id: 1 });
+    repeat_upgrade(&mut harness);
+    harness.call_group("chat", create_send("after")).unwrap();
+    for (key, is_reply_expected) in [("before", false), ("after", true), ("new", true)] {
+        // The stalled disk defers the activation that tells which replicas are complete.
+        harness.is_disk_stalled = true;
+        harness.restart_intact_host();
+        harness.outputs.clear();
+        harness.submit_call("chat", create_send(key));
+        harness.is_disk_stalled = false;
+        harness.call_host(|_, _| {});
+        let is_reply =
+            |output: &ShardOutput| matches!(output, ShardOutput::ToMember { message: ToMember::Reply { .. }, .. });
+        assert_eq!(harness.outputs.iter().any(is_reply), is_reply_expected, "{key}");
+    }
+    assert_eq!(harness.call_group("chat", create_send("before")), Ok(Response::Sent { sequence: 1 }));
 }

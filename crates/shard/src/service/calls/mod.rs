@@ -118,10 +118,20 @@ impl Server<'_> {
         true
     }
 
+    /// Returns whether the message `sequence` may be on fewer disks than an acknowledgment promises.
+    fn may_lack_write_quorum(&self, name: &GroupName, sequence: Sequence) -> bool {
+        self.log.may_lack_legacy_rows(self.context.directory.settings())
+            && self.state.may_precede_fork_points(name, sequence)
+    }
+
     fn log_call(&mut self, received: &ReceivedCall, verdict: Verdict, effect: Option<Effect>) {
         let &ReceivedCall { from, caller, ref call, digest, .. } = received;
         let name = &call.group;
         let is_effective = effect.is_some();
+        let is_repeated_send = !is_effective && call.operation.as_send().is_some();
+        if is_repeated_send && verdict.is_ok_and(|sequence| self.may_lack_write_quorum(name, sequence)) {
+            return self.request_repetition(from, name.clone());
+        }
         if let Some(Effect::Create { .. }) = effect {
             self.discard_row(&rows::get_deleted_name_key(name));
         }
