@@ -33,7 +33,7 @@ several MiB of sends that never committed. They fit neither the backup's log nor
 **Rejected.** Dropping committed rows from the full backups leaves one copy of confirmed data. Moving the log into segments piece by piece frees nothing. Cutting the primary's log back to a write quorum's
 cannot tell an uncommitted entry from one that a rolled-back disk has lost. Logging the whole state was built first, and left a cluster with 40,000 groups deadlocked.
 
-**Cost.** The sends that had ended as unknown commit with their rows on fewer disks than a write quorum until the holes are filled, also if a retry is then told that they are saved. The shard counts as under-replicated
+**Cost.** The sends that had ended as unknown commit with their rows on fewer disks than a write quorum until the holes are filled, so [their retries wait](bug-346-retry-acknowledged-with-one-copy.md). The shard counts as under-replicated
 meanwhile. The log has a new kind of record. A backup that is merely over its quota writes such a snapshot twice.
 
 **Limit.** The changed records and the first acks must fit into the rest of the backup's log file and the space that its start frees, and a shard's records into 32 MiB. No run has exceeded that. Otherwise the disk needs free space, as before.

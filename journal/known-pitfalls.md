@@ -51,6 +51,11 @@ All invariants hold within these bounds, each with one client write and at most 
 | 4 | 3/2 | 1 | 1 | 1 | 10,466,741 |
 | 4 | 4/3 | 1 | 0 | 3 | 22,385,583 |
 | 5 | 5/4 | 1 | 0 | 1 | 6,300,670 |
+| 3, with a fork | 1/1 | 1 | 1 | 2 | 7,621,991 |
+| 3, with a fork | 3/2 | 1 | 1 | 2 | 2,659,188 |
+| 3, with a fork | 3/2 | 2 | 0 | 2 | 17,417,824 |
+| 3, with a fork and an era per epoch | 3/2 | 2 | 0 | 2 | 17,412,841 |
+| 5, with a fork | 5/4 | 1 | 0 | 1 | 8,049,989 |
 
-Every appointment may also choose new members. The tests show that each of 13 planted bugs gives a counterexample, and
-that a second undetected rollback does too.
+Every appointment may also choose new members. The tests show that each of 16 planted bugs gives a counterexample, and
+that a second undetected rollback does too. The search of 1/1 with two appointments was stopped at 36 GB.

@@ -1,4 +1,4 @@
-"""After the upgrade of a cluster whose disks 11f5469 has filled, a retry is acknowledged only if it survives a lost disk.
+"""After the upgrade of disks that 11f5469 has filled, a retry is acknowledged only if it survives a lost disk.
 
 The sends have idempotency keys. Those that ended as unknown are repeated after the upgrade. If none is acknowledged,
 they are repeated again on larger disks. The shards of the only disk that was never full are then deleted.

@@ -1,0 +1,18 @@
+# Bug 346: After the upgrade of full disks, a retry was acknowledged with one stored copy
+
+**Found by.** A model that attacked the fix of [bug 302](bug-302-full-backups.md), and one that checked it against the model's rules. The second reported it as bug 354.
+
+**How it showed.** 11f5469 had filled the backups' disks, and some 350 sends had ended as unknown. After the upgrade their retries were acknowledged. The loss of the primary's disk then lost them.
+
+**Cause.** A full backup takes those entries without their rows, and they commit. A retry was answered from that commit.
+
+**Fix.** A repeated send whose message is from before the upgrade is answered only while the activated configuration has a write quorum of complete replicas. Until then the primary asks for a repetition.
+That covers idempotency keys and sessions. A message is from before the upgrade if it precedes the shard's first fork point.
+
+**Rejected.** Committing those entries only with their rows is the deadlock of bug 302. Refusing the retry would be false, because the message is delivered.
+
+**Cost.** Such a retry ends as unknown until acks or larger disks let the backups fill their holes, also if its own message is not in one. Its peer's later calls to that group wait behind it.
+
+**Limit.** The unknown sends are still on one disk until then, because no other has room. If that disk is lost, their shards need `cluster recover --accept-data-loss`, and one member may have received a message for which another gets a `lost` gap.
+
+**Test.** `retry_of_a_send_from_before_the_upgrade_waits_for_a_write_quorum_of_complete_replicas` in crates/shard/tests/host/upgrades.rs, and tests/regressions/histories/upgrade_acknowledges_no_single_copy.py. Both use idempotency keys.
