@@ -150,8 +150,8 @@ impl Refusal {
             DiskShareReached => (
                 Code::StorageFull,
                 format!(
-                    "group {group:?} stores {value} bytes of messages and idempotency keys, which is its share of its \
-                     shard's disk or quota"
+                    "group {group:?} stores {value} bytes of messages and idempotency keys, or of memberships, which is its \
+                     share of its shard's disk or quota"
                 ),
             ),
             MaxBytesReached => (Code::StorageFull, format!("group {group:?} has reached its max_bytes of {value}")),

@@ -3,6 +3,7 @@
 mod calls;
 mod clock;
 mod decommissions;
+mod earlier_keys;
 mod expiry;
 mod fork_points;
 mod load;
@@ -50,6 +51,7 @@ pub(crate) struct Service {
     decommissions: decommissions::Decommissions,
     load: load::LoadMeter,
     scans: scans::Scans,
+    key_counter: earlier_keys::KeyCounter,
 }
 
 /// A [`Service`] with all that it needs to handle one input.
@@ -63,8 +65,13 @@ pub(crate) struct Server<'a> {
 
 impl Service {
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadlines =
-            [self.clock.deadline, self.restores.retry_time, self.decommissions.deadline, self.scans.poll_timeout()];
+        let deadlines = [
+            self.clock.deadline,
+            self.restores.retry_time,
+            self.key_counter.retry_time,
+            self.decommissions.deadline,
+            self.scans.poll_timeout(),
+        ];
         deadlines.into_iter().flatten().chain(self.reconciler.poll_timeout()).chain(self.notices.poll_timeout()).min()
     }
 }
@@ -115,6 +122,7 @@ impl Server<'_> {
         self.run_tick();
         self.run_decommissions();
         self.run_scans();
+        self.count_earlier_keys();
         self.run_restores();
         self.send_notices();
         self.run_reconciler();
@@ -129,6 +137,7 @@ impl Server<'_> {
     pub fn handle_read(&mut self, id: ReadId, result: ReadResult) {
         self.handle_batch_read(id, result)
             .and_then(|result| self.handle_call_read(id, result))
+            .and_then(|result| self.handle_key_read(id, result))
             .and_then(|result| self.handle_restore_read(id, result));
     }
 }

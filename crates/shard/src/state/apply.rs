@@ -9,7 +9,7 @@ use super::notices::OwedNotice;
 use super::{Header, RecordKey, ShardState, rows};
 use itertools::Itertools;
 use listcast_group::protocol::Message;
-use listcast_group::{GroupName, Position, Sequence};
+use listcast_group::{GroupName, Position, RefusalReason, Sequence};
 use listcast_storage::Storage;
 use listcast_wire::{PeerId, encode};
 
@@ -89,6 +89,12 @@ impl ShardState {
             Entry::ExpireKeys(names) => {
                 names.iter().for_each(|name| self.update_group((storage, index), name, Group::expire_keys));
             }
+            Entry::CountEarlierKeys { end_prefix, groups } => {
+                self.header.uncounted_prefix = end_prefix;
+                for (name, keys) in groups {
+                    self.update_group((storage, index), &name, |group, header| group.add_earlier_keys(&keys, header));
+                }
+            }
             Entry::PurgeKeys(name) => self.update_group((storage, index), &name, |group, _| group.purge_keys()),
         }
     }
@@ -156,6 +162,9 @@ impl ShardState {
         let hash = call.group.get_hash();
         if self.history.record_call(&call, self.header.clock) {
             self.dirty_keys.push_back(RecordKey::Caller(call.caller));
+        }
+        if call.verdict.is_err_and(|refusal| refusal.reason == RefusalReason::UnknownKeyOrigin) {
+            self.update_group((storage, index), &call.group, Group::renew_earlier_keys);
         }
         let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(effect), .. } = call else { return };
         if !self.shard.contains_hash(hash) || sequence >= MAX_COUNTER {

@@ -2,6 +2,7 @@
 
 use super::archive::{ArchivedRecipient, Locator};
 use super::call_history::RequestDigest;
+use super::hash_ordered_map::HashPrefix;
 use super::rows::IndexedSend;
 use bytes::Bytes;
 use listcast_group::{CreateOptions, EventId, GroupName, GroupSettings, Position, Refusal, Sequence, SessionTag};
@@ -85,6 +86,21 @@ pub(crate) enum Entry {
         incarnation: Incarnation,
         idle_millis: u64,
     },
+    /// Adds the keys from before the upgrade to the sizes of the groups whose hash prefix is below `end_prefix`.
+    CountEarlierKeys {
+        end_prefix: HashPrefix,
+        groups: Vec<(GroupName, Vec<EarlierKeys>)>,
+    },
+}
+
+/// Idempotency keys that one generation has saved before the upgrade.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct EarlierKeys {
+    pub first_index: u64,
+    pub last_index: u64,
+    /// None of them was saved later.
+    pub last_clock: ClockMillis,
+    pub key_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

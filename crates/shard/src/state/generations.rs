@@ -1,6 +1,6 @@
 //! Expires rows by their log index. A generation is the entries of a quarter of a retention period.
 
-use super::entry::{ClockMillis, MAX_COUNTER};
+use super::entry::{ClockMillis, EarlierKeys, MAX_COUNTER};
 use listcast_group::Sequence;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -82,6 +82,17 @@ impl Generations {
     /// Returns the first and last index of the live rows of the keys that [`Self::record_key`] has seen.
     pub fn get_key_indexes(&self) -> Option<(u64, u64)> {
         (self.key_end_index > self.first_key_index).then(|| (self.first_key_index, self.key_end_index - 1))
+    }
+
+    /// Divides [`Self::get_key_indexes`] by generation. Each `key_count` is 0, and the last `last_clock` is unbounded.
+    pub fn iter_earlier_keys(&self) -> impl Iterator<Item = EarlierKeys> {
+        let ends =
+            self.iter_all().skip(1).map(|next| (next.start_index, next.start_clock)).chain([(u64::MAX, u64::MAX)]);
+        self.iter_all().zip(ends).filter_map(|(generation, (end_index, last_clock))| {
+            let first_index = generation.start_index.max(self.first_key_index);
+            let last_index = end_index.min(self.key_end_index).checked_sub(1)?;
+            (first_index <= last_index).then_some(EarlierKeys { first_index, last_index, last_clock, key_count: 0 })
+        })
     }
 
     /// Records a key from before the upgrade. Each group records its later ones.

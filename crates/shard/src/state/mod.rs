@@ -56,6 +56,8 @@ pub(crate) struct Header {
     /// The last callers with a session that were forgotten: the first bytes of each ID, and its last incarnation.
     forgotten_callers: VecDeque<([u8; 4], Incarnation)>,
     pub fork_points: fork_points::ForkPoints,
+    /// The groups from this hash prefix on do not yet count their keys from before the upgrade.
+    pub uncounted_prefix: hash_ordered_map::HashPrefix,
 }
 
 impl Header {

@@ -77,6 +77,19 @@ impl ShardState {
         }
     }
 
+    /// Returns the size that the recipients of `name` and `added_count` more have as archived former members, if it
+    /// exceeds `max_bytes`. It scans the archive only if that is large enough.
+    pub fn find_excessive_member_bytes(&self, name: &GroupName, added_count: usize, max_bytes: u64) -> Option<u64> {
+        let group = self.groups.get(name);
+        let known_count = added_count as u64 + group.map_or(0, |group| group.get_sizes().recipient_count);
+        let find_excess = |archived_count: usize| {
+            let member_bytes = (known_count + archived_count as u64) * (ARCHIVED_BYTES + name.as_str().len() as u64);
+            (member_bytes > max_bytes).then_some(member_bytes)
+        };
+        find_excess(self.archive.len())?;
+        find_excess(self.archive.list_group_locators(name, group.map_or(0, Group::get_page_count), true).len())
+    }
+
     /// Inserts, replaces or removes a whole group.
     pub fn replace_group(&mut self, name: GroupName, group: Option<Group>) {
         let new_sizes = group.as_ref().map(Group::get_sizes).unwrap_or_default();

@@ -8,7 +8,7 @@ use super::hash_ordered_map::get_hash_prefix;
 use super::member_page::decode_page;
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
-use listcast_storage::{Read, ReadResult, Row, Storage};
+use listcast_storage::{KeyRange, Read, ReadResult, Region, Row, Storage};
 use listcast_wire::{PeerId, decode, encode, encode_into, take_decoded};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
@@ -122,6 +122,11 @@ pub(crate) fn get_deleted_name_key(name: &GroupName) -> Vec<u8> {
 pub(crate) fn get_idempotency_key(name: &GroupName, sender: PeerId, idempotency_key: &str) -> Vec<u8> {
     let suffix = xxh3_128(&encode(&(name, sender, idempotency_key))).to_be_bytes();
     create_key(name.get_hash(), kind::IDEMPOTENCY_KEY, &[&suffix])
+}
+
+/// Returns the rows of the idempotency keys of `name` that the entries at `indexes` have put.
+pub(crate) fn get_key_region(name: &GroupName, indexes: std::ops::RangeInclusive<u64>) -> Region {
+    Region { keys: KeyRange::from_prefix(&create_key(name.get_hash(), kind::IDEMPOTENCY_KEY, &[])), indexes }
 }
 
 pub(crate) fn get_message_key(name: &GroupName, sequence: Sequence) -> Vec<u8> {

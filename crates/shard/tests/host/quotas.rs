@@ -419,3 +419,22 @@ fn history_of_removals_gives_way_before_a_refusal_and_by_no_more_than_is_needed(
         );
     }
 }
+
+#[test]
+fn former_members_of_one_name_leave_space_for_other_groups() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES / 4));
+    harness.disk.set_size_shift(6);
+    for round in 0..100 {
+        let members = (round * 500..(round + 1) * 500).map(create_absent_peer).collect();
+        if let Err(code) = harness.call_group("chat", Operation::Create { members, is_open: false }) {
+            assert_eq!(code, ErrorCode::StorageFull);
+            harness.advance_time(5 * SECOND);
+            continue;
+        }
+        harness.call_group("chat", Operation::Delete).unwrap();
+        harness.advance_time(5 * SECOND);
+    }
+    assert!(harness.host.statistics().archived_recipients > 10_000);
+    assert!(fill_group(&mut harness, "room") * 4000 > QUOTA_BYTES / 4 / 10);
+}

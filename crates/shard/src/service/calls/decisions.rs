@@ -117,7 +117,7 @@ impl Server<'_> {
             let mut former_members = members.iter().filter_map(|&peer| group.find_recipient(peer));
             require(former_members.all(Recipient::can_rejoin), TooManyMemberships)?;
         }
-        require(self.get_free_bytes() > 0, DiskFull)?;
+        self.require_member_space(name, members.len())?;
         Ok((self.get_last_sequence(name, &row) + 1, Some(Effect::Create { members: members.to_vec(), options })))
     }
 
@@ -150,7 +150,9 @@ impl Server<'_> {
     fn decide_change(&self, caller: PeerId, call: &Call, group: &Group) -> Decision {
         let is_admin = is_admin(group, caller, call);
         let (sequence, effect) = match call.operation {
-            Operation::Join { peer } => return self.decide_join(group, peer.unwrap_or(caller), caller, is_admin),
+            Operation::Join { peer } => {
+                return self.decide_join(&call.group, group, peer.unwrap_or(caller), caller, is_admin);
+            }
             Operation::Leave { peer } => {
                 let peer = peer.unwrap_or(caller);
                 require(peer == caller || is_admin, NotAdmin)?;
@@ -189,7 +191,7 @@ impl Server<'_> {
         require(is_admin, NotAdmin).map(|()| (sequence, Some(effect)))
     }
 
-    fn decide_join(&self, group: &Group, peer: PeerId, caller: PeerId, is_admin: bool) -> Decision {
+    fn decide_join(&self, name: &GroupName, group: &Group, peer: PeerId, caller: PeerId, is_admin: bool) -> Decision {
         let recipient = group.find_recipient(peer);
         let interval = recipient.and_then(Recipient::get_open_interval);
         require(is_admin || (peer == caller && (group.is_open || interval.is_some())), NotAdmin)?;
@@ -198,7 +200,7 @@ impl Server<'_> {
         }
         require(recipient.is_none_or(Recipient::can_rejoin), TooManyMemberships)?;
         require(group.get_member_count() < MAX_GROUP_MEMBERS, TooManyMembers)?;
-        require(self.get_free_bytes() > 0, DiskFull)?;
+        self.require_member_space(name, 1)?;
         Ok((group.last_sequence + 1, Some(Effect::Join(peer))))
     }
 }

@@ -72,7 +72,7 @@ impl Server<'_> {
         self.log.get_lasting_space(&*self.environment.storage)
     }
 
-    pub(super) fn get_free_bytes(&self) -> u64 {
+    fn get_free_bytes(&self) -> u64 {
         self.get_space().get_free_bytes()
     }
 
@@ -131,6 +131,15 @@ impl Server<'_> {
                 Err(Refusal { reason: DiskShareReached, value: group.get_sizes().get_stored_bytes() })
             }
         }
+    }
+
+    /// Refuses `added_count` members if those of `name` would exceed a share of their own. The former members of its
+    /// deleted groups count too, and no purge frees them.
+    pub(super) fn require_member_space(&self, name: &GroupName, added_count: usize) -> Result<(), Refusal> {
+        let share = self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE);
+        require(share > 0, DiskFull)?;
+        let member_bytes = self.state.find_excessive_member_bytes(name, added_count, share);
+        member_bytes.map_or(Ok(()), |value| Err(Refusal { reason: DiskShareReached, value }))
     }
 
     /// Makes histories give way to a call that was refused for space, if that shortage lasts.

@@ -2,7 +2,7 @@
 
 use super::{CLOCK_PRECISION_MILLIS, Group, Lifecycle, Recipient};
 use crate::state::Header;
-use crate::state::entry::ClockMillis;
+use crate::state::entry::{ClockMillis, EarlierKeys};
 use crate::state::rows::IndexedSend;
 use listcast_replication::IMPORTED_ROW_INDEX;
 use serde::{Deserialize, Serialize};
@@ -150,6 +150,33 @@ impl Group {
         if let Some(indexes) = header.generations.get_key_indexes().filter(|_| self.lacks_earlier_keys(header)) {
             self.keys.update_spans(|spans| spans.insert(0, KeySpan::new(indexes, header.clock)));
         }
+    }
+
+    fn iter_earlier_spans(&mut self, header: &Header) -> impl Iterator<Item = &mut KeySpan> {
+        self.keys.0.iter_mut().filter(|span| Some(span.first_index) < header.upgrade_index)
+    }
+
+    /// Adds `keys` to the size. They expire with their generations, unless [`Self::record_earlier_keys`] has covered them.
+    pub(in crate::state) fn add_earlier_keys(&mut self, keys: &[EarlierKeys], header: &Header) {
+        if let Some(span) = self.iter_earlier_spans(header).next() {
+            let key_count = keys.iter().map(|next| next.key_count).fold(0, u64::saturating_add);
+            span.key_count = span.key_count.saturating_add(key_count.saturating_sub(1));
+            return;
+        }
+        let mut earlier = KeySpans::default();
+        for &EarlierKeys { first_index, last_index, last_clock, key_count } in keys {
+            earlier.push_span(KeySpan {
+                key_count,
+                ..KeySpan::new((first_index, last_index), last_clock.min(header.clock))
+            });
+        }
+        self.keys.update_spans(|spans| _ = spans.splice(..0, earlier.0));
+    }
+
+    /// Starts the period of the keys from before the upgrade again. A retry that has ended as unknown will be repeated,
+    /// and would be saved once its key had expired.
+    pub(in crate::state) fn renew_earlier_keys(&mut self, header: &Header) {
+        self.iter_earlier_spans(header).for_each(|span| span.last_clock = header.clock);
     }
 
     /// Records the key that the entry at `index` has saved.
