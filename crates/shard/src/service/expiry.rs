@@ -144,6 +144,7 @@ impl Server<'_> {
     fn can_expire(&self, group: &Group) -> bool {
         !group.backlog.get_spans_after(0).is_empty()
             || group.get_former_member_count() > 0
+            || group.has_deferred_purge()
             || group.get_release_clock(&self.state.header).is_some()
     }
 
@@ -228,7 +229,7 @@ impl Server<'_> {
         let retry_millis = get_retry_millis(period_millis);
         let delays = expiry_clocks.chain(group.get_release_clock(header)).map(|due| due.checked_sub(header.clock));
         let delay_millis = delays.map(|delay| delay.unwrap_or(retry_millis)).min();
-        let has_notice = group.iter_recipients().any(is_owed_notice);
+        let has_notice = group.has_deferred_purge() || group.iter_recipients().any(is_owed_notice);
         if let Some(delay_millis) = is_archiving_unfinished.then_some(SHORT_DELAY_MILLIS).or(delay_millis) {
             let max_millis = if has_notice { cluster_millis / 4 } else { u64::MAX };
             self.schedule_review(name, delay_millis.min(max_millis), period_millis);
@@ -247,7 +248,9 @@ impl Server<'_> {
         let mut stalled_peers = list_peers(&|next| group.get_expiry_clock(next, header).is_some_and(is_past));
         let outdated_peers = list_peers(&|next| group.is_outdated(next, header));
         let unaware_peers = list_peers(&|next| !next.intervals.is_empty() && group.is_outdated(next, header));
-        let can_release = group.needs_trim() || group.get_release_clock(header).is_some_and(is_past);
+        let can_release = group.needs_trim()
+            || group.has_outdated_purge(header)
+            || group.get_release_clock(header).is_some_and(is_past);
         let max_age = Duration::from_millis(3 * get_retry_millis(group.get_shortest_period(header)));
         stalled_peers.retain(|&peer| self.confirm_stall(name, peer, max_age));
         if can_release || !stalled_peers.is_empty() || !outdated_peers.is_empty() {

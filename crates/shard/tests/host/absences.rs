@@ -392,3 +392,24 @@ fn gap_of_a_rejoined_member_stays_for_seven_periods_after_the_period_has_shrunk(
         assert_eq!((notice_count, harness.fetch_backlog(OFFLINE, "chat").0.intervals.len()), expected_counts);
     }
 }
+
+#[test]
+fn purge_leaves_many_former_members_archived_and_gives_each_its_gap_for_seven_periods() {
+    let mut harness = create_chat(1500, Some(5 * PERIOD));
+    harness.advance_time(4 * PERIOD);
+    let last_sequence = harness.send_text("chat", "x");
+    harness.call_group("chat", Operation::Delete).unwrap();
+    harness.advance_time(4 * PERIOD);
+    assert_eq!(harness.host.statistics().retained_messages, 1);
+    harness.disk.set_reads_deferred(true);
+    harness.call_group("chat", Operation::Purge).unwrap();
+    harness.restart_intact_host();
+    let statistics = harness.host.statistics();
+    assert_eq!((statistics.retained_messages, statistics.archived_recipients), (0, 1501));
+    harness.advance_time(27 * PERIOD / 4);
+    assert_eq!(harness.host.statistics().owed_notices, 0);
+    assert_eq!(fetch_gap(&mut harness), (last_sequence, vec![(last_sequence, last_sequence)]));
+    harness.advance_time(2 * PERIOD);
+    let statistics = harness.host.statistics();
+    assert_eq!((statistics.owed_notices, statistics.groups), (1501, 1));
+}

@@ -23,6 +23,12 @@ pub(super) fn is_admin(group: &Group, caller: PeerId, call: &Call) -> bool {
     call.is_operator || group.admins.contains(caller)
 }
 
+/// Returns the last sequence of the predecessors that a purge by `caller` must spare, or 0.
+pub(super) fn get_protected_sequence(group: &Group, caller: PeerId, call: &Call) -> Sequence {
+    let protected = group.get_predecessor().filter(|next| !call.is_operator && !next.admins.contains(caller));
+    protected.map_or(0, |next| next.last_sequence)
+}
+
 impl Server<'_> {
     /// The recipients that the call concerns must be in memory.
     pub(super) fn decide_call(&mut self, caller: PeerId, call: &Call, row: StoredRow) -> Decision {
@@ -168,9 +174,7 @@ impl Server<'_> {
             }
             Operation::Delete => (group.last_sequence, Effect::Delete),
             Operation::Purge => {
-                let protected =
-                    group.get_predecessor().filter(|next| !call.is_operator && !next.admins.contains(caller));
-                (group.last_sequence, Effect::Purge { kept_through: protected.map_or(0, |next| next.last_sequence) })
+                (group.last_sequence, Effect::Purge { kept_through: get_protected_sequence(group, caller, call) })
             }
             Operation::Update(ref update) => (0, Effect::Configure(group.get_settings().apply_update(update))),
             Operation::SetAdmin { peer, is_admin: becomes_admin } => {

@@ -1,22 +1,25 @@
 //! Holds a call while the disk is read for it, and the later calls of its peer to its group behind it.
 
 use super::ReceivedCall;
+use super::decisions::get_protected_sequence;
 use crate::service::Server;
 use crate::state::archive::Locator;
 use crate::state::call_history::CallStatus;
 use crate::state::entry::MAX_COUNTER;
-use crate::state::group::KeyOrigin;
+use crate::state::group::{Group, KeyOrigin};
 use crate::state::rows::{self, IndexedSend};
 use bytes::Bytes;
 use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
 use listcast_storage::{Read, ReadId, ReadResult};
-use listcast_wire::{PeerId, decode};
+use listcast_wire::{PeerId, Threshold, ThresholdKind, decode};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 
 /// Further calls that would wait are told to try again.
 const MAX_WAITING_BYTES: usize = 16 << 20;
 const CALL_BYTES: usize = 768;
+/// Beyond this many archived recipients, a purge leaves the former members there. That keeps a deleted group in memory.
+const MAX_PURGE_RESTORE_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 1024, 1);
 
 /// The calls with one key take effect in order.
 type QueueKey = (PeerId, GroupName);
@@ -142,7 +145,15 @@ impl Server<'_> {
                 std::slice::from_ref(peer.as_ref().unwrap_or(caller))
             }
             Operation::Delete | Operation::ListMembers { .. } => return state.list_archived(name, Sequence::MAX),
-            Operation::Purge => return state.list_all_archived(name),
+            Operation::Purge => {
+                let mut locators = state.list_all_archived(name);
+                let can_defer =
+                    |group: &Group| group.can_defer_purge() && get_protected_sequence(group, *caller, call) == 0;
+                if locators.len() > MAX_PURGE_RESTORE_COUNT.get() && state.groups.get(name).is_some_and(can_defer) {
+                    locators.retain(|locator| locator.is_member());
+                }
+                return locators;
+            }
             &Operation::GetReceipts { sequence, .. } => {
                 return Some(state.list_archived(name, sequence))
                     .filter(|all| all.len() <= MAX_GROUP_MEMBERS)

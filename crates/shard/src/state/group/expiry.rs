@@ -42,7 +42,7 @@ fn get_usual_hold_millis(header: &Header) -> u64 {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Hold {
     /// The index of the entry that started it.
-    id: u64,
+    pub id: u64,
     recipient_count: u64,
     pub after: Sequence,
     /// The last message of the former members.
@@ -261,6 +261,7 @@ impl Group {
             });
         }
         self.release_recent_messages(header);
+        self.forget_outdated_purges(header);
         if self.get_history_start().is_some() {
             self.release_history(self.backlog.find_last_before(header.clock.saturating_sub(self.get_history_delay())));
         } else {
@@ -386,6 +387,7 @@ impl Group {
         {
             recipient.iter_owed_ranges(0, Sequence::MAX).for_each(|range| held_ranges.remove_range(range));
         }
+        self.apply_deferred_purge(&mut recipient, hold_id, header);
         let last_missing = (recipient.iter_owed_ranges(0, self.last_sequence).rev())
             .find_map(|range| self.backlog.find_last_missing(range));
         recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);

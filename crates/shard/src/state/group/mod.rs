@@ -9,6 +9,7 @@ mod idleness;
 mod keys;
 mod messages;
 mod predecessor;
+mod purges;
 mod range_counts;
 mod recipient;
 #[cfg(test)]
@@ -84,6 +85,8 @@ struct Extras {
     /// `hold` also retains the messages after this one, for members whose dormancy a longer period has ended. Their rows
     /// do not name the hold, so neither its count nor `held_ranges` includes them.
     resumed_after: Option<Sequence>,
+    /// Oldest first.
+    deferred_purges: Vec<purges::DeferredPurge>,
 }
 
 /// What a group adds to its shard's totals.
@@ -376,6 +379,6 @@ impl Group {
 
     /// Returns whether the group is deleted, and only its last sequence is left to remember.
     pub(super) fn can_retire(&self) -> bool {
-        self.lifecycle != Lifecycle::Live && self.get_sizes() == Sizes::default()
+        self.lifecycle != Lifecycle::Live && self.get_sizes() == Sizes::default() && !self.has_deferred_purge()
     }
 }
