@@ -1,4 +1,4 @@
-# Bug 429: A purge with hundreds of thousands of archived former members ends as unknown (partly fixed)
+# Bug 429: A purge with hundreds of thousands of archived former members ends as unknown
 
 **Found by.** A model that attacked the fixes of full disks.
 
@@ -10,9 +10,12 @@
 
 **Cost.** One more entry at that review.
 
-**Still open.** The purge reads a row and logs a recipient per former member, and its profile is now flat. On a busy machine, 300,000 took 5 s and 600,000 took 8 s. With more than two runnable threads per core,
-600,000 took 16 to 18 s, so the first call still timed out. Their return to the archive then takes another 20 s or more, during which a nearly full disk refuses sends. A purge that answers at once would have to
-record its bounds for the archived recipients and apply them at each restore, which is the rule that bug 415 replaced.
+**Second fix.** The purge still read a row per former member, so 600,000 took 8 to 18 s, and their return to the archive filled a nearly full disk. Beyond 1,024 archived recipients, it now leaves the former members there.
+It ends their hold, and records its ID, its unexpired range and the clock (`crates/shard/src/state/group/purges.rs`). A restore then gives each its `purged` gap. The script that showed the bug now passes at the first call.
 
-**Test.** `restored_recipients_of_a_large_group_cause_a_trim_only_when_the_archive_retains_less` in crates/shard/src/state/tests.rs.
-tests/known_bugs/disks/purge_with_archived_members_times_out.py shows the rest.
+Unlike the rule before bug 415, this applies only if the purge spares nobody, so no purged message stays retained.
+
+**Its cost.** Such a deleted group stays in memory for seven periods. A purge that spares a predecessor's members still restores all recipients first, and may have to be repeated. The operator's purge spares nobody.
+
+**Test.** `restored_recipients_of_a_large_group_cause_a_trim_only_when_the_archive_retains_less` in crates/shard/src/state/tests.rs, and
+`purge_leaves_many_former_members_archived_and_gives_each_its_gap_for_seven_periods` in crates/shard/tests/host/absences.rs.

@@ -18,5 +18,8 @@ them stay until they expire. After the upgrade, a group whose hold is one range 
 **Test.** `archived_former_members_retain_only_what_they_are_owed`, `former_members_that_were_archived_before_the_upgrade_retain_only_what_they_are_owed` and
 `union_covers_the_remaining_ranges_and_is_exact_until_a_merge` in crates/shard.
 
-**What stays open.** Two limits of the idempotency keys that 11f5469 stored, until they expire. A deleted group that had left memory left only its last sequence, so its period cannot be known, and no fix is possible.
-The keys also count toward no group. Counting them takes a read of all rows of each shard, which was not built.
+**The idempotency keys of earlier releases** counted toward no group. After the upgrade, each primary now reads the rows of the keys, one group at a time, and logs their numbers
+(`crates/shard/src/service/earlier_keys.rs`). They are counted by generation, so they expire about when they would have. That costs one read per group, once, and one kind of entry.
+The test is `keys_from_before_the_upgrade_count_once_toward_their_group_until_they_expire` in crates/shard/tests/host/upgrades.rs.
+
+**What stays open.** A deleted group that had left memory under 11f5469 left only its last sequence, so the period of its keys cannot be known, and no fix is possible. Those keys are not counted either.

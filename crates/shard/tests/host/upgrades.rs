@@ -89,3 +89,46 @@ fn retry_of_a_send_from_before_the_upgrade_waits_for_a_write_quorum_of_complete_
     }
     assert_eq!(harness.call_group("chat", create_send("before")), Ok(Response::Sent { sequence: 1 }));
 }
+
+fn create_keyed_send(number: usize) -> Operation {
+    create_text_send("x", SendOptions { idempotency_key: Some(number.to_string()), ..SendOptions::default() })
+}
+
+#[test]
+fn keys_from_before_the_upgrade_count_once_toward_their_group_until_they_expire() {
+    let mut harness = Harness::new(PERIOD);
+    for (name, retention_ms) in [("chat", None), ("long", Some(3 * PERIOD.as_millis() as u64))] {
+        harness.create_group(name, &[], GroupSettings { retention_ms, ..GroupSettings::default() });
+    }
+    let mut send_keys = |name, numbers: std::ops::Range<usize>, delay| {
+        numbers.for_each(|number| _ = harness.call_group(name, create_keyed_send(number)).unwrap());
+        harness.advance_time(delay);
+    };
+    send_keys("chat", 0..5000, PERIOD * 3 / 4);
+    send_keys("chat", 5000..5010, SECOND);
+    send_keys("long", 0..20, SECOND);
+    repeat_upgrade(&mut harness);
+    for (delay, expected) in [(SECOND, [5010, 20]), (PERIOD * 3 / 4, [10, 20]), (PERIOD, [0, 20]), (2 * PERIOD, [0, 0])]
+    {
+        harness.advance_time(delay);
+        harness.restart_intact_host();
+        let groups = harness.list_groups(listcast_group::GroupOrder::Backlog);
+        let count_keys =
+            |name| groups.iter().find(|group| group.name.as_str() == name).unwrap().idempotency_key_bytes / 40;
+        assert_eq!(["chat", "long"].map(count_keys), expected);
+    }
+}
+
+#[test]
+fn retry_that_keeps_ending_as_unknown_is_never_saved_again() {
+    let mut harness = Harness::new(PERIOD);
+    harness.create_group("chat", &[], GroupSettings::default());
+    harness.call_group("chat", create_keyed_send(0)).unwrap();
+    repeat_upgrade(&mut harness);
+    for _ in 0..8 {
+        assert_eq!(harness.call_group("chat", create_keyed_send(0)), Err(ErrorCode::IdempotencyConflict));
+        harness.advance_time(PERIOD / 2);
+    }
+    harness.advance_time(PERIOD);
+    assert_eq!(harness.call_group("chat", create_keyed_send(0)), Ok(Response::Sent { sequence: 2 }));
+}
