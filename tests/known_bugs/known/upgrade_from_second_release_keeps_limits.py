@@ -1,5 +1,6 @@
-"""Release 11f5469 stored neither which messages its archived members are owed, nor the keys' number and period.
+"""Release 11f5469 did not store the period of a deleted group's keys.
 
+The script also checks what the upgrade does recover: the number of keys, and what archived members are owed.
 LISTCAST_PREVIOUS_BINARY is a build of 11f5469. `--control` writes the data with the current release.
 """
 
