@@ -75,7 +75,12 @@ impl Network {
             return false;
         }
         if let Message::ToMember(ToMember::Reply { result: Ok(response), .. }) = &mut message {
-            shorten_page(response, self.transport.get_queued_bytes(), || self.queued_frames.count_reply_bytes());
+            shorten_page(
+                response,
+                self.transport.get_queued_bytes(),
+                || self.queued_frames.count_reply_bytes(),
+                |duration| self.transport.estimate_spare_bytes(context.now, to, Lane::Bulk, duration),
+            );
         }
         if !lane.is_reliable() || !QueuedFrames::is_repeatable(&message) {
             return self.send_message(context.now, directory, destination, lane, &message);
@@ -192,7 +197,7 @@ fn is_listed(directory: &Directory, endpoint: Endpoint) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_directory::{ClusterSettings, NetworkConditions, testing::create_admission};
+    use listcast_directory::{Change, ClusterSettings, NetworkConditions, testing::create_admission};
     use listcast_group::credit::Credit;
     use listcast_group::delivery::{FetchAnswer, GroupStatus, MessageBatch};
     use listcast_group::protocol::{self, Call};
@@ -331,6 +336,63 @@ mod tests {
             }
             assert_eq!(lengths[..16], [256; 16]);
         });
+    }
+
+    #[test]
+    fn page_is_shortened_to_what_the_link_of_its_reader_has_recently_carried() {
+        let lengths = [1, 300].map(|round_trip_ms: u64| {
+            let mut directory = Directory::new([1; 16], ClusterSettings::default());
+            let [primary, mut reader] = [0, 1].map(|index: u8| {
+                let secret = ClusterSecret::from_bytes(b"secret");
+                let mut transport = Transport::new(Identity::from_seed([index; 32]), secret, [index; 32]);
+                let mut admission = create_admission(index.into(), "main", index.into());
+                if let Change::Admit { exchange_key, .. } = &mut admission {
+                    *exchange_key = transport.exchange_key();
+                }
+                directory.apply_changes(vec![admission]).unwrap();
+                transport.set_local_endpoint(directory.get_live_endpoint(PeerIndex(index.into())).unwrap());
+                transport
+            });
+            let [local, remote] = [0, 1].map(|index| directory.get_live_endpoint(PeerIndex(index)).unwrap());
+            let (address, local_id) = ("192.0.2.1:1".parse().unwrap(), primary.peer_id());
+            let mut context = Context {
+                now: Time(0),
+                directory: &directory,
+                local,
+                local_id,
+                network: &NetworkConditions::UNMEASURED,
+            };
+            let transfer_datagrams = |now, sender: &mut Transport, receiver: &mut Transport| {
+                let mut buffer = Vec::new();
+                while let Some(transmit) = sender.poll_transmit(now, Some(&directory), &mut buffer) {
+                    for datagram in std::mem::take(&mut buffer).chunks_mut(transmit.segment_size.unwrap_or(usize::MAX))
+                    {
+                        receiver.handle_datagram(now, Some(&directory), address, datagram);
+                    }
+                }
+            };
+            let mut network = Network::new(primary, address);
+            // The reader acknowledges one window per round trip.
+            let backlog = Bytes::from(vec![0; 300 << 10]);
+            network
+                .transport
+                .send_frame(context.now, Some(&directory), Destination::Admitted(remote), Lane::Bulk, backlog)
+                .unwrap();
+            while network.transport.get_queued_bytes() > 0 {
+                transfer_datagrams(context.now, &mut network.transport, &mut reader);
+                context.now = Time(context.now.0 + round_trip_ms * 1000);
+                reader.handle_timeout(context.now, Some(&directory));
+                transfer_datagrams(context.now, &mut reader, &mut network.transport);
+            }
+            let message =
+                MessageInfo { sequence: 1, sender: local_id, key: None, payload: Bytes::from_static(&[0; 4096]) };
+            let page = MessagePage { messages: vec![message; 256], first_available_sequence: 1, next_after: None };
+            let result = Ok(Response::Messages(page.into()));
+            let reply = ToMember::Reply { counter: 1, result, fan_out: None, credit: Credit::INITIAL };
+            assert!(network.send_to_endpoint(&context, remote, Lane::Bulk, Message::ToMember(reply)));
+            network.transport.get_queued_bytes() / 4096
+        });
+        assert!(matches!(lengths, [(256..), 32..192]), "{lengths:?}");
     }
 
     #[test]

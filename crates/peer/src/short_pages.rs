@@ -2,20 +2,31 @@
 //! transport refused would be repeated only seconds later, and find the room taken by the readers that were served.
 
 use listcast_group::{MAX_PAGE_BYTES, MessageInfo, Response};
+use std::time::Duration;
 
 /// Pages have their full size while the queued replies are below the first total, and one message from the second on.
 const FULL_PAGE_LIMIT: usize = 16 << 20;
 const TOTAL_LIMIT: usize = 42 << 20;
+/// A page arrives within the default timeout even if further readers reduce the rate of its link to a fifth.
+const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(2);
 
 /// Ends `response` early, if it is a page that exceeds its share. `queued_bytes` is the size of all queued frames. Only the
 /// replies among them count, so that the backlogs of slow members do not change the pages of others.
-pub(crate) fn shorten_page(response: &mut Response, queued_bytes: usize, count_reply_bytes: impl FnOnce() -> usize) {
-    if queued_bytes <= FULL_PAGE_LIMIT || !matches!(response, Response::Messages(_) | Response::State(_)) {
+/// `estimate_spare_bytes` returns what the reader's link can still carry in a given time, if that is known.
+pub(crate) fn shorten_page(
+    response: &mut Response,
+    queued_bytes: usize,
+    count_reply_bytes: impl FnOnce() -> usize,
+    estimate_spare_bytes: impl FnOnce(Duration) -> Option<usize>,
+) {
+    if !matches!(response, Response::Messages(_) | Response::State(_)) {
         return;
     }
-    let room = TOTAL_LIMIT.saturating_sub(count_reply_bytes()) as f32 / (TOTAL_LIMIT - FULL_PAGE_LIMIT) as f32;
+    let reply_bytes = if queued_bytes <= FULL_PAGE_LIMIT { 0 } else { count_reply_bytes() };
+    let room = TOTAL_LIMIT.saturating_sub(reply_bytes) as f32 / (TOTAL_LIMIT - FULL_PAGE_LIMIT) as f32;
     // With the square, hundreds of readers get a page before the room is gone.
-    let max_bytes = (MAX_PAGE_BYTES as f32 * room * room) as usize;
+    let share_bytes = (MAX_PAGE_BYTES as f32 * room * room) as usize;
+    let max_bytes = share_bytes.min(estimate_spare_bytes(MAX_TRANSFER_DURATION).unwrap_or(usize::MAX));
     match response {
         Response::Messages(page) => {
             if let Some(last) = truncate_messages(&mut page.messages, max_bytes) {
