@@ -15,8 +15,11 @@ while the credit lets 400 kB wait in the transport, where a call can no longer b
 | A congestion window that tolerates no loss | 0 and 14 unknown |
 | A sender keeps only one second of a shard's answers in flight | 13, 12 and 4 unknown. It removes them in a model of a steadily slow link, but a link that slows down later still catches the calls that had waited |
 | A window of at least 4 KiB that grows by at most an eighth per round trip | Loss falls to 12% in a model, and the longest delay from 6.6 to 5.7 s. On real processes, 0, 0 and 1 unknown |
-| One retransmission per timeout for all probe replies, and a stall counts as late only up to the echoed round trip unless the ack reports a duplicate | The timeout's p99 fell from 334 to 155 ms, and no send was unknown in four runs, three of them limited by the processors. Not merged: no deterministic test failed without it |
+| One retransmission per timeout for all probe replies, and a stall counts as late only up to the echoed round trip unless the ack reports a duplicate | The timeout's p99 fell from 334 to 155 ms, and no send was unknown in four runs, three of them limited by the processors. Merged |
 
-**Lead.** The last row. Several probe replies each cause a retransmission, and the ack of the first then looks late. It was not measured whether the probes that replace a retransmission make that more frequent.
+The last row has two tests at the end of `crates/transport/tests/transport/failures.rs`, but it does not remove the bug. In eight runs side by side on an overloaded machine,
+three had unknown sends without it (3, 1 and 1), and two with it (4 and 22).
+
+**Lead.** Withdraw a call from the transport's queue when its timeout is near and none of it has been transmitted, and refuse it.
 
 **Test.** Entry 818 of tests/known_bugs/scripts.toml, which is expected to fail. It passes if the processors, not the link, limit the rate.

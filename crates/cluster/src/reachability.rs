@@ -65,6 +65,11 @@ impl Reachability {
         self.retry.attempt_count() > 1
     }
 
+    /// Returns whether the running check has had several attempts without finding a quorum.
+    pub fn may_be_isolated(&self) -> bool {
+        self.retry.attempt_count() >= ISOLATION_ATTEMPT_COUNT
+    }
+
     pub fn start_check(&mut self, now: Time) {
         if self.retry.deadline().is_none() && now >= self.next_check_time {
             self.retry = Retry::new(now);

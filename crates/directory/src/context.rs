@@ -37,6 +37,8 @@ pub struct NetworkConditions {
     pub is_isolated: bool,
     /// Whether no other peer answers either, so that its own shards have no backups.
     pub is_alone: bool,
+    /// Whether a running check has found no quorum for about a second, so that a new write would probably end as unknown.
+    pub may_be_isolated: bool,
     /// How much later than usual live neighbors have recently answered. Distance does not raise it.
     pub queueing_delay: Duration,
     /// Packets have been lost recently, here or at a neighbor, if the current time is before this one.
@@ -49,6 +51,7 @@ impl NetworkConditions {
     pub const UNMEASURED: Self = Self {
         is_isolated: false,
         is_alone: false,
+        may_be_isolated: false,
         queueing_delay: Duration::ZERO,
         lossy_until: Time(0),
         site_round_trips: [RoundTripEstimator::INITIAL; SITE_ESTIMATE_COUNT],

@@ -26,6 +26,8 @@ const MAX_EARLY_CALL_BYTES: usize = 2 << 20;
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a commit shows a quorum. Ring neighbors ask at least every 9 s.
 const QUORUM_LIFETIME: Duration = Duration::from_secs(15);
+/// If the commit of a check takes longer, the host tries all its shards, and reports no quorum after twice this time.
+const QUORUM_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The role in which a [`ShardHost`] has recently received messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +105,7 @@ pub struct ShardHost {
     /// Until when the last commit shows a quorum, and from when a further one is needed.
     quorum_until: Time,
     quorum_check_time: Time,
+    is_quorum_check_pending: bool,
 }
 
 fn get_first_hash(shard: ShardId) -> u64 {
@@ -133,6 +136,7 @@ impl ShardHost {
             next_reclaim_time: Time::default(),
             quorum_until: Time::default(),
             quorum_check_time: Time::default(),
+            is_quorum_check_pending: false,
         })
     }
 
@@ -228,6 +232,7 @@ impl ShardHost {
                 }
                 Event::Committed(shard, index) => {
                     self.quorum_until = context.now + QUORUM_LIFETIME;
+                    self.is_quorum_check_pending = false;
                     self.quorum_check_time = context.now + QUORUM_CHECK_INTERVAL;
                     if let Some(service) = self.services.get_mut(&get_first_hash(shard)) {
                         service.handle_commit(context.now, &mut self.environment, index);
@@ -332,14 +337,18 @@ impl ShardHost {
         if context.now < self.quorum_check_time {
             return false;
         }
-        self.quorum_check_time = context.now + QUORUM_CHECK_INTERVAL;
+        let is_repeat = std::mem::replace(&mut self.is_quorum_check_pending, true);
+        self.quorum_check_time = context.now + if is_repeat { QUORUM_CHECK_INTERVAL } else { QUORUM_COMMIT_TIMEOUT };
+        self.quorum_until = self.quorum_until.min(context.now + 2 * QUORUM_COMMIT_TIMEOUT);
         // A shard that has not committed its last entries needs no further one.
         for hash in self.services.keys().copied().collect::<Vec<_>>() {
             if let Some(mut server) = self.open_server(context, hash)
                 && server.log.get_commit_index() == server.log.get_last_index()
             {
                 server.confirm_quorum();
-                break;
+                if !is_repeat {
+                    break;
+                }
             }
         }
         !self.services.is_empty()

@@ -107,6 +107,7 @@ impl Cluster {
         self.reachability.flush(now, directory, local, &mut self.outbox);
         self.network.is_isolated = self.reachability.is_isolated();
         self.network.is_alone = self.reachability.is_alone();
+        self.network.may_be_isolated = self.reachability.may_be_isolated();
         // Nobody answers a removed process, and only its request makes the leader say so.
         self.reporter.is_unreachable = self.network.is_isolated && directory.find_index(&self.peer_id).is_some();
         requests.extend(self.reporter.poll_request(now, directory, local, &mut self.outbox.random));

@@ -248,9 +248,10 @@ impl Cluster {
 
     /// Takes over the round trips and the queueing delay that the transport has measured.
     pub fn set_measurements(&mut self, measured: &NetworkConditions) {
-        let NetworkConditions { is_isolated, is_alone, .. } = self.network;
+        let NetworkConditions { is_isolated, is_alone, may_be_isolated, .. } = self.network;
         self.network = *measured;
         (self.network.is_isolated, self.network.is_alone) = (is_isolated, is_alone);
+        self.network.may_be_isolated = may_be_isolated;
     }
 
     /// Delays the readiness of a newly admitted process until a peer has reached its advertised address, unless that is the

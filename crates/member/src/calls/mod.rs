@@ -151,6 +151,9 @@ impl Calls {
             is_repeated: false,
             fork_version,
         };
+        if context.network.may_be_isolated && call.is_new_write() {
+            window.silence.get_or_insert_with(|| Silence::new(context.now));
+        }
         let is_held = call.is_held(context.now, window.silence.as_ref());
         self.pending.insert(self.last_counter, call);
         let queue = self

@@ -17,7 +17,8 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// From this attempt on, probes are reliable, so that the transport finds a detour or reports a dead primary.
 const FIRST_RELIABLE_ATTEMPT: u32 = 3;
 
-/// Exists from a transmission to a shard until that shard's next answer, also while no call is pending.
+/// Exists from a transmission to a shard, or a write of a peer that may be isolated,
+/// until that shard's next answer, also while no call is pending.
 pub(super) struct Silence {
     /// From this time on, new calls are held.
     start_time: Time,
@@ -35,7 +36,7 @@ impl Silence {
 
 impl PendingCall {
     /// Returns whether a transmission changes the outcome of a timeout from `refused` to `unknown`.
-    fn is_new_write(&self) -> bool {
+    pub(super) fn is_new_write(&self) -> bool {
         !self.request.operation.is_read() && self.request.session.is_none_or(|tag| !tag.is_retry)
     }
 

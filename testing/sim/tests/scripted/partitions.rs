@@ -314,3 +314,27 @@ fn sender_reaches_a_primary_behind_one_backup_to_which_it_has_no_link() -> TestR
     }
     Ok(())
 }
+
+#[test]
+fn first_send_of_an_idle_minority_is_refused_before_its_peers_count_as_isolated() -> TestResult {
+    for minority_indexes in [0..2, 3..5] {
+        let mut simulation = start_cluster(1, 10, |configuration| configuration.settings.initial_shard_count = 16)?;
+        simulation.advance_time(SECOND * 20)?;
+        save_message(&mut simulation)?;
+        let minority = [&list_replicas(&simulation)[minority_indexes], &Vec::from_iter(SENDER..SENDER + 10)].concat();
+        simulation.apply_fault(Fault::AddPartition(create_partition(minority.clone(), SENDER + 10)))?;
+        simulation.advance_time(SECOND * 10)?;
+        let calls = Vec::from_iter(minority.iter().map(|&peer| {
+            let send = simulation.create_send(peer, 100, false);
+            simulation.start_call(peer, GROUP, send, SECOND).unwrap()
+        }));
+        simulation.advance_time(SECOND * 2)?;
+        for call in calls.into_iter().map(|index| &simulation.get_history().calls[index]) {
+            assert!(matches!(call.get_result(), CallResult::Refused(_)), "peer {}: {:?}", call.peer, call.get_result());
+        }
+        simulation.heal_faults()?;
+        save_message(&mut simulation)?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
