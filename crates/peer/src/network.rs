@@ -345,7 +345,7 @@ mod tests {
             let [primary, mut reader] = [0, 1].map(|index: u8| {
                 let secret = ClusterSecret::from_bytes(b"secret");
                 let mut transport = Transport::new(Identity::from_seed([index; 32]), secret, [index; 32]);
-                let mut admission = create_admission(index.into(), "main", index.into());
+                let mut admission = create_admission(index, "main", index);
                 if let Change::Admit { exchange_key, .. } = &mut admission {
                     *exchange_key = transport.exchange_key();
                 }
