@@ -26,12 +26,19 @@ pub(crate) struct ClientPresence {
 }
 
 struct OutputState {
-    /// The time of the handshake or of the last response, which the next request follows. `None` if it is unknown.
+    /// The time of the handshake or of the last response, or `None` from a gap until the next probe: the request
+    /// that follows a retransmitted one may be as old.
     write_time: Option<Instant>,
     /// Whether the server may be in the middle of a response.
     is_unflushed: bool,
     /// How much of [`RESPONSE_PREFIX`] has been written ahead of the server.
     early_byte_count: usize,
+}
+
+impl OutputState {
+    fn is_recent(&self) -> bool {
+        self.write_time.is_some_and(|time| time.elapsed() < MAX_INPUT_GAP)
+    }
 }
 
 impl ClientPresence {
@@ -46,14 +53,17 @@ impl ClientPresence {
 
     /// Returns once [`Self::is_gone`] shows a close that has preceded this call.
     pub async fn refresh_state(&self) {
-        let is_recent = self.lock_output().write_time.is_some_and(|time| time.elapsed() < MAX_INPUT_GAP);
+        let is_recent = self.lock_output().is_recent();
         if is_recent || count_unacknowledged_bytes(&self.socket).is_none() {
             return;
         }
         let start_time = Instant::now();
-        while !(self.is_gone() || (self.write_prefix() && count_unacknowledged_bytes(&self.socket) == Some(0))) {
+        while !(self.is_gone()
+            || (self.write_prefix() && count_unacknowledged_bytes(&self.socket).is_none_or(|count| count == 0)))
+        {
             sleep(MIN_POLL_INTERVAL.max(start_time.elapsed() / 8)).await;
         }
+        self.lock_output().write_time = Some(Instant::now());
     }
 
     /// Returns whether all of [`RESPONSE_PREFIX`] is written.
@@ -101,7 +111,7 @@ impl AsyncWrite for ProbedSocket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let mut output = self.presence.lock_output();
-        (output.write_time, output.is_unflushed) = (Some(Instant::now()), true);
+        (output.write_time, output.is_unflushed) = (output.is_recent().then(Instant::now), true);
         let omitted_count = output.early_byte_count.min(slices.iter().map(|slice| slice.len()).sum());
         output.early_byte_count -= omitted_count;
         drop(output);

@@ -165,12 +165,15 @@ impl<S: Stream> Dispatcher<S> {
         while let Some(id) = self.output_queue.pop() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.is_queued_for_output = false;
-            let was_output_full = connection.is_output_full();
+            let (was_output_full, output_offset) = (connection.is_output_full(), connection.written_byte_count);
             if connection.write_stream(now) && connection.is_queued_for_input {
                 self.resume_time = Some(now);
                 if was_output_full {
                     connection.input_time = now;
                 }
+            }
+            if connection.written_byte_count > output_offset {
+                connection.presence.record_write(&self.requests.changes, output_offset);
             }
             if !connection.is_finished() {
                 self.update_usage(now, id);

@@ -74,8 +74,8 @@ pub trait Stream {
     fn is_dead(&mut self) -> bool;
     /// Returns whether written bytes are unacknowledged, and the other end's machine has sent nothing for `duration`.
     fn is_silent(&mut self, duration: Duration) -> bool;
-    /// Returns how many of the written bytes the other end's machine has yet to acknowledge. The default suits a stream
-    /// that loses nothing, so that its end is visible as soon as the client has closed it.
+    /// Returns how many of the written bytes the other end's machine has yet to acknowledge, or `None` if the input cannot
+    /// be a closed socket's retransmission. The default suits a stream that loses nothing.
     fn count_unacknowledged_bytes(&self) -> Option<u64> {
         None
     }

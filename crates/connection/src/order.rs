@@ -43,6 +43,8 @@ pub(crate) struct PresenceCheck {
     /// Whether the input has had a gap since the client was found present.
     has_input_gap: bool,
     round_trip: Option<RoundTrip>,
+    /// The last ordinary write, which is as good as a probe: the number of the last change before it, and its offset.
+    last_write: (u64, u64),
 }
 
 /// The wait for the acknowledgment of a probe.
@@ -65,6 +67,10 @@ impl PresenceCheck {
             // The acknowledgment for a command that no longer waits may be older than this input.
             self.round_trip.take_if(|round_trip| round_trip.poll_time < now);
         }
+    }
+
+    pub fn record_write(&mut self, changes: &ChangeLog, output_offset: u64) {
+        self.last_write = (changes.change_count, output_offset);
     }
 
     /// Returns when to look for the acknowledgment again, if a command has waited for it at `now`.
@@ -100,6 +106,7 @@ impl ChangeLog {
         if !is_contended && connection.presence.was_present {
             return Presence::Present;
         }
+        let is_contended = is_contended && !connection.has_acknowledged_write_after(number);
         let presence = connection.probe_client(now, is_contended);
         if is_contended && matches!(presence, Presence::Present) {
             connection.presence.change_number = self.change_count;
@@ -128,6 +135,13 @@ impl<S: Stream> Connection<S> {
         (self.presence.probe_time, self.presence.round_trip, self.presence.was_present) = (None, None, true);
         self.presence.has_input_gap &= !is_contended;
         Presence::Present
+    }
+
+    fn has_acknowledged_write_after(&self, change_number: u64) -> bool {
+        let (last_number, offset) = self.presence.last_write;
+        self.presence.has_input_gap
+            && change_number <= last_number
+            && self.stream.count_unacknowledged_bytes().is_some_and(|count| self.written_byte_count > offset + count)
     }
 
     /// Returns whether the client's machine has acknowledged a byte that was written after the first call.

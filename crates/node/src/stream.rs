@@ -106,7 +106,7 @@ impl Stream for SocketStream {
     /// Keepalives cover only an idle connection, and `TCP_USER_TIMEOUT` would also end that of a slow reader, whose
     /// machine answers each window probe.
     fn is_dead(&mut self) -> bool {
-        let is_unacknowledged = read_tcp_info(&self.registration.socket).is_some_and(|info| {
+        let is_unacknowledged = read_tcp_info(&self.registration.socket).is_some_and(|(info, _)| {
             let has_unanswered_data = info.tcpi_unacked > 0 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv;
             (has_unanswered_data || info.tcpi_probes > 1)
                 && info.tcpi_last_ack_recv >= ACKNOWLEDGMENT_TIMEOUT_MILLISECONDS
@@ -115,7 +115,7 @@ impl Stream for SocketStream {
     }
 
     fn is_silent(&mut self, duration: Duration) -> bool {
-        read_tcp_info(&self.registration.socket).is_some_and(|info| {
+        read_tcp_info(&self.registration.socket).is_some_and(|(info, _)| {
             let silent_milliseconds = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
             info.tcpi_unacked > 0 && Duration::from_millis(silent_milliseconds.into()) > duration
         })
@@ -151,31 +151,42 @@ pub fn poll_socket_state(socket: impl AsFd) -> StreamState {
     }
 }
 
-/// Returns how many written bytes the other end's machine has yet to acknowledge, or `None` for a Unix socket.
+/// Returns how many written bytes the other end's machine has yet to acknowledge, or `None` if the input cannot be a closed
+/// socket's retransmission. That holds for a Unix socket, and for a full receive window: a closed socket has no unread bytes.
 #[allow(unsafe_code, reason = "rustix has no wrapper for this ioctl")]
 pub fn count_unacknowledged_bytes(socket: &OwnedFd) -> Option<u64> {
-    read_tcp_info(socket)?;
+    let (info, send_window) = read_tcp_info(socket)?;
     let mut byte_count: libc::c_int = 0;
     // SAFETY: The ioctl writes one `int`, to a variable that outlives the call.
     let status = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
-    (status == 0).then_some(byte_count.unsigned_abs().into())
+    let is_window_full = info.tcpi_unacked == 0 && send_window < info.tcpi_snd_mss.min(byte_count.unsigned_abs());
+    (status == 0 && !is_window_full).then_some(byte_count.unsigned_abs().into())
 }
 
 /// Returns whether the client of a socket that has just been accepted may have connected more than [`MAX_INPUT_GAP`] ago.
 pub fn had_slow_handshake(socket: &OwnedFd) -> bool {
-    read_tcp_info(socket).is_some_and(|info| {
+    read_tcp_info(socket).is_some_and(|(info, _)| {
         let age = Duration::from_micros(info.tcpi_rtt.into()) + Duration::from_millis(info.tcpi_last_data_sent.into());
         info.tcpi_total_retrans > 0 || age >= MAX_INPUT_GAP
     })
 }
 
-/// Returns `None` for a Unix socket.
+/// The kernel's `tcp_info` up to `tcpi_snd_wnd`, which not every C library declares.
+#[repr(C)]
+union TcpInfoBuffer {
+    base: libc::tcp_info,
+    words: [u32; SEND_WINDOW_INDEX + 1],
+}
+
+const SEND_WINDOW_INDEX: usize = 57;
+
+/// Returns the state and the other end's receive window, or `None` for a Unix socket.
 #[allow(unsafe_code, reason = "neither the standard library nor rustix reads TCP_INFO")]
-fn read_tcp_info(socket: &OwnedFd) -> Option<libc::tcp_info> {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` has only integer fields, and the kernel writes at most `length` bytes to it.
+fn read_tcp_info(socket: &OwnedFd) -> Option<(libc::tcp_info, u32)> {
+    let mut length = size_of::<TcpInfoBuffer>() as libc::socklen_t;
+    // SAFETY: The buffer has only integer fields, and the kernel writes at most `length` bytes to it.
     unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
+        let mut info: TcpInfoBuffer = std::mem::zeroed();
         let status = libc::getsockopt(
             socket.as_raw_fd(),
             libc::IPPROTO_TCP,
@@ -183,6 +194,30 @@ fn read_tcp_info(socket: &OwnedFd) -> Option<libc::tcp_info> {
             (&raw mut info).cast(),
             &mut length,
         );
-        (status == 0).then_some(info)
+        (status == 0).then_some((info.base, info.words[SEND_WINDOW_INDEX]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::time::Instant;
+
+    #[test]
+    fn client_whose_receive_window_is_full_needs_no_probe() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut server = listener.accept().unwrap().0;
+        let socket = OwnedFd::from(server.try_clone().unwrap());
+        assert_eq!(count_unacknowledged_bytes(&socket), Some(0));
+        server.set_nonblocking(true).unwrap();
+        while server.write(&[0; 1 << 16]).is_ok() {}
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while count_unacknowledged_bytes(&socket).is_some() {
+            assert!(Instant::now() < deadline, "the full window was not detected");
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }

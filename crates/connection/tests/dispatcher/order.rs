@@ -122,3 +122,16 @@ fn retransmitted_subscribe_takes_over_only_if_its_socket_is_open() {
         assert_eq!(successor.take_fields("error", "code"), expected_codes);
     }
 }
+
+#[test]
+fn client_that_has_acknowledged_an_answer_since_the_last_change_gets_no_probe() {
+    let mut node = Node::start();
+    let client = node.connect();
+    node.create_group("room", 0);
+    node.call(&client, json!({"op": "clock"}));
+    node.run_for(SECOND);
+    client.socket.borrow_mut().unacknowledged_byte_count = Some(0);
+    client.write_command(create_send("room"));
+    node.run_for(SECOND);
+    assert_eq!((client.take_frames().len(), get_last_sequence(&mut node)), (1, 1));
+}
