@@ -74,6 +74,7 @@ impl<S: Stream> Dispatcher<S> {
         match command {
             Command::Ack { group, sequence, event_id } => {
                 connection.has_unflushed_acks = true;
+                connection.refused_acks.observe_ack(&group, sequence, event_id);
                 self.subscribers.observe_ack(peer, &group, sequence, event_id);
                 peer.record_ack(now, id, &group, sequence, event_id);
                 return Ok(Progress::Applied);
@@ -142,7 +143,9 @@ impl<S: Stream> Dispatcher<S> {
                     self.check_time = Some(now);
                 }
             }
-            Command::FlushAcks { .. } if mem::take(&mut connection.has_lost_acks) => {
+            Command::FlushAcks { .. }
+                if mem::take(&mut connection.has_lost_acks) | connection.refused_acks.take_refusals() =>
+            {
                 return Err(create_lost_acks_error());
             }
             Command::Session => {
@@ -274,6 +277,9 @@ impl<S: Stream> Dispatcher<S> {
         match command {
             Command::Request(request) | Command::RequestWithDeadline { request, .. } => {
                 self.subscribers.observe_request(peer, &request);
+                self.connections
+                    .entry(connection_id)
+                    .and_modify(|next| next.refused_acks.observe_request(token, &request));
                 peer.submit_request(now, token, Request { is_operator, ..request });
             }
             Command::FlushAcks { timeout } => peer.flush_acks(now, token, timeout),

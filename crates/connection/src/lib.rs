@@ -21,6 +21,7 @@ mod dispatcher;
 mod handover;
 mod order;
 mod reader;
+mod refused_acks;
 mod requests;
 mod reservations;
 mod sharing;

@@ -1,6 +1,7 @@
 //! The one table of commands in flight, and the return of their results.
 
 use crate::order::ChangeLog;
+use crate::refused_acks::RefusedAcks;
 use crate::window::Target;
 use crate::writer::CommandId;
 use crate::{Callback, ClientProbe, CommandResult, ConnectionId, Dispatcher, RequestObserver, Stream};
@@ -48,6 +49,7 @@ pub(crate) struct Requests {
     pub queries: VecDeque<(u64, Command)>,
     observer: Option<RequestObserver>,
     local_ack_error: Option<OperationError>,
+    local_refused_acks: RefusedAcks,
     pub changes: ChangeLog,
     /// The number of unanswered requests for the summary of each group, by its hash.
     pub show_counts: FxHashMap<u64, usize>,
@@ -75,12 +77,18 @@ impl Requests {
 impl<S: Stream> Dispatcher<S> {
     /// Starts an embedded application's request.
     pub fn submit_locally(&mut self, peer: &mut Peer, now: Time, request: Request, callback: Callback) {
+        let token = self.requests.add_caller(Caller::Local(callback));
+        self.requests.local_refused_acks.observe_request(token, &request);
+        self.start_local_request(peer, now, token, request);
+    }
+
+    fn start_local_request(&mut self, peer: &mut Peer, now: Time, token: u64, request: Request) {
         self.subscribers.observe_request(peer, &request);
         // A new connection checks its client anyway.
         if !self.connections.is_empty() && is_change(&request) {
             self.requests.changes.record_change(LOCAL_ID, &request.group);
         }
-        peer.submit_request(now, self.requests.add_caller(Caller::Local(callback)), request);
+        peer.submit_request(now, token, request);
     }
 
     /// Starts the request of an HTTP client. A change is refused if that has gone, because it may have sent a later one
@@ -97,9 +105,10 @@ impl<S: Stream> Dispatcher<S> {
             return callback(Err(reject_request(&request, create_client_gone_error())));
         }
         let is_wait = is_wait(&request);
-        self.submit_locally(peer, now, request, callback);
+        let token = self.requests.add_caller(Caller::Local(callback));
+        self.start_local_request(peer, now, token, request);
         if is_wait {
-            self.requests.probed_waits.insert(self.requests.last_token, is_client_gone);
+            self.requests.probed_waits.insert(token, is_client_gone);
             self.requests.wait_check_time.get_or_insert(now + WAIT_CHECK_INTERVAL);
         }
     }
@@ -120,7 +129,7 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Returns whether an embedded application's ack was refused or lost, and no flush has reported that.
     pub fn has_unreported_ack_error(&self) -> bool {
-        self.requests.local_ack_error.is_some()
+        self.requests.local_ack_error.is_some() || self.requests.local_refused_acks.has_refusal()
     }
 
     /// Makes the next flush of the embedded application and of each connection fail.
@@ -132,11 +141,15 @@ impl<S: Stream> Dispatcher<S> {
     /// Applies an embedded application's ack. If it is refused, the next [`Self::flush_acks_locally`] fails.
     pub fn ack_locally(&mut self, peer: &mut Peer, now: Time, group: &GroupName, sequence: Sequence, event_id: u64) {
         self.subscribers.observe_ack(peer, group, sequence, event_id);
+        self.requests.local_refused_acks.observe_ack(group, sequence, event_id);
         peer.record_ack(now, LOCAL_ID, group, sequence, event_id);
     }
 
     /// Calls `callback` once every earlier ack is replicated, or with an error.
     pub fn flush_acks_locally(&mut self, peer: &mut Peer, now: Time, timeout: Duration, callback: Callback) {
+        if self.requests.local_refused_acks.take_refusals() {
+            return callback(Err(create_lost_acks_error()));
+        }
         peer.flush_acks(now, self.requests.add_caller(Caller::Local(callback)), timeout);
     }
 
@@ -153,9 +166,15 @@ impl<S: Stream> Dispatcher<S> {
     /// Answers the command that has `token`.
     pub fn complete_command(&mut self, now: Time, token: u64, result: CommandResult) {
         match self.requests.callers.remove(&token) {
-            Some(Caller::Local(callback)) => callback(result),
+            Some(Caller::Local(callback)) => {
+                self.requests.local_refused_acks.observe_result(token, &result);
+                callback(result);
+            }
             Some(Caller::Connection(call)) => self.finish_call(now, token, call, Some(result)),
             Some(Caller::Close(id)) => match (self.modify_connection(id), result) {
+                (Some(connection), Ok(_)) if connection.refused_acks.has_refusal() => {
+                    connection.begin_close(now, CloseCode::Error, "acks may be unsaved: an ack with an ID was refused");
+                }
                 (Some(connection), Ok(_)) => connection.begin_close(now, CloseCode::Normal, ""),
                 (Some(connection), Err(error)) => {
                     connection.begin_close(now, CloseCode::Error, &format!("acks may be unsaved: {error}"));
@@ -202,6 +221,7 @@ impl<S: Stream> Dispatcher<S> {
             None | Some(Err(OperationError { code: Unavailable | Overloaded | PayloadTooLarge | InvalidRequest, .. }))
         );
         let Some(connection) = self.modify_connection(call.connection_id) else { return };
+        result.iter().for_each(|result| connection.refused_acks.observe_result(token, result));
         match result {
             Some(result) => connection.writer.push_answer(call.command_id, result),
             None => connection.is_interrupted = true,
@@ -280,7 +300,10 @@ pub(crate) fn is_wait(request: &Request) -> bool {
 }
 
 pub(crate) fn create_lost_acks_error() -> OperationError {
-    OperationError::unknown(ErrorCode::Unavailable, "the node stopped or restarted before earlier acks were replicated")
+    OperationError::unknown(
+        ErrorCode::Unavailable,
+        "an ack was refused, or the node stopped or restarted before earlier acks were replicated",
+    )
 }
 
 fn create_client_gone_error() -> OperationError {

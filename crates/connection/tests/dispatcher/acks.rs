@@ -178,3 +178,21 @@ fn cursor_of_a_deleted_group_is_confirmed() {
     node.run_for(120 * SECOND);
     assert_eq!(node.subscribe(json!({"cursors": {"room": 3}})).take_fields("left_confirmed", "group"), ["room"]);
 }
+
+#[test]
+fn flush_fails_after_a_refused_ack_with_an_id_unless_it_was_repeated() {
+    for (is_repeated, expected_type) in [(false, "error"), (true, "result")] {
+        let (mut node, client) = start_with_stalled_disk();
+        // The peer holds back the calls of a shard that has left one unanswered.
+        client.write_command(json!({"op": "send", "group": "room", "payload": "", "timeout_ms": 60_000}));
+        node.run_for(20 * SECOND);
+        let ack = json!({"op": "ack", "group": "room", "sequence": 3, "timeout_ms": 300});
+        assert_eq!(node.call(&client, ack)["outcome"], "refused");
+        node.is_disk_stalled = false;
+        node.run_for(10 * SECOND);
+        if is_repeated {
+            client.write_command(create_ack("room", 3));
+        }
+        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
+    }
+}
