@@ -1,6 +1,6 @@
 """Bug 639: a retransmitted HTTP send does not follow a later send if a GET precedes it on its closed connection.
 
-TCP packets are dropped for 2 s. Resets are dropped throughout, because on loopback they would arrive without a round trip.
+TCP packets are dropped for 2 s. Resets are dropped throughout, because on loopback they take no round trip.
 """
 
 import http.client
