@@ -75,7 +75,7 @@ impl DiskWatch {
         has_refused_share: bool,
     ) {
         let space = storage.get_space();
-        let restore_size = |record| LiveSize::from_record(record, byte_count, copy_count);
+        let restore_size = |record| LiveSize::from_record(record, byte_count, copy_count, space);
         match self.copy_count.replace(copy_count) {
             None => self.live = storage.get_live_record().map_or(LiveSize::new(byte_count), restore_size),
             Some(previous_count) if previous_count != copy_count => self.live.record_copy(byte_count, space),

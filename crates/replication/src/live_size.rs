@@ -27,8 +27,8 @@ impl LiveSize {
     }
 
     /// Continues from a checkpoint's `record`. The log since then has led to `bytes` in `copy_count` copies, under the
-    /// capacity of the previous run.
-    pub fn from_record(record: LiveRecord, bytes: u64, copy_count: usize) -> Self {
+    /// capacity of the previous run. Growth that was not droppable then does not become so by a smaller `new_space`.
+    pub fn from_record(record: LiveRecord, bytes: u64, copy_count: usize, new_space: Space) -> Self {
         let LiveRecord { live_bytes, base_bytes, copied_bytes, capacity_bytes, .. } = record;
         let mut live = Self { base_bytes, copied_bytes, ..Self::new(live_bytes) };
         let space = Space { used_bytes: 0, capacity_bytes, unavailable_bytes: 0 };
@@ -36,6 +36,11 @@ impl LiveSize {
             live.record_copy(bytes, space);
         }
         live.record_size(bytes, space, false);
+        // The capacity of a file system varies a little with the size of the log.
+        let is_lowered = new_space.get_lasting().capacity_bytes < capacity_bytes - capacity_bytes / 128;
+        if is_lowered && !(Space { used_bytes: bytes, ..space }).is_scarce() {
+            live.exempt_growth();
+        }
         live
     }
 
@@ -179,9 +184,21 @@ mod tests {
     fn copies_that_almost_fill_all_replicas_make_nothing_droppable() {
         let (space, mut live) = create_replica(290, &[0, 210]);
         live.record_copy(280, space);
-        let restarted = LiveSize::from_record(live.create_record(2, space), 280, 2);
+        let restarted = LiveSize::from_record(live.create_record(2, space), 280, 2, space);
         assert_eq!(get_droppable_bytes([(space, restarted); 3]), 0);
         assert_eq!(get_droppable_bytes([(space, live); 3]), 0);
+    }
+
+    #[test]
+    fn restart_with_a_lower_capacity_drops_only_what_was_due() {
+        let get_bytes = |live_bytes| {
+            let (old_space, live) = create_replica(live_bytes, &[200, live_bytes]);
+            let space = Space { capacity_bytes: 270, ..old_space };
+            get_droppable_bytes(
+                [(space, LiveSize::from_record(live.create_record(1, old_space), live_bytes, 1, space)); 3],
+            )
+        };
+        assert_eq!([220, 230].map(get_bytes), [0, 30]);
     }
 
     #[test]
