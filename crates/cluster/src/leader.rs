@@ -25,6 +25,8 @@ pub(crate) struct LeaderLocator {
     local_address: SocketAddr,
     seeds: Vec<SocketAddr>,
     learned_controllers: Vec<SocketAddr>,
+    /// The last other peer that has sent a redirect since the last repeated admission.
+    pub responder: Option<SocketAddr>,
     /// The first controller of the directory.
     listed_leader: Option<Recipient>,
     /// A leader that the directory does not list yet, and when to stop believing in it.
@@ -42,6 +44,7 @@ impl LeaderLocator {
             local_address,
             seeds,
             learned_controllers: Vec::new(),
+            responder: None,
             listed_leader: None,
             hint: None,
             is_local_leader: false,
@@ -148,6 +151,11 @@ impl LeaderLocator {
         addresses.extend(leader.map(|leader| leader.address));
         addresses
             .extend((0..CANDIDATES_PER_ATTEMPT).filter_map(|_| self.take_candidate(directory, &mut outbox.random)));
+        // After a move to new addresses, nearly all candidates are stale, and a forced recovery waits only for seconds.
+        if matches!(&message, ToController::Admit(request) if request.is_storage) {
+            addresses.extend(self.get_remote_seeds().next());
+            addresses.extend(self.responder.take());
+        }
         addresses.sort_unstable();
         addresses.dedup();
         for address in addresses {

@@ -387,3 +387,18 @@ fn process_that_an_image_of_the_founder_has_admitted_restarts_in_the_real_direct
         assert_eq!((cluster.needs_restart(), cluster.get_fatal_error().is_none()), (is_forked, is_forked));
     }
 }
+
+#[test]
+fn storage_peer_repeats_its_admission_to_its_first_seed_and_to_the_peer_that_has_answered() {
+    let mut cluster = create_peer(2);
+    cluster.set_seeds((100..140).map(|index| create_sender(index).address).collect());
+    for _ in 0..5 {
+        let now = cluster.poll_timeout().unwrap();
+        let redirect = FromController::Redirect { leader: None, controllers: Vec::new() };
+        cluster.handle_controller_message(now, create_sender(139), redirect);
+        let requests = list_requests(take_outputs(&mut cluster, now + Duration::from_secs(20)));
+        for index in [100, 139] {
+            assert!(requests.iter().any(|(address, _)| *address == create_sender(index).address), "{requests:?}");
+        }
+    }
+}

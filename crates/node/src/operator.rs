@@ -11,8 +11,13 @@ use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A recovery takes a step that may lose data, or ends, only after the status has not changed for this long. By then
-/// the running nodes are admitted, and blocked shards have reported.
+/// blocked shards have reported.
 const STABLE_TIME: Duration = Duration::from_secs(2);
+/// Replace [`STABLE_TIME`] before a peer is given up, so that a running one has repeated its request for admission. That
+/// takes up to 2 s in a small cluster, and 10 s in a large one.
+const SMALL_ADMISSION_TIME: Duration = Duration::from_secs(6);
+const LARGE_ADMISSION_TIME: Duration = Duration::from_secs(15);
+const MIN_LARGE_PEER_COUNT: usize = 256;
 /// A recovery fails once the status has not improved for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -91,7 +96,7 @@ impl Node {
                 ));
             }
             if let Ok(status) = status {
-                let is_stable = change_time.elapsed() >= STABLE_TIME;
+                let is_stable = change_time.elapsed() >= get_stable_time(&status);
                 if is_stable && status.describe_recovery_waits().is_empty() && !needs_restore {
                     return Ok(status);
                 }
@@ -110,6 +115,14 @@ impl Node {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+fn get_stable_time(status: &ClusterStatus) -> Duration {
+    match status.live_peer_count {
+        _ if status.awaited_peers.is_empty() || !status.may_recovery_lose_data() => STABLE_TIME,
+        ..MIN_LARGE_PEER_COUNT => SMALL_ADMISSION_TIME,
+        _ => LARGE_ADMISSION_TIME,
     }
 }
 

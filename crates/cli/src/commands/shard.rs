@@ -23,8 +23,8 @@ pub async fn run_shard(command: ShardCommand, output: Output) -> anyhow::Result<
     let path = format!("/v1/shards/{shard}/recover?accept_data_loss={accept_data_loss}");
     let result: Value = connection.call_route(Method::POST, &path).await?;
     let text = format!(
-        "shard {shard} continues from its best intact log; a member whose cursor is above its group's last sequence \
-         must restart its node and lower that cursor, or it skips new messages"
+        "shard {shard} continues from its best intact log; its groups skip a range of sequences, for which their \
+         members get a `lost` gap"
     );
     Ok(output.print_result(&result, text)?)
 }

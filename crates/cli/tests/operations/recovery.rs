@@ -133,8 +133,12 @@ async fn operator_commands_retry_until_the_node_answers() {
         let listener = tokio::net::TcpListener::bind(address).await.unwrap();
         let (output, ()) = tokio::join!(run_on_node(&cluster, 0, &arguments), async {
             // The node starts only after an attempt has failed.
-            drop((listener.accept().await.unwrap(), listener));
+            drop(listener.accept().await.unwrap());
+            // A child that another test is spawning shares the socket until `exec`, so a close would not free the port.
+            let socket = std::net::TcpStream::from(std::os::fd::OwnedFd::from(listener.into_std().unwrap()));
+            socket.shutdown(std::net::Shutdown::Both).unwrap();
             cluster.spawn_node(0).unwrap();
+            cluster.wait_until_ready(0).await.unwrap();
         });
         parse_results(&output);
     }

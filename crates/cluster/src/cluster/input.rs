@@ -89,6 +89,9 @@ impl Cluster {
                 self.admission
                     .handle_redirect(from.peer_id != self.peer_id || !controllers.is_empty(), leader.is_some());
                 self.leader.handle_redirect(now, leader, controllers);
+                if from.peer_id != self.peer_id {
+                    self.leader.responder = Some(from.address);
+                }
             }
             FromController::Admitted {
                 nonce, cluster_id, endpoint, snapshot_sources, decommission_version, ..
