@@ -118,12 +118,33 @@ def test_ack_of_a_lost_history_covers_no_later_event(environment, is_shared):
 
 def test_durable_ack_that_is_in_flight_through_a_restore_is_refused(environment):
     client = start_reader(environment, False)
+    # An open subscription could be given the gap first, after which the ack is valid.
+    client.call("unsubscribe")
     restore_cluster(environment)
     ack = client.start_call("ack_durably", group=environment.group, sequence=5)
     send_messages(environment, 5)
     environment.proxy.is_accepting = True
     assert get_error(ack) == ("refused", "invalid_request")
+    client.call("subscribe")
     assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
+
+
+def test_ack_that_completes_a_release_names_its_history(environment):
+    client = start_reader(environment, True)
+    client.call("unsubscribe")
+    for _ in range(2):
+        # The node's `release` precedes these answers.
+        client.call("show", group=environment.group)
+    environment.proxy.drop_silently()
+    environment.proxy.request_bytes.clear()
+    client.call("ack", group=environment.group, sequence=5)
+    wait_until(lambda: environment.group.encode() in environment.proxy.request_bytes, "the ack")
+    restore_cluster(environment)
+    environment.proxy.disconnect()
+    send_messages(environment, 5)
+    environment.proxy.is_accepting = True
+    wait_until(lambda: environment.get_cursor() > 0, "the repeated ack")
+    assert environment.get_cursor() == 1
 
 
 def test_membership_events_arrive_although_a_lost_history_had_their_ids(environment):

@@ -146,13 +146,18 @@ impl State {
             .mark_processed(first_sequence, last_sequence)
             .map(|sequence| sequence.min(progress.verified_sequence));
         let event_id = progress.acked_event_id;
-        if inbox.advance_handover(group) {
-            self.driver_waker.wake_by_ref();
-        }
         if let Some(sequence) = sequence {
             self.record_ack(group, sequence, event_id);
         }
+        self.advance_handover(group);
         true
+    }
+
+    /// Must follow [`Self::record_ack`], because a release drops the progress that names the ack's history.
+    fn advance_handover(&mut self, group: &GroupName) {
+        if self.inbox.as_mut().is_some_and(|inbox| inbox.advance_handover(group)) {
+            self.driver_waker.wake_by_ref();
+        }
     }
 
     /// Marks everything up to an ack that the shard has accepted, including the events that are still unread.
@@ -171,16 +176,12 @@ impl State {
 
     /// Acknowledges the membership events of `group` up to `event_id`.
     pub fn ack_event(&mut self, group: &GroupName, event_id: u64) {
-        if let Some(inbox) = &mut self.inbox {
-            if let Some(progress) = inbox.get_progress(group) {
-                progress.has_unprocessed_event &= event_id < progress.event_id;
-                progress.acked_event_id = progress.acked_event_id.max(event_id.min(progress.event_id));
-            }
-            if inbox.advance_handover(group) {
-                self.driver_waker.wake_by_ref();
-            }
+        if let Some(progress) = self.inbox.as_mut().and_then(|inbox| inbox.get_progress(group)) {
+            progress.has_unprocessed_event &= event_id < progress.event_id;
+            progress.acked_event_id = progress.acked_event_id.max(event_id.min(progress.event_id));
         }
         self.record_ack(group, 0, event_id);
+        self.advance_handover(group);
     }
 
     pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {

@@ -1,20 +1,17 @@
 """`cluster recover --accept-data-loss` never recovers a shard while peers without storage start and stop.
 
-Two of five storage hosts (3 replicas, write quorum 2) are lost. Meanwhile one `--no-storage` node per second starts or
+Four of six storage hosts are lost. Meanwhile one `--no-storage` node per second starts or
 stops in order, as under autoscaling. `--control` leaves that out.
-`--default-replication` loses four of six hosts at 5/4.
 """
 
 import itertools
 import signal
-import sys
 import threading
 import time
 
 from support import IS_CONTROL, Cluster, print_line, require, run_script
 
 GROUPS = [f"room-{index}" for index in range(40)]
-HAS_DEFAULT_REPLICATION = "--default-replication" in sys.argv
 ATTEMPT_COUNT = 3
 
 
@@ -32,13 +29,12 @@ def count_failed_sends(sender):
 
 
 def main():
-    init_arguments = [] if HAS_DEFAULT_REPLICATION else ["--replicas", "3", "--write-quorum", "2"]
-    with Cluster(6 if HAS_DEFAULT_REPLICATION else 5, 4, init_arguments=init_arguments) as cluster:
+    with Cluster(6, 4) as cluster:
         sender = cluster.storage_nodes[0]
         for group in GROUPS:
             sender.create_group(group, [sender])
         sender.send_messages(GROUPS, 5)
-        lost_nodes = cluster.storage_nodes[2 if HAS_DEFAULT_REPLICATION else 3 :]
+        lost_nodes = cluster.storage_nodes[2:]
         cluster.stop_nodes(lost_nodes, signal.SIGKILL)
         time.sleep(6)
         require(count_failed_sends(sender) > 0, "no shard needs a recovery")

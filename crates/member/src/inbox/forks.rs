@@ -123,6 +123,11 @@ impl Inbox {
 
     /// Refuses an ack call whose `sequence` a lost history may have given out, until its gap has been delivered.
     pub fn check_ack_call(&mut self, group: &GroupName, sequence: Sequence) -> Result<(), OperationError> {
+        // The shard checks such a call, and a client library would not repeat it on the same connection.
+        let is_named = self
+            .table
+            .find_key(group.as_str())
+            .is_some_and(|key| self.named.find_version(key, (sequence, 0)).is_some());
         // An application that has read up to `sequence` in pages relies only on the position at which those began.
         let page_range = self
             .forks
@@ -143,7 +148,7 @@ impl Inbox {
         }
         let Some(key) = self.table.find_key(group.as_str()) else { return Ok(()) };
         let membership = &self.table.entries[key];
-        if sequence > 0 && self.history.may_have_lost(sequence) && membership.awaits_fork_point() {
+        if sequence > 0 && self.history.may_have_lost(sequence) && membership.awaits_fork_point() && !is_named {
             let message = format!("the ack {sequence} of group {group:?} is being checked after a restore; retry it");
             return Err(OperationError::refused(ErrorCode::Unavailable, message));
         }
@@ -185,7 +190,7 @@ impl Inbox {
             let membership = &self.table.entries[key];
             let is_delivered = (1..=membership.get_delivered_sequence()).contains(&ack.0);
             self.named
-                .find_version(key, ack)
+                .find_version(key, if ack.0 > 0 { (ack.0, 0) } else { ack })
                 .or(membership.get_rare_fields().unchecked_version.filter(|_| is_delivered))
         });
         version.or(missed_version.filter(|_| self.history.may_have_lost(ack.0)))
