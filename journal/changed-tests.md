@@ -100,3 +100,5 @@ A model that had made none of them read these changes, and ran none.
 | replication: the tests of `live_size.rs` | **Not equivalent**: growth of live data on a minority of the disks now drops history |
 | `drained_node_exits_and_its_shards_move`, with `--timeout=1s` | As strict |
 | `shared_subscription_gets_a_lost_gap_of_read_sequences_once`, in each of the three libraries | The shared cases of sdk/conformance/test_restores.py | Their mock sent such a gap without a `fork_point`, which a node no longer does to the client that has read the lost history (130) |
+| The tests of commands and of `RecoverShard` in crates/controller | The same, with a token for each command | They sent separate commands under one token, which is a retransmission (245) |
+| `operator_commands_retry_until_the_node_answers` | The same, which also shuts its listener down | It timed out once. The likely cause is another test's child process, which kept the port from the node |
