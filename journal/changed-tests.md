@@ -102,3 +102,5 @@ A model that had made none of them read these changes, and ran none.
 | `shared_subscription_gets_a_lost_gap_of_read_sequences_once`, in each of the three libraries | The shared cases of sdk/conformance/test_restores.py | Their mock sent such a gap without a `fork_point`, which a node no longer does to the client that has read the lost history (130) |
 | The tests of commands and of `RecoverShard` in crates/controller | The same, with a token for each command | They sent separate commands under one token, which is a retransmission (245) |
 | `operator_commands_retry_until_the_node_answers` | The same, which also shuts its listener down | It timed out once. The likely cause is another test's child process, which kept the port from the node |
+| tests/regressions/rollback/recovery_fails_under_churn.py | The same with four of six hosts lost, which accepts `group_not_found` | With two of five, no shard may need a recovery. The lost hosts are a write quorum, so a creation may be undone (243) |
+| `test_durable_ack_that_is_in_flight_through_a_restore_is_refused` | The same with the subscription closed during the ack | An open one can be given the gap first, after which the ack is valid (138) |

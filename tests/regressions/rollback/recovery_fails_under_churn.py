@@ -25,7 +25,8 @@ def run_churn(members, stop_event):
 
 
 def count_failed_sends(sender):
-    return sum(sender.send_message(group, b"probe", timeout_ms=300)[0] != 200 for group in GROUPS)
+    # The lost hosts are a write quorum, so the recovery may undo the creation of a group.
+    return sum(sender.send_message(group, b"probe", timeout_ms=300)[0] not in (200, 404) for group in GROUPS)
 
 
 def main():
@@ -55,7 +56,7 @@ def main():
                 "without churn, the exit code is", sender.run_command("cluster", "recover", "--accept-data-loss")[0]
             )
         actual = f"exit code {exit_code}, and sends fail in {failure_count} of {len(GROUPS)} groups"
-        return "exit code 0, and every group accepts a send", actual, exit_code != 0 or failure_count > 0
+        return "exit code 0, and every shard answers a send", actual, exit_code != 0 or failure_count > 0
 
 
 run_script(main)
