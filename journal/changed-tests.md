@@ -37,6 +37,7 @@ left out. testing/model and sdk/conformance only gained lines. Mutants and brows
 | regressions: `dropped_generation_reuses_sequence` | Retention of 2 s, not 4 s; its read delay can end early | A stalled primary hands over after 5 s | As strict |
 | regressions: `decommission_counts_empty_disk_as_copy` | Reads until all messages have arrived | Gaps of a forced recovery | As strict |
 | regressions: three `returning_disk` scripts, and the new one of two restores | Accept a `lost` gap that covers no saved message | No sequence recurs | As strict |
+| The script of bug 602, `api/unknown_sends_follow_later_send.py` | tests/regressions/rollback/unknown_sends_follow_later_send.py, with the same workload and timing | Its client took a pong for the send's result, and the fix of 636 probes that client. The replacement fails on 11f5469 | |
 
 All eight scripts in tests/regressions report their bug on 11f5469 and pass on 6a0ecfd, in one run each.
 
