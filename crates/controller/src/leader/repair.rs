@@ -20,6 +20,11 @@ pub(super) fn appoint_primary(
     }
 }
 
+/// Returns whether the peer is a present or former member.
+pub(super) fn has_copy(assignment: &Assignment, index: PeerIndex) -> bool {
+    assignment.get_members().iter().chain(assignment.get_former_members()).any(|holder| holder.index == index)
+}
+
 fn has_complete_copy(assignment: &Assignment, index: PeerIndex) -> bool {
     assignment.active.iter().flat_map(Configuration::iter_complete_members).any(|member| member.index == index)
 }
@@ -94,6 +99,8 @@ impl ShardTable {
         self.add_unhealthy_peers(directory, assignment, replica_count, &mut target);
         for position in (0..target.len()).rev() {
             if !placement.is_healthy(&target[position])
+                && (placement.slow_hosts.contains(&target[position].host)
+                    || !self.keeps_copy(assignment, target[position].endpoint.index))
                 && let Some((substitute, remaining)) = placement.choose_substitute(&target, position)
             {
                 target = remaining;
@@ -103,6 +110,11 @@ impl ShardTable {
         self.cancel_stalled_moves(directory, assignment, &mut target);
         self.order_target(directory, placement, assignment, &mut target);
         target
+    }
+
+    /// Returns whether the peer keeps its copy although it has a penalty.
+    fn keeps_copy(&self, assignment: &Assignment, index: PeerIndex) -> bool {
+        self.refusing_peers.contains(&index) && !self.full_peers.contains(&index) && has_copy(assignment, index)
     }
 
     /// Completes `target` with full or stalled peers. A holder needs the log to learn which of its rows it can delete.
@@ -136,7 +148,9 @@ impl ShardTable {
     fn cancel_stalled_moves(&self, directory: &Directory, assignment: &Assignment, target: &mut [Location]) {
         let members = assignment.get_members();
         let is_stalled = |next: &&mut Location| {
-            self.stalled_peers.contains(next.endpoint.index) && !members.contains(&next.endpoint)
+            self.stalled_peers.contains(next.endpoint.index)
+                && !members.contains(&next.endpoint)
+                && !self.keeps_copy(assignment, next.endpoint.index)
         };
         for member in members.iter().filter_map(|member| find_eligible_peer(directory, member.index)) {
             if target.iter().all(|location| location.host != member.host)

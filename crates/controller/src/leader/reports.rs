@@ -2,7 +2,7 @@
 
 use super::blockage::Blockage;
 use super::draft::Draft;
-use super::repair::appoint_primary;
+use super::repair::{appoint_primary, has_copy};
 use super::shard_table::ShardTable;
 use listcast_directory::control::{FromController, Sender};
 use listcast_directory::{Assignment, Change, Configuration, Directory, ShardReport};
@@ -76,7 +76,11 @@ impl ShardTable {
             }
             ShardReport::NoProgress { .. } => self.record_no_progress(draft.now, shard, epoch),
             ShardReport::Stalled { replica, .. } if assignment.target.contains(&replica) => {
-                self.mark_stalled(draft, replica.index);
+                if has_copy(&assignment, replica.index) {
+                    self.mark_stalled(draft, replica.index);
+                } else {
+                    self.mark_refusing(draft, replica.index);
+                }
                 self.dirty_shards.insert(shard);
             }
             ShardReport::Slow { replica, latency, .. } if assignment.target.contains(&replica) => {

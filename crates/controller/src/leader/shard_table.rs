@@ -42,6 +42,8 @@ pub(super) struct ShardTable {
     pub full_peers: BTreeSet<PeerIndex>,
     /// These receive no replica.
     pub stalled_peers: Penalties,
+    /// The stalled peers that have only failed to take a new copy, as for a lack of room. They keep their other replicas.
+    pub refusing_peers: BTreeSet<PeerIndex>,
     /// The hosts of these keep only the roles that no other host can take, because their peers share a link, a CPU and a disk.
     slow_peers: Penalties,
     pub slowness_reports: SlownessReports,
@@ -116,6 +118,9 @@ impl ShardTable {
     }
 
     fn update_candidate(&mut self, directory: &Directory, index: PeerIndex) {
+        if !self.stalled_peers.contains(index) {
+            self.refusing_peers.remove(&index);
+        }
         let is_healthy = !self.full_peers.contains(&index) && !self.stalled_peers.contains(index);
         let location = find_eligible_peer(directory, index).filter(|_| is_healthy);
         let site_count = self.loads.site_count();
@@ -150,7 +155,15 @@ impl ShardTable {
         }
     }
 
+    pub fn mark_refusing(&mut self, draft: &Draft, index: PeerIndex) {
+        if !self.stalled_peers.contains(index) {
+            self.mark_stalled(draft, index);
+            self.refusing_peers.insert(index);
+        }
+    }
+
     pub fn mark_stalled(&mut self, draft: &Draft, index: PeerIndex) {
+        self.refusing_peers.remove(&index);
         if self.stalled_peers.start_penalty(draft.now, index) {
             self.update_candidate(&draft.directory, index);
         }

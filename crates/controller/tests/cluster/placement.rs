@@ -288,6 +288,33 @@ fn a_stalled_or_full_replica_is_replaced_only_if_there_is_a_substitute() {
 }
 
 #[test]
+fn peer_that_refuses_a_new_copy_keeps_its_other_replicas() {
+    let mut cluster = Cluster::start_settled(6, 12, 1);
+    let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);
+    let others =
+        Vec::from_iter((0..12).filter_map(|node| cluster.get_endpoint(node)).filter(|next| !target.contains(next)));
+    let list_other_replicas = |cluster: &Cluster| -> Vec<_> {
+        let replicas = cluster.iter_assignments().flat_map(|next| next.target.iter().map(|&peer| (next.shard, peer)));
+        replicas.filter(|(_, peer)| others.contains(peer)).collect()
+    };
+    let expected_replicas = list_other_replicas(&cluster);
+    // The first report makes one of `others` the substitute, for which a later report then counts.
+    let replicas = [target[4]].into_iter().chain(others.iter().copied());
+    let reports = Vec::from_iter(replicas.map(|replica| ShardReport::Stalled { shard, epoch, replica }));
+    while cluster.assignments[&shard].target == target {
+        cluster.send_request(primary, ToController::Shards(reports.clone()));
+        cluster.run_for(Duration::from_micros(100));
+    }
+    // The controllers repair every shard of a full peer.
+    let full_node = cluster.find_nodes(|process| process.endpoint == Some(target[4]))[0];
+    cluster.get_process(full_node).is_storage_full = true;
+    cluster.send_request(full_node, ToController::Alive { is_draining: false, is_storage_full: true });
+    cluster.run_for(Duration::from_secs(2));
+    let replicas = list_other_replicas(&cluster);
+    assert_eq!(expected_replicas.iter().find(|replica| !replicas.contains(replica)), None);
+}
+
+#[test]
 fn peer_with_a_running_penalty_is_added_below_the_replica_floor() {
     let settings = listcast_directory::ClusterSettings { replica_count: 3, write_quorum: 2, ..Default::default() };
     let mut cluster = Cluster::new(6, 1, settings);
