@@ -20,8 +20,9 @@ pub struct EvacuationProgress {
 
 #[derive(Default)]
 pub(crate) struct Evacuation {
-    /// `None` until the evacuation begins.
+    /// `None` until the evacuation or the exit begins.
     pub next_query_time: Option<Time>,
+    query_count: u64,
     assignments: BTreeMap<ShardId, Assignment>,
 }
 
@@ -35,7 +36,24 @@ impl Evacuation {
 
     pub fn poll_query(&mut self, now: Time, shards: impl Iterator<Item = ShardId>) -> Option<ShardReport> {
         *self.next_query_time.as_mut().filter(|time| **time <= now)? = now + QUERY_INTERVAL;
+        self.query_count += 1;
         Some(ShardReport::Query { shards: shards.collect() })
+    }
+
+    /// Returns whether this peer's exit would stop the commits of one of `shards` until another target has joined. An
+    /// unknown record counts only while the first query is outstanding.
+    pub fn is_needed_for_floor(&self, context: &Context, mut shards: impl Iterator<Item = ShardId>) -> bool {
+        let Context { directory, local, .. } = *context;
+        let is_staying = |peer: &&Endpoint| {
+            **peer != local && directory.is_live(**peer) && directory.get_state(peer.index) == Some(PeerState::Up)
+        };
+        let meets_floor = |peers: &[Endpoint]| peers.iter().filter(is_staying).count() >= directory.get_replica_floor();
+        shards.any(|shard| {
+            self.assignments.get(&shard).map_or(self.query_count <= 1, |assignment| {
+                let members = assignment.get_members();
+                members.contains(&local) && !meets_floor(members) && meets_floor(&assignment.target)
+            })
+        })
     }
 
     pub fn get_progress(&self, context: &Context, shards: impl Iterator<Item = ShardId>) -> EvacuationProgress {

@@ -186,13 +186,17 @@ impl<M: StateMachine> ReplicaHost<M> {
             }
         }
         self.state.has_refused_share = self.state.has_refused_share && storage.get_space().is_scarce();
+        if self.state.is_stopping {
+            self.evacuation.next_query_time.get_or_insert(context.now);
+        }
         let query = self.evacuation.poll_query(context.now, self.table.iter_copies().map(|copy| copy.shard));
         self.state.outputs.extend(query.map(Output::ToController));
         if self.state.is_stopping {
             let environment = Environment { context, storage, host: &mut self.state };
             let can_hand_over =
                 |role: &Role<M>| matches!(role, Role::Primary(primary) if primary.can_hand_over(&environment));
-            self.is_handed_over = !self.table.replicas.values().any(|replica| can_hand_over(&replica.role));
+            self.is_handed_over = !self.table.replicas.values().any(|replica| can_hand_over(&replica.role))
+                && !self.evacuation.is_needed_for_floor(context, self.table.iter_copies().map(|copy| copy.shard));
         }
     }
 
@@ -326,7 +330,8 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.touched.extend(self.table.replicas.keys());
     }
 
-    /// Returns whether, after [`ReplicaHost::begin_handover`], no primary role is left that another replica could take.
+    /// Returns whether, after [`ReplicaHost::begin_handover`], no primary role is left that another replica could take,
+    /// and no shard waits for another replica to meet its floor.
     pub fn is_handed_over(&self) -> bool {
         self.is_handed_over
     }

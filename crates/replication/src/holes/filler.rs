@@ -41,8 +41,12 @@ const MIN_DELAYED_ITEM_COUNT: usize = 512;
 const UPDATE_DELAY_PER_ITEM: Duration = Duration::from_micros(20);
 /// The substitutes for an absent holder leave this fraction of the capacity to new data.
 const SUBSTITUTE_MARGIN_DIVISOR: u64 = 16;
-/// Every copy leaves that margin at first, because a holder that stops is live for up to this long.
+/// Every copy leaves that margin at first, because a holder that stops is live for up to this long. A substitute keeps it
+/// for as long after the holder's return, so that the primary can end a copy that has become needless.
 const MARGIN_DURATION: Duration = Duration::from_secs(10);
+/// Once a checkpoint has taken this long, the rows that wait for the next one are limited to this size.
+const SLOW_CHECKPOINT_DURATION: Duration = Duration::from_secs(1);
+const MAX_SLOW_STAGED_BYTES: u64 = 8 << 20;
 
 struct Request {
     id: u64,
@@ -61,7 +65,8 @@ struct Request {
 struct Task {
     shard: ShardId,
     holes: Vec<Region>,
-    creation_time: Time,
+    /// Until when it leaves the margin of a substitute.
+    margin_deadline: Time,
     /// Whether the last response was prompt and had to stop early, so that parallel requests pay.
     is_large: bool,
     /// The holder that supplied rows last.
@@ -76,8 +81,41 @@ struct Task {
     progress_time: Time,
 }
 
+/// Keeps copied rows from delaying the log on a slow disk: appends wait while the storage is congested, and a snapshot is
+/// durable only after a checkpoint of every staged row. See `journal/bug-352-excluded-backup-lags.md`.
+#[derive(Default)]
+struct Throttle {
+    /// The completed checkpoint count, and the start of the checkpoint that is running.
+    running_checkpoint: Option<(u64, Time)>,
+    was_checkpoint_slow: bool,
+}
+
+impl Throttle {
+    fn measure_checkpoints(&mut self, environment: &Environment) {
+        let (now, completed_count) = (environment.context.now, environment.get_completed_checkpoint_count());
+        if let Some((_, start_time)) = self.running_checkpoint {
+            let is_finished = self.running_checkpoint.take_if(|(count, _)| *count != completed_count).is_some();
+            self.was_checkpoint_slow =
+                now - start_time >= SLOW_CHECKPOINT_DURATION || (self.was_checkpoint_slow && !is_finished);
+        }
+        if environment.storage.is_checkpoint_running() {
+            self.running_checkpoint.get_or_insert((completed_count, now));
+        }
+    }
+
+    /// Returns whether further rows must wait for the start of a checkpoint, and requests that checkpoint.
+    fn poll_limit(&self, environment: &mut Environment) -> bool {
+        let is_reached = self.was_checkpoint_slow && environment.storage.get_staged_bytes() >= MAX_SLOW_STAGED_BYTES;
+        if is_reached {
+            environment.host.scheduler.request_checkpoint();
+        }
+        is_reached
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct HoleFiller {
+    throttle: Throttle,
     /// The tasks take turns.
     tasks: VecDeque<Task>,
     requests: Vec<Request>,
@@ -145,6 +183,7 @@ impl HoleFiller {
         touched: &mut Vec<ReplicaKey>,
     ) {
         let (now, directory) = (environment.context.now, environment.context.directory);
+        self.throttle.measure_checkpoints(environment);
         let is_due = std::mem::take(&mut self.is_due) || self.deadline.is_some_and(|deadline| deadline <= now);
         if now < self.next_update_time {
             if !is_due {
@@ -169,9 +208,10 @@ impl HoleFiller {
             }
             now < request.deadline && directory.is_live(request.holder)
         });
+        let is_throttled = !self.tasks.is_empty() && self.throttle.poll_limit(environment);
         let storage = &*environment.storage;
         let delay = if storage.get_health() == StorageHealth::Full { MAX_RETRY_DELAY } else { 5 * MIN_RETRY_DELAY };
-        if storage.is_congested() || storage.get_health() == StorageHealth::Full {
+        if is_throttled || storage.is_congested() || storage.get_health() == StorageHealth::Full {
             self.deadline = (!self.tasks.is_empty()).then_some(now + delay).or(update_time);
             return;
         }
@@ -184,9 +224,10 @@ impl HoleFiller {
         while idle_count < self.tasks.len() && self.requests.len() < max_request_count {
             let mut replica = table.find_by_shard(self.tasks[0].shard).filter(|_| self.tasks[0].retry_time <= now);
             let is_in_margin = self.requests.len() >= max_substitute_count;
-            let is_new = now < self.tasks[0].creation_time + MARGIN_DURATION;
-            if replica.take_if(|replica| is_in_margin && (is_new || replica.is_spare_substitute(environment))).is_some()
-            {
+            if is_in_margin && replica.as_ref().is_some_and(|replica| replica.is_spare_substitute(environment)) {
+                self.tasks[0].margin_deadline = now + MARGIN_DURATION;
+            }
+            if replica.take_if(|_| is_in_margin && now < self.tasks[0].margin_deadline).is_some() {
                 margin_check_time = Some(now + MAX_RETRY_DELAY);
             }
             let is_sent = replica.and_then(|replica| self.send_request(environment, replica)).is_some();
@@ -275,7 +316,7 @@ impl Task {
         Self {
             shard,
             holes,
-            creation_time: now,
+            margin_deadline: now + MARGIN_DURATION,
             is_large: false,
             supplier: None,
             declined_regions: Vec::new(),

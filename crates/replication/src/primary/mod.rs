@@ -16,9 +16,9 @@ use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::heartbeat::HeartbeatSender;
-use crate::message::{ToBackup, ToPrimary};
+use crate::message::{Body, ToBackup, ToPrimary};
 use follower::Follower;
-use listcast_directory::{Assignment, Configuration, DirectoryUpdate, ShardReport};
+use listcast_directory::{Assignment, Configuration, Directory, DirectoryUpdate, ShardReport};
 use listcast_storage::{ReadId, ReadResult};
 use listcast_wire::{Endpoint, Lane, PeerIndex, Time};
 use std::time::Duration;
@@ -78,6 +78,13 @@ pub(crate) struct Primary {
     unnamed_holders: Vec<PeerIndex>,
     /// When an operator accepted the loss of the rows that no live holder has.
     pub loss_acceptance_time: Option<Time>,
+}
+
+/// Returns whether the copy of `holder` is to be deleted, and complete copies make up the floor or a write quorum.
+fn is_surplus(directory: &Directory, assignment: &Assignment, holder: Endpoint) -> bool {
+    let min_count = directory.get_replica_floor().min(directory.settings().write_quorum.into());
+    assignment.target.iter().all(|target| target.index != holder.index)
+        && assignment.iter_complete_replicas(directory).count() >= min_count
 }
 
 impl Primary {
@@ -176,6 +183,21 @@ impl Primary {
         self.update_followers(environment);
         for holder in holders.into_iter().filter_map(|index| environment.context.directory.get_live_endpoint(index)) {
             self.release_if_unneeded(environment, holder);
+        }
+        self.stop_surplus_copies(environment);
+    }
+
+    /// Tells the surplus holders to fill no more holes. They keep their rows until they are released.
+    fn stop_surplus_copies(&mut self, environment: &mut Environment) {
+        let (context, Assignment { shard, epoch, .. }) = (environment.context, &self.assignment);
+        for holder in self.list_holders().into_iter().filter_map(|index| context.directory.get_live_endpoint(index)) {
+            if self.is_activated() && holder != context.local && is_surplus(context.directory, &self.assignment, holder)
+            {
+                self.round_count += 1;
+                let round = self.find_follower(holder).map_or(self.round_count, |follower| follower.round);
+                let body = Body::ToBackup { epoch: *epoch, round, message: ToBackup::Holders(Vec::new()) };
+                environment.send_message(holder, Lane::Data, *shard, body);
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Sends the log and snapshots to the followers, and advances the commit index.
 
-use super::Primary;
 use super::follower::Follower;
+use super::{Primary, is_surplus};
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::message::RequiredSpace;
@@ -50,7 +50,10 @@ impl Primary {
             follower.send_snapshot(environment, copy, self.are_snapshots_withheld);
             let released_index = self.spares.get_released_index(rank).unwrap_or(self.batcher.released_index);
             follower.send_log(environment, copy, released_index, trim_index);
-            holders.iter().for_each(|holders| follower.send_holders(environment, holders));
+            if let Some(holders) = &holders {
+                let is_surplus = is_surplus(environment.context.directory, &self.assignment, follower.endpoint);
+                follower.send_holders(environment, if is_surplus { &[] } else { holders });
+            }
             if is_idle {
                 follower.send_commit(environment, copy.commit_index, trim_index);
             }

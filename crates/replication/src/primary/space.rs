@@ -225,7 +225,8 @@ impl Primary {
                 }
             } else if !is_needed
                 && is_quorum_active
-                && is_over_capacity(space)
+                // Write errors lower only the present capacity, and a drain may need this follower's copy.
+                && is_over_capacity(if follower.are_writes_failing() { space.get_lasting() } else { space })
                 && follower.lacks_entry(self.space.data_index)
             {
                 let delay = follower.pause.backoff.next_delay(MIN_SNAPSHOT_DELAY, MAX_SNAPSHOT_DELAY);

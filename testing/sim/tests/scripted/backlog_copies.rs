@@ -442,3 +442,57 @@ fn drain_of_a_peer_without_a_role_waits_until_the_controllers_can_give_it_none()
     assert_eq!(simulation.evacuate_peers(&[peer], SECOND * 10)?, [peer]);
     Ok(())
 }
+
+#[test]
+fn substitute_keeps_its_margin_while_the_returned_holder_catches_up() -> TestResult {
+    const QUOTA_BYTES: u64 = 16 << 20;
+    let mut simulation = start_with_backlog(4000, |configuration| {
+        configuration.storage_size_shift = 8;
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
+    })?;
+    let is_replica = |peer: &PeerNumber| simulation.get_counter(*peer, "shard_replicas") > 0;
+    let (replicas, substitutes): (Vec<_>, Vec<_>) = list_replicas(&simulation).into_iter().partition(is_replica);
+    apply_faults(&mut simulation, substitutes.iter().map(|peer| Fault::SetQuota(*peer, QUOTA_BYTES / 2)))?;
+    simulation.apply_fault(Fault::Kill(replicas[1]))?;
+    simulation.advance_time(SECOND * 30)?;
+    apply_faults(&mut simulation, substitutes.iter().map(|peer| Fault::SetQuota(*peer, QUOTA_BYTES)))?;
+    simulation.advance_time(SECOND * 5)?;
+    let sum_copied_bytes =
+        |simulation: &Simulation| -> usize { substitutes.iter().map(|peer| get_copied_bytes(simulation, *peer)).sum() };
+    let copied_bytes = sum_copied_bytes(&simulation);
+    assert!(copied_bytes as u64 > QUOTA_BYTES / 4 * 3, "{copied_bytes} bytes are copied");
+    // The holder has to fetch the whole backlog over a slow link, and the last rows wait 10 s for its own margin.
+    simulation.apply_fault(Fault::DamageDisk(replicas[1], DiskDamage::Erase))?;
+    simulation.apply_fault(Fault::SetDelay(replicas[1], MILLISECOND * 100))?;
+    simulation.apply_fault(Fault::Start(replicas[1]))?;
+    assert!(simulation.wait_until(SECOND * 20, |next| get_copied_bytes(next, replicas[1]) > 1 << 20)?);
+    let backlog_bytes = simulation.get_segment_bytes(replicas[0]);
+    simulation.apply_fault(Fault::SetQuota(replicas[1], backlog_bytes + backlog_bytes / 32))?;
+    simulation.advance_time(SECOND * 60)?;
+    assert_eq!(sum_copied_bytes(&simulation), copied_bytes);
+    simulation.check_convergence()
+}
+
+#[test]
+fn copy_to_a_slow_disk_does_not_delay_the_log() -> TestResult {
+    const SYNC_LATENCY: Duration = Duration::from_millis(1100);
+    let mut simulation = start_with_backlog(0, |configuration| configuration.storage_size_shift = 8)?;
+    let replicas = list_replicas(&simulation);
+    simulation.apply_fault(Fault::Kill(replicas[1]))?;
+    extend_backlog(&mut simulation, 12_000)?;
+    simulation.apply_fault(Fault::Kill(replicas[2]))?;
+    simulation.apply_fault(Fault::SetDiskCondition(replicas[1], DiskCondition::Delayed(SYNC_LATENCY)))?;
+    simulation.apply_fault(Fault::Start(replicas[1]))?;
+    simulation.advance_time(SECOND * 8)?;
+    simulation.apply_fault(Fault::Kill(replicas[3]))?;
+    simulation.advance_time(SECOND * 10)?;
+    let copied_bytes = get_copied_bytes(&simulation, replicas[1]);
+    for _ in 0..15 {
+        let start_time = simulation.get_time();
+        save_message(&mut simulation)?;
+        let latency = simulation.get_time() - start_time;
+        assert!(latency < 2 * SYNC_LATENCY + MILLISECOND * 100, "a send took {latency:?}");
+    }
+    assert!(get_copied_bytes(&simulation, replicas[1]) > copied_bytes + (4 << 20));
+    simulation.check_convergence()
+}

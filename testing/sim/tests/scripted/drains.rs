@@ -3,7 +3,7 @@
 use listcast_directory::PeerState;
 use listcast_sim::check::Violation;
 use listcast_sim::history::PeerNumber;
-use listcast_sim::{DiskDamage, Fault, Simulation};
+use listcast_sim::{DiskCondition, DiskDamage, Fault, Simulation};
 
 use crate::support::*;
 
@@ -94,5 +94,47 @@ fn drain_ends_only_when_every_other_host_has_a_complete_copy() -> TestResult {
     simulation.advance_time(SECOND)?;
     assert_eq!(simulation.evacuate_peers(&[1], SECOND * 100)?, [1]);
     assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().under_replicated_shard_count, 0);
+    Ok(())
+}
+
+#[test]
+fn write_errors_of_a_backup_block_no_drain() -> TestResult {
+    for position in [0, 2] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        let replicas = list_replicas(&simulation);
+        simulation.apply_fault(Fault::SetDiskCondition(replicas[1], DiskCondition::FailingWrites))?;
+        for _ in 0..20 {
+            start_sends(&mut simulation, 10);
+            simulation.advance_time(SECOND)?;
+        }
+        assert_eq!(remove_peers(&mut simulation, &[replicas[position]])?, [replicas[position]]);
+        save_message(&mut simulation)?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn stopping_member_waits_for_the_replica_that_the_floor_needs() -> TestResult {
+    for position in [0, 1] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        assert_eq!(remove_peers(&mut simulation, &[3, 4])?.len(), 2);
+        let replicas = list_replicas(&simulation);
+        // This backup needs a snapshot, whose checkpoint takes one to three seconds.
+        apply_faults(&mut simulation, [Fault::Kill(replicas[2]), Fault::DamageDisk(replicas[2], DiskDamage::Erase)])?;
+        simulation.advance_time(SECOND * 10)?;
+        simulation.apply_fault(Fault::SetDiskCondition(replicas[2], DiskCondition::Delayed(SECOND)))?;
+        simulation.apply_fault(Fault::Start(replicas[2]))?;
+        assert!(simulation.wait_until(SECOND * 20, |next| get_state(next, replicas[2]) == Some(PeerState::Up))?);
+        simulation.advance_time(MILLISECOND * 100)?;
+        simulation.apply_fault(Fault::Drain(replicas[position]))?;
+        for _ in 0..8 {
+            simulation.advance_time(MILLISECOND * 100)?;
+            let deadline = simulation.get_time() + MILLISECOND * 500;
+            save_message(&mut simulation)?;
+            assert!(simulation.get_time() < deadline, "position {position}");
+        }
+        simulation.check_convergence()?;
+    }
     Ok(())
 }
