@@ -62,3 +62,45 @@ Each range ran once (simulated).
 | 11,160,000 | 140,000 | 079c971 | none |
 | 11,303,000 | 300,000 | 77a6900 | none |
 | 14,000,000 | 120,000 | dbdbb70 | 14052543, 14055048 |
+
+# Seeds from 40,000,000
+
+Each range ran once (simulated). A count is that of the last progress line before the search was stopped. From 41,000,000 on, the seeds have the faults and checks below.
+
+| first seed | seeds | commit | failures |
+|---|---|---|---|
+| 40,000,000 | 2,610 | 7abaeb28 | none |
+| 40,010,000 | 3,393 | 7abaeb28 | 40013203: [bug 439](bug-439-hold-outlasts-dormant-member.md) |
+| 41,000,000 | 10,932 | f3809393, with the simulator of dbf8fc55 | none |
+| 42,000,000 | 18,833 | ebcfc9ba | none |
+| 43,000,000 | 2,601 | 1c069885, before a rebase | none |
+| 44,000,000 | 5,991 | fa5fd7e1, before a rebase | none |
+| 45,000,000 | 10,192 | 05179552 | 45009819 |
+
+**Seed 45009819 still fails.** After a forced recovery, the recovered nodes lost power, and the three absent ones started. They had a quorum and no record of the recovery, so they resumed the lost history and saved a send.
+That was undone once the others were back, and the member got `long_absence`. The notice is true, but the checker models no second history under load. No node can detect that state while the others are down.
+However, the lost history still committed 0.2 s after one of its controllers had learned of the restore, which was not analyzed.
+
+**Seed 8120582** fails on 4820dcf2 and passes on the next commit, 40f803ac, which fixed [bug 123](bug-123-undone-process-keeps-its-link.md). Its trace has that bug's symptom.
+
+## Old images and lost histories on 11f5469
+
+The faults of 82f6a560 were ported to the simulator of 11f5469, with that release's checker and plan of a recovery. Of the seeds 0 to 1,499, 23 fail, and none without those faults.
+
+| Violation | With old images | With lost histories | With both |
+|---|---|---|---|
+| `Linearizable` | | 491 | |
+| `NoCrash` (bug 117) | 316, 484, 644, 889, 1346 | | |
+| `Progress` | 47, 155, 633, 750, 790, 1240, 1343 | 476, 603, 748, 786, 1087, 1090, 1220, 1375 | 501, 720 |
+
+## What the faults and the checker lacked
+
+| Omission | Change | Planted bug | First failing seed |
+|---|---|---|---|
+| An image was taken only by a kill, and the other nodes failed over while it ran | Half are snapshots of a running node, and the others may be paused | [Bug 133](bug-133-fork-outranks-committed-log.md) | 15 |
+| A small disk was repaired before progress was demanded | `UnequalDisks` lasts until every backlog is delivered and freed | A full shard logs no acks | 181 |
+| Any old leave excused a `long_absence` | After convergence, a peer that has confirmed everything must get none for nine periods | An empty membership is never completed | 5 |
+| A purged message could be reported as expired later | It must have been able to expire before an operator's purge, and each sequence of a gap is checked | A history in a unit test | |
+| Only scripts had failing writes and syncs of a fixed delay | Both are among the degraded disks | None | |
+
+A simulated disk completes writes beyond its capacity, so only tests/regressions shows a deadlock at 0 free bytes. A seed loses its history before the workload starts, so only scripts check `lost` gaps.
