@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// Further queries are refused as `overloaded`.
 const MAX_QUERY_COUNT: usize = 4096;
-/// The shards that one list asks at a time.
+/// The shards that one list asks at a time, and the waits for receipts of one group that ask at a time.
 const MAX_CALL_COUNT: usize = 64;
 /// The time between the two rounds of a list by rate, the first of which makes each shard take a sample.
 const RATE_DURATION: Duration = Duration::from_secs(1);
@@ -42,11 +42,19 @@ struct Round {
     result: Option<Result<Response, OperationError>>,
 }
 
+/// The waits for receipts of one group take turns, because its later calls queue behind theirs.
+#[derive(Default)]
+struct Turns {
+    active_tokens: Vec<u64>,
+    queued_tokens: VecDeque<u64>,
+}
+
 /// All calls of a query have the query's token.
 #[derive(Default)]
 pub(crate) struct Queries {
     queries: FxHashMap<u64, Query>,
     round_timers: Timers<u64>,
+    turns: FxHashMap<GroupName, Turns>,
     completions: VecDeque<Completion>,
 }
 
@@ -94,9 +102,13 @@ impl Query {
         }
     }
 
-    fn get_deadline(&self) -> Time {
+    fn get_wait_end(&self) -> Time {
         let wait = if let Operation::GetReceipts { wait, .. } = self.request.operation { wait } else { Duration::ZERO };
-        self.start_time + self.request.timeout + wait
+        self.start_time + wait
+    }
+
+    fn get_deadline(&self) -> Time {
+        self.get_wait_end() + self.request.timeout
     }
 
     fn merge_result(&mut self, result: Result<Response, OperationError>) {
@@ -122,8 +134,8 @@ impl Query {
     fn plan_next_round(&mut self, now: Time) -> Option<Time> {
         let retry_time = now + self.backoff.next_delay(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
         match (self.round.result.as_ref()?.as_ref().ok()?, &self.request.operation) {
-            (Response::Receipts(receipts), &Operation::GetReceipts { wait, .. }) => {
-                let end_time = self.start_time + wait;
+            (Response::Receipts(receipts), Operation::GetReceipts { .. }) => {
+                let end_time = self.get_wait_end();
                 (receipts.acknowledged_count < receipts.owed_count && now < end_time)
                     .then_some(retry_time.min(end_time))
             }
@@ -156,8 +168,48 @@ impl Queries {
     }
 
     pub fn cancel_query(&mut self, token: u64) {
+        self.end_turn(token);
         self.queries.remove(&token);
         self.round_timers.cancel(&token);
+    }
+
+    /// Returns whether the due round of `token` may start. The round at the end of a wait needs no turn.
+    fn acquire_turn(&mut self, now: Time, token: u64) -> bool {
+        let Some(query) = self.queries.get(&token).filter(|query| now < query.get_wait_end()) else {
+            self.end_turn(token);
+            return true;
+        };
+        let turns = self.turns.entry(query.request.group.clone()).or_default();
+        if turns.active_tokens.contains(&token) {
+            return true;
+        }
+        let has_room = turns.active_tokens.len() < MAX_CALL_COUNT;
+        if has_room {
+            turns.active_tokens.push(token);
+        } else {
+            turns.queued_tokens.push_back(token);
+            self.round_timers.set(token, query.get_wait_end());
+        }
+        has_room
+    }
+
+    /// Takes `token` out of its group's queue, or passes its turn on.
+    fn end_turn(&mut self, token: u64) {
+        let Some(query) = self.queries.get(&token) else { return };
+        let Some(turns) = self.turns.get_mut(&query.request.group) else { return };
+        match turns.active_tokens.iter().position(|&next| next == token) {
+            Some(index) => {
+                turns.active_tokens.swap_remove(index);
+                if let Some(next_token) = turns.queued_tokens.pop_front() {
+                    turns.active_tokens.push(next_token);
+                    self.round_timers.set(next_token, query.start_time);
+                }
+            }
+            None => turns.queued_tokens.retain(|&next| next != token),
+        }
+        if turns.active_tokens.is_empty() {
+            self.turns.remove(&query.request.group);
+        }
     }
 
     /// Starts the rounds that are due, and takes the results of their calls.
@@ -166,8 +218,10 @@ impl Queries {
             return;
         }
         while let Some(token) = self.round_timers.pop_due(context.now) {
-            self.queries.get_mut(&token).into_iter().for_each(|query| query.start_round(context.directory));
-            self.continue_round(context, outbox, calls, token);
+            if self.acquire_turn(context.now, token) {
+                self.queries.get_mut(&token).into_iter().for_each(|query| query.start_round(context.directory));
+                self.continue_round(context, outbox, calls, token);
+            }
         }
         let mut index = 0;
         while let Some((token, _)) = calls.completions.get(index) {
@@ -199,7 +253,9 @@ impl Queries {
         if query.round.call_count > 0 {
             return;
         }
-        match query.plan_next_round(context.now) {
+        let next_round_time = query.plan_next_round(context.now);
+        self.end_turn(token);
+        match next_round_time {
             Some(time) => self.round_timers.set(token, time),
             None => self
                 .completions

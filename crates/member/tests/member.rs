@@ -5,9 +5,10 @@ use listcast_directory::{Change, ClusterSettings, Context, Directory, ShardId};
 use listcast_group::credit::Credit;
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToMember, ToShard};
-use listcast_group::{ErrorCode, GroupName, Operation, Request, Response, SessionId, SessionTag};
+use listcast_group::{ErrorCode, GroupName, Operation, Receipts, Request, Response, SessionId, SessionTag};
 use listcast_member::{Member, MemberOutput};
 use listcast_wire::{DestinationSet, Endpoint, PeerId, PeerIndex, Time};
+use std::time::Duration;
 
 const PRIMARY: Endpoint = Endpoint { index: PeerIndex(0), incarnation: 1 };
 const LOCAL: Endpoint = Endpoint { index: PeerIndex(1), incarnation: 1 };
@@ -110,4 +111,31 @@ fn two_processes_with_one_incarnation_issue_different_sessions() {
             harness.call_member(|member, context| assert!(session_ids.insert(member.create_session(context))));
         }
     }
+}
+
+#[test]
+fn waits_for_receipts_take_turns_so_that_a_send_does_not_queue_behind_all() {
+    let mut harness = Harness::new();
+    for token in 1..=1000 {
+        let operation =
+            Operation::GetReceipts { sequence: token, after: None, limit: 1, wait: Duration::from_secs(60) };
+        let request = Request::new(get_group(0), operation);
+        harness.call_member(|member, context| member.submit_request(context, token, request));
+    }
+    harness.submit_send();
+    let mut completed_tokens = Vec::new();
+    for _ in 0..1000 {
+        harness.call_member(|_, _| {});
+        for Call { counter, operation, .. } in harness.take_calls() {
+            let receipts = Receipts { owed_count: 1, acknowledged_count: 1, pending: Vec::new(), next_after: None };
+            let result = Ok(match operation {
+                Operation::GetReceipts { .. } => Response::Receipts(Box::new(receipts)),
+                _ => Response::Sent { sequence: 1 },
+            });
+            harness.deliver_message(ToMember::Reply { counter, result, fan_out: None, credit: Credit::INITIAL });
+        }
+        let completions = std::iter::from_fn(|| harness.member.poll_completion());
+        completed_tokens.extend(completions.map(|(token, result)| result.map(|_| token).unwrap()));
+    }
+    assert_eq!((completed_tokens.len(), completed_tokens.iter().position(|&token| token == 0)), (1001, Some(64)));
 }
