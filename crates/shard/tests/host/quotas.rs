@@ -438,3 +438,20 @@ fn former_members_of_one_name_leave_space_for_other_groups() {
     assert!(harness.host.statistics().archived_recipients > 10_000);
     assert!(fill_group(&mut harness, "room") * 4000 > QUOTA_BYTES / 4 / 10);
 }
+
+#[test]
+fn replaced_removal_in_the_history_makes_room_only_once() {
+    for (last_length, expected_result) in [(80, Ok(1000)), (81, Err(ErrorCode::StorageFull))] {
+        let mut harness = Harness::new(DAY);
+        let settings = GroupSettings { max_bytes: Some(1000), history_ms: 60_000, ..GroupSettings::default() };
+        let options = CreateOptions { is_compact: true, settings, ..CreateOptions::default() }.into();
+        harness.call_group("list", Operation::CreateWithOptions { members: Vec::new(), options }).unwrap();
+        let long_key = "k".repeat(255);
+        let results = [(&*long_key, 1), (&long_key, 0), ("a", 600), (&long_key, last_length)].map(|(key, length)| {
+            let options = SendOptions { key: Some(key.into()), ..Default::default() };
+            let result = harness.call_group("list", create_text_send(&"x".repeat(length), options));
+            result.map(|_| harness.host.statistics().retained_bytes)
+        });
+        assert_eq!(results, [Ok(288), Ok(287), Ok(920), expected_result]);
+    }
+}

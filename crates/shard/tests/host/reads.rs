@@ -217,7 +217,7 @@ fn new_member_of_a_compact_group_reads_no_value_that_was_replaced_before_its_joi
         harness.call_group("list", Operation::Join { peer: Some(PeerId([2; 16])) }).unwrap();
         set_value(&mut harness, "other", "");
         assert_eq!(read_page(&mut harness, 2, "list", 0), (3, expected, None));
-        assert_eq!(read_page(&mut harness, CALLER, "list", 0), (1, Vec::from_iter(1..=6), None));
+        assert_eq!(read_page(&mut harness, CALLER, "list", 0), (3, Vec::from_iter(3..=6), None));
     }
 }
 
@@ -285,4 +285,20 @@ fn backlog_of_a_deleted_group_names_its_archived_holders() {
     let Ok(Response::Group(info)) = harness.call_group("chat", Operation::DescribeBacklog) else { panic!("refused") };
     assert_eq!(Vec::from_iter(info.backlog_holders.iter().map(|holder| holder.owed_message_count)), [1; 16]);
     assert_eq!(harness.call_group("chat", Operation::Describe), Err(ErrorCode::GroupNotFound));
+}
+
+#[test]
+fn page_omits_a_removed_value_that_a_former_member_is_owed() {
+    let mut harness = Harness::new(DAY);
+    let options = CreateOptions { is_compact: true, ..CreateOptions::default() }.into();
+    let members = vec![CALLER_ID, OFFLINE_PEER];
+    harness.call_group("list", Operation::CreateWithOptions { members, options }).unwrap();
+    let create_update =
+        |key: &str, text: &str| create_text_send(text, SendOptions { key: Some(key.into()), ..Default::default() });
+    let leave = Operation::Leave { peer: Some(OFFLINE_PEER) };
+    for operation in [create_update("a", "1"), leave, create_update("a", ""), create_update("b", "3"), create_ack(3)] {
+        harness.call_group("list", operation).unwrap();
+    }
+    assert_eq!(harness.host.statistics().retained_messages, 2);
+    assert_eq!(read_all_messages(&mut harness, CALLER, "list"), [3]);
 }

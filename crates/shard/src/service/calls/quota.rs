@@ -92,7 +92,7 @@ impl Server<'_> {
         let share = self.get_lasting_space().get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE);
         let present_share = self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE).min(share);
         let group = &self.state.groups[name];
-        let mut added_bytes = get_retained_size(send.key, send.payload);
+        let (mut added_bytes, mut replaced_sequence) = (get_retained_size(send.key, send.payload), None);
         let key_bytes = if send.idempotency_key.is_some() { KEY_ROW_BYTES } else { 0 };
         if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
             require(send.payload.is_empty() || compaction.has_room_for_value(key), TooManyKeys)?;
@@ -102,8 +102,8 @@ impl Server<'_> {
             let is_freed = |&(sequence, _): &(Sequence, u64)| {
                 is_near_limit && !(compaction.precedes_leave(sequence) && group.is_owed_after_leave(sequence))
             };
-            if let Some((_, replaced_bytes)) = compaction.find_latest(key).filter(is_freed) {
-                added_bytes = added_bytes.saturating_sub(replaced_bytes);
+            if let Some((sequence, replaced_bytes)) = compaction.find_latest(key).filter(is_freed) {
+                (added_bytes, replaced_sequence) = (added_bytes.saturating_sub(replaced_bytes), Some(sequence));
             } else if has_max_message_count(group) {
                 self.release_history(name, group.get_sizes().retained_bytes / 8);
                 require(!has_max_message_count(&self.state.groups[name]), TooManyCompactMessages)?;
@@ -120,6 +120,10 @@ impl Server<'_> {
         let [own_excess, share_excess] = get_excess(self, share);
         self.release_history(name, own_excess.max(share_excess));
         let group = &self.state.groups[name];
+        if replaced_sequence.is_some_and(|sequence| !group.is_retained(sequence)) {
+            // The replaced message was a removal that has just been dropped, so the send frees nothing more.
+            return self.make_room(name, send);
+        }
         // During a passing shortage the history stays, and the rest is limited by the present space.
         let history_bytes = if present_share < share { group.compute_history_bytes() } else { 0 };
         match (get_excess(self, share.min(present_share.saturating_add(history_bytes))), group.get_settings().max_bytes)

@@ -89,7 +89,7 @@ impl Group {
         let start = if self.is_compact { 0 } else { joined_after.min(history_start) };
         let ranges = self.iter_retained(after.max(start).max(self.get_inherited_sequence()), Sequence::MAX);
         merge_ranges(ranges.filter(move |&(first, _)| {
-            first > joined_after || self.get_compaction().is_none_or(|next| next.is_public(first, history_start))
+            self.get_compaction().is_none_or(|next| next.is_public(first, history_start.min(joined_after)))
         }))
     }
 
