@@ -97,9 +97,11 @@ impl Directory {
     }
 
     /// Returns the first version of the generation that follows the last one which is among `generation_ids`. Without
-    /// any, that is the second generation, because no history forks before the first.
+    /// any, that is the second generation, because no history forks before the first. An imported one is not counted.
     pub fn find_fork_version(&self, generation_ids: &[u64]) -> Option<DirectoryVersion> {
-        let generations = self.contents.lineage.generations.iter().skip(usize::from(generation_ids.is_empty()));
+        let generations = &self.contents.lineage.generations;
+        let first_count = 1 + usize::from(generations.front() == Some(&IMPORTED_GENERATION));
+        let generations = generations.iter().skip(first_count * usize::from(generation_ids.is_empty()));
         let later = generations.rev().take_while(|(_, id)| !generation_ids.contains(id));
         later.last().map(|&(first_version, _)| first_version)
     }
@@ -176,6 +178,13 @@ mod tests {
             let changes = [1, 2].map(|generation_id| Change::StartGeneration { generation_id });
             assert_eq!(extend_directory(&directory, &changes).first_generation_id(), Some(expected_id));
         }
+    }
+
+    #[test]
+    fn upgrade_is_no_fork_for_a_peer_without_a_record() {
+        let mut directory = create_root(1);
+        directory.add_imported_generation();
+        assert_eq!((directory.find_fork_version(&[]), directory.find_fork_version(&[0, 7])), (None, Some(1)));
     }
 
     #[test]

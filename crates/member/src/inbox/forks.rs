@@ -129,11 +129,10 @@ impl Inbox {
             .find_key(group.as_str())
             .is_some_and(|key| self.named.find_version(key, (sequence, 0)).is_some());
         // An application that has read up to `sequence` in pages relies only on the position at which those began.
-        let page_range = self
-            .forks
-            .page_ranges
-            .get(group)
-            .filter(|(_, through)| sequence <= *through && self.history.may_have_lost(sequence));
+        // The ack of a peer with a subscriber may be of a delivery, whoever has read the pages.
+        let page_range = self.forks.page_ranges.get(group).filter(|(_, through)| {
+            sequence <= *through && !self.history.has_subscribed() && self.history.may_have_lost(sequence)
+        });
         let sequence = page_range.map_or(sequence, |&(after, _)| after.min(sequence));
         if sequence > 0
             && self.history.may_have_lost(sequence)

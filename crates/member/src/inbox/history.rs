@@ -49,6 +49,10 @@ pub(super) struct History {
 }
 
 impl History {
+    pub fn has_subscribed(&self) -> bool {
+        !self.record.generation_ids.is_empty()
+    }
+
     pub fn has_generation(&self) -> bool {
         !self.generation_ids.is_empty()
     }

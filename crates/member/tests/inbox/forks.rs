@@ -265,12 +265,13 @@ fn undone_join_gives_long_absence_until_it_is_acknowledged_also_after_a_restart_
 
 #[test]
 fn ack_after_a_recovery_is_trusted_for_the_sequences_that_pages_have_shown() {
-    for (pages, expected) in [([(0, 2), (2, 4)], None), ([(0, 2), (3, 4)], Some(ErrorCode::Unavailable))] {
+    let refusal = Some(ErrorCode::Unavailable);
+    for (second_after, has_subscribed, expected) in [(2, false, None), (3, false, refusal), (2, true, refusal)] {
         let mut harness = create_reader(0);
         restart_shard(&mut harness, 0, 4);
         accept_loss(&mut harness);
-        restart_process(&mut harness, false);
-        for (after, sequence) in pages {
+        restart_process(&mut harness, has_subscribed);
+        for (after, sequence) in [(0, 2), (second_after, 4)] {
             let request = Request::new(get_group(0), Operation::ReadMessages { after, limit: 2 });
             harness.call_member(|member, context, _| member.submit_request(context, 6, request));
             let messages =
