@@ -2,6 +2,7 @@
 
 It reads 1..10 before the restore and 11..20 after it. The trigger is an earlier restart of all storage nodes, which
 `--control` omits. `--upgrade` replaces that restart with an upgrade from 0.1.0.
+The reader's node is stopped during the restore, unless `--keep-running` is given.
 """
 
 import sys
@@ -12,7 +13,7 @@ from support import (
     IS_CONTROL,
     OLD_BINARY,
     Cluster,
-    acknowledge_sequence,
+    Stream,
     back_up_nodes,
     force_recovery,
     print_line,
@@ -23,6 +24,19 @@ from support import (
 )
 
 IS_UPGRADE = "--upgrade" in sys.argv
+
+
+def acknowledge_sequence(member, group, sequence):
+    """Send an ack with an `id`, repeat it while it is `unavailable`, and return the last answer."""
+    for _ in range(20):
+        stream = Stream(member, 15)
+        stream.send_requests({"op": "ack", "id": 1, "group": group, "sequence": sequence})
+        (answer,) = stream.receive_items()
+        stream.close()
+        if answer.get("code") != "unavailable":
+            break
+        time.sleep(0.5)
+    return answer
 
 
 def read_page(member, after):
@@ -42,8 +56,12 @@ def main():
         sender.send_messages(["room"], 20)
         read_page(member, 0)
         back_up_nodes(cluster, cluster.storage_nodes)
+        if "--keep-running" not in sys.argv:
+            member.stop_process()
         restore_nodes(cluster, cluster.storage_nodes)
         force_recovery(sender)
+        if not member.is_running():
+            member.start_process()
         member.wait_until_ready()
         time.sleep(2)
         read_page(member, 10)

@@ -50,6 +50,10 @@ impl Inbox {
             return None;
         }
         self.sample_delivery();
+        // An unchecked position may yet prove an earlier loss.
+        if self.forks.unchecked_count == 0 {
+            self.history.locate_restore(context.directory);
+        }
         let is_first_generation = !self.history.has_generation();
         let missed_version = self.history.follow_directory(context.directory);
         let version = if is_first_generation { self.history.fork_version } else { missed_version };

@@ -49,6 +49,7 @@ pub(super) struct History {
 }
 
 impl History {
+    /// Also true after [`Self::locate_restore`] has found a fork.
     pub fn has_subscribed(&self) -> bool {
         !self.record.generation_ids.is_empty()
     }
@@ -61,6 +62,15 @@ impl History {
     pub fn is_changed_in(&self, directory: &Directory) -> bool {
         (directory.last_generation_id(), directory.get_index_floor())
             != (self.generation_ids.last().copied(), self.index_floor)
+    }
+
+    /// If `directory` lacks the generation that was last followed, the restore is known to have forked from that history.
+    /// The earlier generations are then no longer suspected, unless they have had a loss of their own.
+    pub fn locate_restore(&mut self, directory: &Directory) {
+        let is_last_undone = self.generation_ids.last().is_some_and(|&id| !directory.has_generation(id));
+        if is_last_undone && !self.is_undone && !self.is_restored {
+            (self.record.generation_ids, self.has_record_changed) = (self.generation_ids.clone(), true);
+        }
     }
 
     /// Returns the first version of the generations that this process has yet to follow.

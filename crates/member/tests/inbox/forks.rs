@@ -295,3 +295,23 @@ fn ack_call_of_an_earlier_generation_names_its_fork_point() {
     harness.advance_time(3 * SECOND);
     assert_eq!(harness.calls.pop().unwrap().fork_version, Some(harness.directory.version()));
 }
+
+#[test]
+fn peer_that_has_followed_an_undone_generation_suspects_no_earlier_one() {
+    let mut harness = create_reader(0);
+    restart_shard(&mut harness, 0, 4);
+    restart_process(&mut harness, false);
+    let backup = harness.directory.clone();
+    start_generation(&mut harness, 100);
+    harness.publish_directory();
+    harness.directory = backup;
+    restart_shard(&mut harness, 4, 4);
+    let expected_version = harness.directory.version();
+    accept_loss(&mut harness);
+    harness.publish_directory();
+    for _ in 0..2 {
+        assert_eq!(submit_ack(&mut harness, 4), Some(ErrorCode::Unavailable));
+        assert_eq!(harness.fetches.last().unwrap().fork_version, Some(expected_version));
+        restart_process(&mut harness, true);
+    }
+}
