@@ -6,7 +6,7 @@
 
 **Cause.** `cluster_id` includes the ID of the directory's first generation. 0.1.0 had none, so each conversion drew a new one.
 
-**Fix.** The conversion adds a fixed first generation for the time under 0.1.0, unless the founder was alone and could not serve.
+**Fix.** The conversion adds a first generation for the time under 0.1.0, with a hash of the cluster's ID as its own, unless the founder was alone and could not serve.
 
 **Cost.** A cluster that 11f5469 has converted keeps its random ID, which a backup of 0.1.0 does not hold. Restoring such a backup still changes it.
 

@@ -16,8 +16,8 @@ const MAX_GENERATION_COUNT: usize = 1024;
 /// A history that has continued for more generations after a fork is taken to share none.
 const RECENT_GENERATION_COUNT: usize = 16;
 
-/// Stands for the time under release 0.1.0, so that every conversion of a cluster's data has the same first generation.
-const IMPORTED_GENERATION: (DirectoryVersion, u64) = (0, 0);
+/// The first version of the generation that stands for the time under release 0.1.0. Every conversion gives it the same ID.
+const IMPORTED_VERSION: DirectoryVersion = 0;
 
 /// The random ID that a cluster gets with its second voter. No image of the founder alone has it.
 pub type FinalId = [u8; 16];
@@ -47,7 +47,7 @@ impl Lineage {
     pub fn start_generation(&mut self, version: DirectoryVersion, generation_id: u64, settings: &ClusterSettings) {
         // A founder that starts alone may be an old image. If shards need two replicas, it has served nothing yet.
         if self.final_id.is_none() && settings.get_min_replica_count() > 1 {
-            self.generations.retain(|&generation| generation == IMPORTED_GENERATION);
+            self.generations.retain(|&(version, _)| version == IMPORTED_VERSION);
         }
         if self.generations.len() >= MAX_GENERATION_COUNT {
             self.generations.remove(1);
@@ -66,7 +66,8 @@ impl Lineage {
 impl Directory {
     /// Records that the cluster of this imported directory may have served under release 0.1.0.
     pub fn add_imported_generation(&mut self) {
-        Arc::make_mut(&mut Arc::make_mut(&mut self.contents).lineage).generations.push_front(IMPORTED_GENERATION);
+        let generation = (IMPORTED_VERSION, xxhash_rust::xxh3::xxh3_64(&self.cluster_id()));
+        Arc::make_mut(&mut Arc::make_mut(&mut self.contents).lineage).generations.push_front(generation);
     }
 
     /// The cluster's final ID, once it has had two voters.
@@ -100,7 +101,7 @@ impl Directory {
     /// any, that is the second generation, because no history forks before the first. An imported one is not counted.
     pub fn find_fork_version(&self, generation_ids: &[u64]) -> Option<DirectoryVersion> {
         let generations = &self.contents.lineage.generations;
-        let first_count = 1 + usize::from(generations.front() == Some(&IMPORTED_GENERATION));
+        let first_count = 1 + usize::from(generations.front().is_some_and(|&(version, _)| version == IMPORTED_VERSION));
         let generations = generations.iter().skip(first_count * usize::from(generation_ids.is_empty()));
         let later = generations.rev().take_while(|(_, id)| !generation_ids.contains(id));
         later.last().map(|&(first_version, _)| first_version)
@@ -184,7 +185,11 @@ mod tests {
     fn upgrade_is_no_fork_for_a_peer_without_a_record() {
         let mut directory = create_root(1);
         directory.add_imported_generation();
-        assert_eq!((directory.find_fork_version(&[]), directory.find_fork_version(&[0, 7])), (None, Some(1)));
+        let first_id = directory.first_generation_id().unwrap();
+        assert_eq!((directory.find_fork_version(&[]), directory.find_fork_version(&[first_id, 7])), (None, Some(1)));
+        let mut other_directory = Directory::new([1; 16], ClusterSettings::default());
+        other_directory.add_imported_generation();
+        assert_ne!(other_directory.first_generation_id(), Some(first_id));
     }
 
     #[test]
