@@ -194,6 +194,7 @@ impl<S: Stream> Dispatcher<S> {
             Command::RequestWithDeadline { request, deadline_us }
                 if *deadline_us <= connection.stream.read_clock(now) =>
             {
+                connection.refused_acks.observe_refusal(request);
                 let message = "the request's deadline passed before the node could start it";
                 return Err(reject_request(request, OperationError::refused(ErrorCode::Unavailable, message)));
             }
@@ -257,6 +258,7 @@ impl<S: Stream> Dispatcher<S> {
                 return Ok(Progress::Waiting);
             }
             Decision::Refuse => {
+                request.into_iter().for_each(|request| connection.refused_acks.observe_refusal(request));
                 let message = "this connection has too many requests that wait for a shard which does not answer";
                 let error = OperationError::refused(ErrorCode::Overloaded, message);
                 return Err(if let Some(request) = request { reject_request(request, error) } else { error });

@@ -32,15 +32,26 @@ impl RefusedAcks {
                 self.observe_ack(&group, sequence, event_id)
             }
             Err(OperationError { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }) => {
-                if self.positions.len() >= MAX_GROUP_COUNT {
-                    self.has_overflow = true;
-                    return;
-                }
-                let position = self.positions.entry(group).or_default();
-                *position = (position.0.max(sequence), position.1.max(event_id));
+                self.record_refusal(group, sequence, event_id)
             }
             Err(_) => {}
         }
+    }
+
+    /// Takes a request that the dispatcher refuses before it reaches the peer.
+    pub fn observe_refusal(&mut self, request: &Request) {
+        if let Operation::Ack { sequence, event_id } = request.operation {
+            self.record_refusal(request.group.clone(), sequence, event_id);
+        }
+    }
+
+    fn record_refusal(&mut self, group: GroupName, sequence: Sequence, event_id: EventId) {
+        if self.positions.len() >= MAX_GROUP_COUNT {
+            self.has_overflow = true;
+            return;
+        }
+        let position = self.positions.entry(group).or_default();
+        *position = (position.0.max(sequence), position.1.max(event_id));
     }
 
     pub fn observe_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: EventId) {

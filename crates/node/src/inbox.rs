@@ -6,7 +6,7 @@ use crate::subscription::{SubscriptionQueue, SubscriptionState};
 use listcast_connection::{Callback, ClientProbe, CommandResult, reject_request};
 use listcast_directory::Directory;
 use listcast_directory::control::{HostNames, OperatorCommand};
-use listcast_group::{ErrorCode, GroupName, OperationError, Request, Sequence, SessionId, SubscribeOptions};
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::{PeerId, Time};
 use parking_lot::Mutex;
@@ -63,6 +63,11 @@ impl Command {
             _ => 0,
         };
         size_of::<Self>() + heap_bytes
+    }
+
+    /// Returns whether this is an ack of the embedded application, with or without a result.
+    fn is_local_ack(&self) -> bool {
+        matches!(self, Self::Ack { .. } | Self::Submit(Request { operation: Operation::Ack { .. }, .. }, _))
     }
 
     fn get_queue_limit(&self) -> usize {
@@ -130,7 +135,7 @@ struct Queue {
 
 impl Queue {
     fn has_unapplied_acks(&self) -> bool {
-        self.has_dropped_ack || self.commands.iter().any(|command| matches!(command, Command::Ack { .. }))
+        self.has_dropped_ack || self.commands.iter().any(Command::is_local_ack)
     }
 }
 
@@ -142,7 +147,7 @@ impl Inbox {
         let is_overloaded = queue.queued_bytes >= command.get_queue_limit()
             || (matches!(command, Command::FlushAcks(..)) && std::mem::take(&mut queue.has_dropped_ack));
         if queue.is_closed || is_overloaded {
-            queue.has_dropped_ack |= is_ack;
+            queue.has_dropped_ack |= command.is_local_ack();
             let is_closed = queue.is_closed;
             drop(queue);
             let overloaded_error = OperationError::refused(ErrorCode::Overloaded, "the node's command queue is full");
@@ -201,6 +206,11 @@ impl Inbox {
         self.queue.lock().has_unapplied_acks()
     }
 
+    /// Makes [`Self::has_unapplied_acks`] report an ack that was lost after it had left the queue.
+    pub(crate) fn record_dropped_ack(&self) {
+        self.queue.lock().has_dropped_ack = true;
+    }
+
     /// Rejects the queued commands and all later ones.
     pub(crate) fn close(&self) {
         let queue = {
@@ -239,7 +249,7 @@ pub(crate) fn create_stopped_error() -> OperationError {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_group::{Operation, Outcome, SessionTag};
+    use listcast_group::{Outcome, SessionTag};
 
     fn push_send(inbox: &Inbox, is_retry: bool) -> oneshot::Receiver<CommandResult> {
         let operation = Operation::Send { payload: vec![0; MAX_QUEUED_BYTES].into(), idempotency_key: None };

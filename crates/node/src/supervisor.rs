@@ -155,7 +155,11 @@ impl Supervisor {
             self.dispatcher.restore_handover_record(record);
         }
         let result = self.run_instances(instance).await.and_then(|()| {
-            let has_lost_acks = self.dispatcher.has_unreported_ack_error() || self.inbox.has_unapplied_acks();
+            // An abort succeeds regardless, so a `shutdown` after it finds the loss in the inbox.
+            if self.dispatcher.has_unreported_ack_error() {
+                self.inbox.record_dropped_ack();
+            }
+            let has_lost_acks = self.inbox.has_unapplied_acks();
             if has_lost_acks && !self.inbox.is_abort_requested() { Err(NodeError::UnsavedAcks) } else { Ok(()) }
         });
         if let Err(error) = &result {

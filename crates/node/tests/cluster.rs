@@ -275,6 +275,32 @@ async fn shutdown_reports_an_ack_that_followed_an_earlier_stop() {
 }
 
 #[tokio::test]
+async fn shutdown_reports_a_durable_ack_that_the_command_queue_has_refused() {
+    let cluster = TestCluster::start(3).await;
+    let (node, group) = (&cluster.nodes[0], cluster.create_group("room").await);
+    send_messages(node, &group, 1..=1).await;
+    run_with_timeout(node.shutdown()).await.unwrap();
+    node.ack_durably(&group, 1).await.unwrap_err();
+    assert!(matches!(run_with_timeout(node.shutdown()).await, Err(listcast_node::NodeError::UnsavedAcks)));
+}
+
+#[tokio::test]
+async fn shutdown_after_an_abort_fails_only_with_an_unsaved_ack() {
+    let cluster = TestCluster::start(3).await;
+    let (node, group) = (&cluster.nodes[0], cluster.create_group("room").await);
+    send_messages(node, &group, 1..=1).await;
+    for other_node in &cluster.nodes[1..] {
+        other_node.abort().await.unwrap();
+        other_node.shutdown().await.unwrap();
+    }
+    node.ack(&group, 1);
+    // Commands are applied in order, so the ack has left the queue.
+    node.get_status().await.unwrap();
+    node.abort().await.unwrap();
+    assert!(matches!(run_with_timeout(node.shutdown()).await, Err(listcast_node::NodeError::UnsavedAcks)));
+}
+
+#[tokio::test]
 async fn peer_without_its_stored_directory_refuses_restored_controllers() {
     let mut cluster = TestCluster::start(3).await;
     let copy_directory = |source: &Path, destination: &Path| {

@@ -196,3 +196,30 @@ fn flush_fails_after_a_refused_ack_with_an_id_unless_it_was_repeated() {
         assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
     }
 }
+
+#[test]
+fn flush_fails_after_an_ack_whose_deadline_had_passed_unless_it_was_repeated() {
+    for (is_repeated, expected_type) in [(false, "error"), (true, "result")] {
+        let (mut node, client) = start_with_stalled_disk();
+        node.is_disk_stalled = false;
+        let ack = json!({"op": "ack", "group": "room", "sequence": 3, "deadline_us": 1});
+        assert_eq!(node.call(&client, ack)["code"], "unavailable");
+        if is_repeated {
+            assert_eq!(node.call(&client, create_ack("room", 3))["type"], "result");
+        }
+        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
+    }
+}
+
+#[test]
+fn flush_fails_after_an_ack_that_a_full_window_has_refused() {
+    let (mut node, client) = start_with_stalled_disk();
+    let send = json!({"op": "send", "group": "room", "payload": "AAAA".repeat(1365), "timeout_ms": 60_000}).to_string();
+    (0..4500).for_each(|_| client.write_frame(Frame::message(send.clone(), OpCode::Data(Data::Text), true)));
+    node.run_for(10 * SECOND);
+    let answer = node.call(&client, create_ack("room", 3));
+    assert!(answer["message"].as_str().unwrap().contains("this connection has too many requests"), "{answer}");
+    node.is_disk_stalled = false;
+    node.run_for(10 * SECOND);
+    assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["outcome"], "unknown");
+}
