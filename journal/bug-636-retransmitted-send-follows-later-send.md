@@ -11,7 +11,10 @@ A WebSocket gets pongs, and only if another client has changed the group since (
 Both probes are two segments, because Linux delays the acknowledgment of one by 40 ms.
 
 **Cost.** One round trip and up to 1 ms of polling for such a change, or 40 ms if the client is not reading. Measured on loopback after 130 ms of silence, medians of 20: 2.6 to 3.8 ms with a debug build, against 1.2 to 2.4 ms with the previous release build.
-Unix sockets pay nothing. Behind a proxy, the node still sees only the proxy.
+Unix sockets pay nothing.
+
+**Open.** Behind a proxy, the node sees only the proxy. A request that it forwards late has the same bytes as a new one, so only a deadline of the client can tell them apart.
+tests/known_bugs/retries/proxied_send_follows_later_send.py shows it.
 
 **Rejected.** `SO_LINGER` 0 in the libraries: it protects no other client. A ping: its pong would end the wait sooner, but readers that skip only the documented pongs failed. `100 Continue`: not every HTTP client accepts one that it has not asked for.
 

@@ -8,7 +8,10 @@
 
 **Fix.** The last line break of `--count` is written only once the socket is empty, so a reader of lines is still there.
 
-**Cost.** Up to 10 ms for that line. A reader that closes earlier still gets its last lines again, because the kernel keeps no reliable record of what it had read.
+**Cost.** Up to 10 ms for that line.
+
+**Open.** A reader that closes earlier still gets its last lines again, because the kernel keeps no reliable record of what it had read.
+tests/known_bugs/retries/listen_repeats_lines_of_closed_socket.py shows it.
 
 **Rejected.** Trusting a closed socket without a pending error: it loses messages if another writer has taken the error (bug 765).
 
