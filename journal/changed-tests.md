@@ -37,7 +37,6 @@ left out. testing/model and sdk/conformance only gained lines. Mutants and brows
 | regressions: `dropped_generation_reuses_sequence` | Retention of 2 s, not 4 s; its read delay can end early | A stalled primary hands over after 5 s | As strict |
 | regressions: `decommission_counts_empty_disk_as_copy` | Reads until all messages have arrived | Gaps of a forced recovery | As strict |
 | regressions: three `returning_disk` scripts, and the new one of two restores | Accept a `lost` gap that covers no saved message | No sequence recurs | As strict |
-| The script of bug 602, `api/unknown_sends_follow_later_send.py` | tests/regressions/rollback/unknown_sends_follow_later_send.py, with the same workload and timing | Its client took a pong for the send's result, and the fix of 636 probes that client. The replacement fails on 11f5469 | |
 
 All eight scripts in tests/regressions report their bug on 11f5469 and pass on 6a0ecfd, in one run each.
 
@@ -100,8 +99,29 @@ A model that had made none of them read these changes, and ran none.
 | storage: `own_rows_make_a_shortage_lasting_but_the_log_does_not` | Stricter |
 | replication: the tests of `live_size.rs` | **Not equivalent**: growth of live data on a minority of the disks now drops history |
 | `drained_node_exits_and_its_shards_move`, with `--timeout=1s` | As strict |
-| `shared_subscription_gets_a_lost_gap_of_read_sequences_once`, in each of the three libraries | The shared cases of sdk/conformance/test_restores.py | Their mock sent such a gap without a `fork_point`, which a node no longer does to the client that has read the lost history (130) |
-| The tests of commands and of `RecoverShard` in crates/controller | The same, with a token for each command | They sent separate commands under one token, which is a retransmission (245) |
-| `operator_commands_retry_until_the_node_answers` | The same, which also shuts its listener down | It timed out once. The likely cause is another test's child process, which kept the port from the node |
-| tests/regressions/rollback/recovery_fails_under_churn.py | The same with four of six hosts lost, which accepts `group_not_found` | With two of five, no shard may need a recovery. The lost hosts are a write quorum, so a creation may be undone (243) |
-| `test_durable_ack_that_is_in_flight_through_a_restore_is_refused` | The same with the subscription closed during the ack | An open one can be given the gap first, after which the ack is valid (138) |
+
+## Review of the changes from 766b31fd to 0d797dbc
+
+A model that had made none of them read the removed lines of tests, checkers and scripts. It also wrote the additions that the verdicts name.
+
+| Test | Replaced by | Reason | Verdict |
+|---|---|---|---|
+| The script of bug 602, `api/unknown_sends_follow_later_send.py` | tests/regressions/rollback/unknown_sends_follow_later_send.py, with the same workload and timing | Its client took a pong for the send's result, and the fix of 636 probes that client. The replacement fails on 11f5469 | As strict. Run: it fails on 11f5469 and passes now |
+| `shared_subscription_gets_a_lost_gap_of_read_sequences_once`, in each of the three libraries | The shared cases of sdk/conformance/test_restores.py | Their mock sent such a gap without a `fork_point`, which a node no longer does to the client that has read the lost history (130) | **Was weaker**: no case checked that the gap arrives once. One now reconnects with the gap unacknowledged |
+| The tests of commands and of `RecoverShard` in crates/controller | The same, with a token for each command | They sent separate commands under one token, which is a retransmission (245) | As strict. The repeated recovery is now a command of its own |
+| `operator_commands_retry_until_the_node_answers` | The same, which also shuts its listener down | It timed out once. The likely cause is another test's child process, which kept the port from the node | As strict |
+| tests/regressions/rollback/recovery_fails_under_churn.py | The same with four of six hosts lost, which accepts `group_not_found` | With two of five, no shard may need a recovery. The lost hosts are a write quorum, so a creation may be undone (243) | **Was weaker**: a shard that saved nothing could pass. It now creates such a group again and demands a saved send. Run: it fails on 11f5469 and passes now |
+| `test_durable_ack_that_is_in_flight_through_a_restore_is_refused` | The same with the subscription closed during the ack | An open one can be given the gap first, after which the ack is valid (138) | **Was narrower**. `test_durable_ack_that_is_in_flight_through_a_restore_hides_no_gap` now covers the open subscription |
+| shard: `new_member_of_a_compact_group_reads_no_value_that_was_replaced_before_its_join` | The earlier member's page starts at 3, not 1 | Pages omit replaced values for every reader (531) | **Was weaker**: only that assertion showed that the replaced values were still stored. It now counts them |
+| `test_ack_that_completes_a_release_names_its_history` | Waits for any bytes, not for the group's name | A masked frame hides the name | **Was weaker**: a `clock` command ended the wait. It now finds the name under the mask |
+| sim: `history_gives_way_to_refused_sends_after_the_quota_of_one_needed_disk_is_lowered` | Smaller storage thresholds, and 30 s instead of 1 s before the quota is lowered | None recorded (c53bb476) | **Weaker**. Its first form fails: 1 of 605 messages of history is dropped after about 30 s, without any send. The cause is not known, and docs/groups.md permits it on such a disk. That workload is a second test again, which accepts that one message |
+| known bugs: 724 | Tests of the read `backlog` in four suites | The other reads still refuse a deleted group | **Not equivalent**: the script still fails, because it does not try the new read. The manual's procedure, `group show`, is tested |
+| known bugs: 429 | Two tests in crates/shard | Fixed | As strict. Run: the removed script passes |
+| member: `read_position_of_a_shared_subscriber_beyond_the_last_message_proves_the_loss` | One test with a recovery, and one without | A wrong cursor turned messages into gaps (635) | Inverted, and as strict |
+| member: `undone_membership_gives_long_absence` | The same with and without a recovery | `left_confirmed` now waits for the recovery | Stricter |
+| member: the acks of a lost history, and of pages | Further cases | | Stricter |
+| sim: `create_history` | Measures the primary, not a backup | | As strict: the backup must match it |
+| sim: the checks of gaps and convergence, and the injector | Every sequence of a gap, late notices, and more faults | | Stricter. A seed now gives another schedule |
+| testing/model | Forks, and a sole replica | | Stricter: the earlier bounds remain |
+| The recipe's follower in examples/test_recipes.py, and the `#N/A` row of member files | Inputs that reach the bugs | | Stricter |
+| The mocks and mutations of the libraries, and the harnesses | The same with new commands and fields | | As strict |

@@ -96,6 +96,9 @@ def test_reused_sequences_are_a_gap_although_another_subscriber_was_given_them(e
     assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
     wait_until(lambda: environment.get_cursor() > 0, "the ack of the restored message")
     assert environment.get_cursor() == 1
+    environment.proxy.disconnect()
+    send_messages(environment, 1)
+    assert describe_sequences(receive_events(client, 7)) == [7], "a reconnect repeated the unacknowledged gap"
 
 
 @IS_SHARED
@@ -129,6 +132,25 @@ def test_durable_ack_that_is_in_flight_through_a_restore_is_refused(environment)
     assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
 
 
+def test_durable_ack_that_is_in_flight_through_a_restore_hides_no_gap(environment):
+    client = start_reader(environment, False)
+    restore_cluster(environment)
+    ack = client.start_call("ack_durably", group=environment.group, sequence=5)
+    send_messages(environment, 5)
+    environment.proxy.is_accepting = True
+    wait_until(ack.done, "the result of the ack")
+    assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
+
+
+def has_masked_text(frames: bytes, text: bytes) -> bool:
+    """Returns whether a WebSocket frame contains `text`. The XOR of bytes at a distance of 4 cancels the mask."""
+
+    def cancel_mask(data: bytes) -> bytes:
+        return bytes(first ^ second for first, second in zip(data, data[4:], strict=False))
+
+    return cancel_mask(text) in cancel_mask(frames)
+
+
 def test_ack_that_completes_a_release_names_its_history(environment):
     client = start_reader(environment, True)
     client.call("unsubscribe")
@@ -138,7 +160,7 @@ def test_ack_that_completes_a_release_names_its_history(environment):
     environment.proxy.drop_silently()
     environment.proxy.request_bytes.clear()
     client.call("ack", group=environment.group, sequence=5)
-    wait_until(lambda: bool(environment.proxy.request_bytes), "the ack")
+    wait_until(lambda: has_masked_text(bytes(environment.proxy.request_bytes), environment.group.encode()), "the ack")
     restore_cluster(environment)
     environment.proxy.disconnect()
     send_messages(environment, 5)

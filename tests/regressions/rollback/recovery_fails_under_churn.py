@@ -9,7 +9,7 @@ import signal
 import threading
 import time
 
-from support import IS_CONTROL, Cluster, print_line, require, run_script
+from support import IS_CONTROL, Cluster, Node, print_line, require, run_script
 
 GROUPS = [f"room-{index}" for index in range(40)]
 ATTEMPT_COUNT = 3
@@ -24,9 +24,18 @@ def run_churn(members, stop_event):
             return
 
 
-def count_failed_sends(sender):
+def send_probe(sender: Node, group: str) -> int:
+    """Returns the HTTP status of a send to `group`."""
+    status: int = sender.send_message(group, b"probe", timeout_ms=300)[0]
     # The lost hosts are a write quorum, so the recovery may undo the creation of a group.
-    return sum(sender.send_message(group, b"probe", timeout_ms=300)[0] not in (200, 404) for group in GROUPS)
+    if status == 404:
+        sender.send_http("PUT", f"/v1/groups/{group}", {"members": [sender.peer_id]}, role="api")
+        status = sender.send_message(group, b"probe", timeout_ms=300)[0]
+    return status
+
+
+def count_failed_sends(sender):
+    return sum(send_probe(sender, group) != 200 for group in GROUPS)
 
 
 def main():
@@ -56,7 +65,7 @@ def main():
                 "without churn, the exit code is", sender.run_command("cluster", "recover", "--accept-data-loss")[0]
             )
         actual = f"exit code {exit_code}, and sends fail in {failure_count} of {len(GROUPS)} groups"
-        return "exit code 0, and every shard answers a send", actual, exit_code != 0 or failure_count > 0
+        return "exit code 0, and every group accepts a send", actual, exit_code != 0 or failure_count > 0
 
 
 run_script(main)

@@ -216,6 +216,8 @@ fn new_member_of_a_compact_group_reads_no_value_that_was_replaced_before_its_joi
         set_value(&mut harness, "replaced", "public");
         harness.call_group("list", Operation::Join { peer: Some(PeerId([2; 16])) }).unwrap();
         set_value(&mut harness, "other", "");
+        // The replaced values are still stored for the former member, so the pages have to omit them.
+        assert_eq!(harness.host.statistics().retained_messages, 6);
         assert_eq!(read_page(&mut harness, 2, "list", 0), (3, expected, None));
         assert_eq!(read_page(&mut harness, CALLER, "list", 0), (3, Vec::from_iter(3..=6), None));
     }

@@ -254,16 +254,35 @@ fn history_that_has_outgrown_an_absent_needed_disk_gives_way_after_its_return() 
 
 #[test]
 fn history_gives_way_to_refused_sends_after_the_quota_of_one_needed_disk_is_lowered() -> TestResult {
-    let mut simulation = start_without_receiver(|configuration| {
-        shrink_thresholds(configuration);
-        configuration.settings.write_quorum = 5;
-    })?;
+    check_lowered_quota(
+        |configuration| {
+            shrink_thresholds(configuration);
+            configuration.settings.write_quorum = 5;
+        },
+        SECOND * 30,
+        0,
+    )
+}
+
+#[test]
+fn history_gives_way_to_refused_sends_also_if_the_quota_is_lowered_right_after_its_growth() -> TestResult {
+    // One message gives way before any refusal, which a disk over three quarters full permits.
+    check_lowered_quota(|configuration| configuration.settings.write_quorum = 5, SECOND, 1)
+}
+
+fn check_lowered_quota(
+    configure: fn(&mut RunConfiguration),
+    idle_duration: Duration,
+    max_early_drop_count: u64,
+) -> TestResult {
+    let mut simulation = start_without_receiver(configure)?;
     create_history(&mut simulation)?;
     grow_history(&mut simulation, 600, MILLISECOND * 5)?;
-    simulation.advance_time(SECOND * 30)?;
+    simulation.advance_time(idle_duration)?;
     simulation.apply_fault(Fault::SetQuota(list_replicas(&simulation)[1], SMALL_QUOTA_BYTES))?;
     simulation.advance_time(SECOND * 90)?;
-    assert_eq!((count_retained_messages(&simulation), fill_backlog(&mut simulation, 1)?), (605, 0));
+    assert!((605 - max_early_drop_count..=605).contains(&count_retained_messages(&simulation)));
+    assert_eq!(fill_backlog(&mut simulation, 1)?, 0);
     simulation.advance_time(SECOND * 90)?;
     let retained_count = count_retained_messages(&simulation);
     assert!((400..440).contains(&retained_count), "{retained_count} messages are retained");
