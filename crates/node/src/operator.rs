@@ -76,7 +76,7 @@ impl Node {
     pub async fn recover_cluster(&self, accepts_data_loss: bool) -> Result<ClusterStatus, OperationError> {
         let (mut needs_restore, mut seen_summaries) = (accepts_data_loss, Vec::new());
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
-        let mut max_host_count = 0;
+        let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
         loop {
             let status = self.get_cluster_status().await;
             let summary = status.as_ref().ok().map(|status| summarize_status(status, &mut max_host_count));
@@ -87,7 +87,8 @@ impl Node {
                 seen_summaries.push(summary);
                 progress_time = Instant::now();
             }
-            if progress_time.elapsed() > PROGRESS_TIMEOUT {
+            progress_timeout = status.as_ref().map_or(progress_timeout, get_progress_timeout).max(progress_timeout);
+            if progress_time.elapsed() > progress_timeout {
                 let cause =
                     status.map_or_else(|error| error.message, |status| status.describe_recovery_waits().join("; "));
                 return Err(OperationError::unknown(
@@ -118,6 +119,11 @@ impl Node {
     }
 }
 
+/// A restore may leave the summary as it was, so it and the recovery of the shards each wait without any progress.
+fn get_progress_timeout(status: &ClusterStatus) -> Duration {
+    PROGRESS_TIMEOUT + 2 * (get_stable_time(status) - STABLE_TIME)
+}
+
 fn get_stable_time(status: &ClusterStatus) -> Duration {
     match status.live_peer_count {
         _ if status.awaited_peers.is_empty() || !status.may_recovery_lose_data() => STABLE_TIME,
@@ -144,6 +150,20 @@ fn summarize_status(status: &ClusterStatus, max_host_count: &mut usize) -> [usiz
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn recovery_that_gives_up_a_peer_has_time_for_both_of_its_waits() {
+        let peer =
+            listcast_directory::control::AwaitedPeer { peer_id: PeerId::default(), host: String::new(), address: None };
+        let status = ClusterStatus {
+            live_peer_count: MIN_LARGE_PEER_COUNT,
+            awaited_peers: vec![peer],
+            diverged_peers: vec![PeerId::default()],
+            ..ClusterStatus::default()
+        };
+        assert_eq!(get_stable_time(&status), LARGE_ADMISSION_TIME);
+        assert!(get_progress_timeout(&status) > 3 * LARGE_ADMISSION_TIME);
+    }
 
     #[test]
     fn churn_leaves_the_summary_stable_and_a_further_storage_host_does_not() {
