@@ -62,6 +62,8 @@ pub(crate) struct Admission {
     progress: Progress,
     /// Whether the last informed redirect named a leader.
     is_leader_known: bool,
+    /// The largest directory that a redirect has reported.
+    reported_peer_count: Option<u32>,
     endpoint: Option<Endpoint>,
     /// Whether the local directory shows that the admitted process was removed.
     is_removed: bool,
@@ -86,6 +88,7 @@ impl Admission {
             retry: Retry::new(now),
             progress: Progress::NoAnswer,
             is_leader_known: false,
+            reported_peer_count: None,
             endpoint: None,
             is_removed: false,
             provisional_generation_id: None,
@@ -160,7 +163,8 @@ impl Admission {
     }
 
     /// Records a redirect. `is_informed` is false if it only shows that the local controller is dormant.
-    pub fn handle_redirect(&mut self, is_informed: bool, has_leader: bool) {
+    pub fn handle_redirect(&mut self, is_informed: bool, has_leader: bool, peer_count: Option<u32>) {
+        self.reported_peer_count = self.reported_peer_count.max(peer_count);
         if is_informed {
             self.is_leader_known = has_leader;
         }
@@ -239,7 +243,7 @@ impl Admission {
     }
 
     fn get_max_retry_delay(&self, directory: Option<&Directory>) -> Duration {
-        match directory.map(Directory::index_limit) {
+        match directory.map(Directory::index_limit).or(self.reported_peer_count) {
             None | Some(MIN_OVERLOAD_PEER_COUNT..) if self.is_leader_known => MAX_OVERLOAD_RETRY_DELAY,
             None => MAX_RETRY_DELAY,
             Some(peer_count) => (RETRY_DELAY_PER_PEER * peer_count).clamp(MAX_DELAY, MAX_RETRY_DELAY),

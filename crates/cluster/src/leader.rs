@@ -3,7 +3,7 @@
 use crate::outbox::{Outbox, create_address_recipient, find_recipient};
 use listcast_directory::Directory;
 use listcast_directory::control::{Recipient, Sender, ToController};
-use listcast_wire::{Endpoint, Time};
+use listcast_wire::{Endpoint, PeerIndex, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use std::net::SocketAddr;
@@ -17,6 +17,8 @@ const MAX_REDIRECT_DELAY_STEPS: u32 = 50;
 const MAX_LEARNED_CONTROLLERS: usize = 16;
 /// The number of addresses that a repeated request is sent to besides the presumed leader.
 const CANDIDATES_PER_ATTEMPT: usize = 2;
+/// From this attempt on, an admission request also goes to each listed peer in turn. Any may be the only reachable relay.
+const FIRST_SCAN_ATTEMPT: u32 = 5;
 /// The mean number of peers that search in a ring round while the directory has no live leader.
 const SEARCHING_PEER_COUNT: usize = 8;
 
@@ -34,6 +36,8 @@ pub(crate) struct LeaderLocator {
     is_local_leader: bool,
     redirect_count: u32,
     next_candidate_index: usize,
+    /// The directory index at which [`Self::take_listed_peer`] continues.
+    next_scan_index: Option<u32>,
     /// When the pending requests are repeated because the presumed leader changed.
     resend_time: Option<Time>,
 }
@@ -50,6 +54,7 @@ impl LeaderLocator {
             is_local_leader: false,
             redirect_count: 0,
             next_candidate_index: 0,
+            next_scan_index: None,
             resend_time: None,
         }
     }
@@ -156,11 +161,27 @@ impl LeaderLocator {
             addresses.extend(self.get_remote_seeds().next());
             addresses.extend(self.responder.take());
         }
+        if attempt >= FIRST_SCAN_ATTEMPT && matches!(message, ToController::Admit(_)) {
+            addresses.extend(directory.and_then(|directory| self.take_listed_peer(directory, &mut outbox.random)));
+        }
         addresses.sort_unstable();
         addresses.dedup();
         for address in addresses {
             outbox.send_to_controller(create_address_recipient(address), message.clone());
         }
+    }
+
+    /// Returns the next address in a rotation over the peers of `directory` that are not controllers. It starts at a random
+    /// index, and includes the peers that are marked down, because the directory may be stale.
+    fn take_listed_peer(&mut self, directory: &Directory, random: &mut SmallRng) -> Option<SocketAddr> {
+        let index_limit = directory.index_limit();
+        let start = self.next_scan_index.unwrap_or_else(|| random.random()).checked_rem(index_limit)?;
+        let (index, record) = ((start..index_limit).chain(0..start).map(PeerIndex))
+            .filter(|index| !directory.controllers().contains(index))
+            .filter_map(|index| Some((index, directory.get_peer(index)?)))
+            .find(|(_, record)| record.address != self.local_address)?;
+        self.next_scan_index = Some(index.0 + 1);
+        Some(record.address)
     }
 
     /// Returns the next address in a rotation over the known controllers, a random peer and the seeds.

@@ -249,9 +249,24 @@ fn shard_reports_follow_a_redirect() {
     let expected_request = |index| [(create_sender(index).address, ToController::Shards(vec![report.clone()]))];
     cluster.submit_shard_report(Time(0), report.clone());
     assert_eq!(list_requests(take_outputs(&mut cluster, Time(0))), expected_request(0));
-    let redirect = FromController::Redirect { leader: Some(create_sender(3).address), controllers: Vec::new() };
+    let redirect =
+        FromController::Redirect { leader: Some(create_sender(3).address), controllers: Vec::new(), peer_count: None };
     cluster.handle_controller_message(Time(0), create_sender(0), redirect);
     assert_eq!(list_requests(take_outputs(&mut cluster, Time(0))), expected_request(3));
+}
+
+#[test]
+fn admission_without_a_directory_backs_off_by_the_peer_count_of_a_redirect() {
+    for (peer_count, expected_counts) in [(7, 25..50), (150_000, 5..15)] {
+        let (mut cluster, leader) = (create_peer(2), Some(create_sender(0).address));
+        let redirect = FromController::Redirect { leader, controllers: Vec::new(), peer_count: Some(peer_count) };
+        cluster.handle_controller_message(Time(0), create_sender(1), redirect);
+        let mut attempt_count = 0;
+        while let Some(now) = cluster.poll_timeout().filter(|&now| now - Time(0) < Duration::from_secs(60)) {
+            attempt_count += usize::from(!list_requests(take_outputs(&mut cluster, now)).is_empty());
+        }
+        assert!(expected_counts.contains(&attempt_count), "{attempt_count} attempts with {peer_count} peers");
+    }
 }
 
 #[test]

@@ -222,7 +222,8 @@ impl Controller {
         };
         let leader = self.consensus.get_leader_address().or_else(find_coordinator).or_else(find_listed_leader);
         let leader = leader.filter(|&address| address != self.options.address);
-        FromController::Redirect { leader, controllers: self.consensus.list_member_addresses(now) }
+        let peer_count = directory.map(Directory::index_limit);
+        FromController::Redirect { leader, controllers: self.consensus.list_member_addresses(now), peer_count }
     }
 
     /// Handles a message from another peer's controller. `directory` is the local peer's own copy.

@@ -266,6 +266,8 @@ pub enum FromController {
         leader: Option<SocketAddr>,
         /// The controllers that the sender knows, possibly none.
         controllers: Vec<SocketAddr>,
+        /// The index limit of the sender's directory, if it has one. It bounds the backoff of a peer that has none.
+        peer_count: Option<u32>,
     },
     /// The process is in the directory from version `endpoint.incarnation` on.
     Admitted {

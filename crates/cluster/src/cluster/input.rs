@@ -85,9 +85,9 @@ impl Cluster {
         }
         let source = Recipient::from(from);
         match message {
-            FromController::Redirect { leader, controllers } => {
-                self.admission
-                    .handle_redirect(from.peer_id != self.peer_id || !controllers.is_empty(), leader.is_some());
+            FromController::Redirect { leader, controllers, peer_count } => {
+                let is_informed = from.peer_id != self.peer_id || !controllers.is_empty();
+                self.admission.handle_redirect(is_informed, leader.is_some(), peer_count);
                 self.leader.handle_redirect(now, leader, controllers);
                 if from.peer_id != self.peer_id {
                     self.leader.responder = Some(from.address);

@@ -291,6 +291,26 @@ fn every_peer_with_a_path_to_the_majority_is_served_under_random_partial_partiti
 }
 
 #[test]
+fn restarted_member_is_admitted_through_whichever_member_it_has_its_only_link_to() -> TestResult {
+    const MEMBER_COUNT: usize = 10;
+    let peers = 0..SENDER + MEMBER_COUNT;
+    for relay in SENDER + 1..peers.end {
+        let mut simulation = start_cluster(relay as u64, MEMBER_COUNT, |_| {})?;
+        simulation.advance_time(SECOND * 60)?;
+        let partition = block_links(SENDER, peers.clone().filter(|&peer| peer != relay));
+        let partition = Fault::AddPartition(Partition { is_symmetric: true, ..partition });
+        apply_faults(&mut simulation, [partition, Fault::Kill(SENDER), Fault::Start(SENDER)])?;
+        simulation.advance_time(SECOND * 30)?;
+        let send = simulation.create_send(SENDER, 100, false);
+        let call = simulation.start_call(SENDER, GROUP, send, SECOND * 5).unwrap();
+        simulation.advance_time(SECOND * 5)?;
+        let result = simulation.get_history().calls[call].get_result();
+        assert!(matches!(result, CallResult::Acknowledged(_)), "relay {relay}: {result:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn sender_reaches_a_primary_behind_one_backup_to_which_it_has_no_link() -> TestResult {
     for member_count in [2, 100] {
         let mut simulation = start_cluster(1, member_count, |_| {})?;
