@@ -45,6 +45,11 @@ impl CongestionWindow {
         self.size
     }
 
+    /// Returns whether a queue or an earlier loss shows that the path limits the rate, and not only this window.
+    pub fn is_path_limiting(&self) -> bool {
+        self.has_queue || (self.slow_start_threshold..MAX_WINDOW).contains(&self.size)
+    }
+
     pub fn record_delivery(&mut self, now: Time, acked_bytes: usize, round_trip_time: Duration) {
         if now - std::mem::replace(&mut self.last_delivery_time, now) >= IDLE_TIMEOUT {
             self.min_round_trip_time = Duration::MAX;
@@ -82,6 +87,20 @@ impl CongestionWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn path_limits_the_rate_only_with_a_queue_or_after_a_loss() {
+        let results = [(100, false), (120, false), (100, true)].map(|(round_trip_millis, has_loss)| {
+            let mut window = CongestionWindow::default();
+            window.record_delivery(Time(0), 10_000, Duration::from_millis(100));
+            window.record_delivery(Time(0), 10_000, Duration::from_millis(round_trip_millis));
+            if has_loss {
+                window.handle_loss();
+            }
+            window.is_path_limiting()
+        });
+        assert_eq!(results, [false, true, true]);
+    }
 
     #[test]
     fn loss_is_tolerated_only_if_it_is_rare_and_comes_without_a_queue() {

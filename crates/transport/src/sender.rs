@@ -213,10 +213,11 @@ impl Sender {
         if acked_bytes == 0 && acked_count == 0 {
             return false;
         }
-        if let Some(timers) = self.timers.as_ref().filter(|_| was_window_limited && self.queue.has_frames()) {
+        self.window.record_delivery(now, acked_bytes, round_trip_time);
+        let is_saturated = was_window_limited && self.queue.has_frames() && self.window.is_path_limiting();
+        if let Some(timers) = self.timers.as_ref().filter(|_| is_saturated) {
             self.delivery_rate.add_sample(now, acked_bytes, now - timers.started_at);
         }
-        self.window.record_delivery(now, acked_bytes, round_trip_time);
         if was_window_limited && newest_transmission_number > self.recovery_transmission_number {
             self.window.handle_ack(acked_bytes);
         }

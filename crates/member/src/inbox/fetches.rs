@@ -16,9 +16,11 @@ use std::time::Duration;
 
 /// The answers in flight share this size. Holes in live traffic have as much again, so they wait for no backlog.
 const WINDOW_BYTES: usize = 1 << 20;
-/// The bounds on one group's share of the window.
+/// The bounds on one group's share of the window, before [`FetchQueue::extra_share_bytes`].
 const MIN_SHARE_BYTES: usize = 16 << 10;
 const MAX_SHARE_BYTES: usize = 256 << 10;
+/// A share exceeds `MAX_SHARE_BYTES` only as far as its answer arrives within this many round trips of the network.
+const ANSWER_ROUND_TRIP_COUNT: u32 = 3;
 /// With more in the buffers, a group with a backlog declines multicasts. Shared answers evict them from `WINDOW_BYTES` on.
 const MAX_LIVE_BYTES: usize = WINDOW_BYTES - MAX_SHARE_BYTES;
 /// While any backlog makes answers this late, every small group that fetches declines multicasts. They would wait at their
@@ -72,6 +74,8 @@ struct PendingFetch {
     /// The last transmission, and the time of the first.
     request: Option<(Need, Endpoint)>,
     start_time: Time,
+    /// The size limit of the last transmission's answer.
+    max_bytes: u32,
     /// Its part of the window.
     byte_count: usize,
 }
@@ -112,6 +116,8 @@ pub(super) struct FetchQueue {
     /// An answer has recently ended at its size limit, if the current time is before this one.
     backlog_end_time: Time,
     round_trip: RoundTripEstimator,
+    /// Added to `MAX_SHARE_BYTES`. A group gets one answer per round trip, which on a long path must still exceed its live traffic.
+    extra_share_bytes: usize,
 }
 
 impl FetchQueue {
@@ -124,7 +130,16 @@ impl FetchQueue {
     }
 
     pub fn cancel_all(&mut self) {
-        *self = Self { fetch_count: self.fetch_count, round_trip: self.round_trip, ..Self::default() };
+        let Self { fetch_count, round_trip, extra_share_bytes, .. } = *self;
+        *self = Self { fetch_count, round_trip, extra_share_bytes, ..Self::default() };
+    }
+
+    /// Adapts `extra_share_bytes` to the duration of the fetch of `key`, whose answer has ended at its size limit.
+    fn resize_share(&mut self, context: &Context, key: Key, primary: Endpoint) {
+        let fetch = &self.pending[&key];
+        let target_duration = context.get_round_trip(primary).smoothed_time() * ANSWER_ROUND_TRIP_COUNT;
+        let factor = target_duration.div_duration_f32(context.now - fetch.start_time).min(2.0);
+        self.extra_share_bytes = ((fetch.max_bytes as f32 * factor) as usize).saturating_sub(MAX_SHARE_BYTES);
     }
 
     pub fn cancel_fetch(&mut self, key: Key) {
@@ -145,7 +160,7 @@ impl FetchQueue {
         let fetch = self.pending.entry(key).or_insert_with(|| {
             self.fetch_count += 1;
             let (id, backoff) = (self.fetch_count, Backoff::default());
-            PendingFetch { id, phase, backoff, request: None, start_time: Time::default(), byte_count: 0 }
+            PendingFetch { id, phase, backoff, request: None, start_time: Time::default(), max_bytes: 0, byte_count: 0 }
         });
         self.in_flight_bytes -= std::mem::take(&mut fetch.byte_count);
         fetch.phase = phase;
@@ -373,8 +388,9 @@ impl Inbox {
         let queue = &mut self.fetches;
         // An answer has at least one message, whatever its limit.
         let message_bytes = WINDOW_BYTES.min(context.directory.settings().max_payload_bytes as usize);
+        let max_share_bytes = MAX_SHARE_BYTES + queue.extra_share_bytes;
         let share_bytes =
-            (WINDOW_BYTES / queue.pending.len()).clamp(MIN_SHARE_BYTES, MAX_SHARE_BYTES).max(message_bytes);
+            (WINDOW_BYTES / queue.pending.len()).clamp(MIN_SHARE_BYTES, max_share_bytes).max(message_bytes);
         let max_bytes = (through - after).saturating_mul((message_bytes + STATUS_BYTES) as u64).min(share_bytes as u64);
         let is_backlog = !need.is_hole && max_bytes == share_bytes as u64;
         let is_link_slow = context.now < queue.backlog_end_time
@@ -387,7 +403,7 @@ impl Inbox {
         if fetch.request.replace((need, primary)).is_none_or(|(_, previous)| previous != primary) {
             fetch.start_time = context.now;
         }
-        fetch.byte_count = byte_count;
+        (fetch.max_bytes, fetch.byte_count) = (max_bytes as u32, byte_count);
         let id = fetch.id;
         queue.in_flight_bytes += byte_count;
         let report = self.create_report(context, key);
@@ -417,6 +433,7 @@ impl Inbox {
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
         if !batch.messages.is_empty() && requested.range.is_some_and(|(_, last)| batch.through < last) {
             self.fetches.backlog_end_time = context.now + self.fetches.round_trip.get_timeout();
+            self.fetches.resize_share(context, key, primary);
         }
         self.fetches.pauses.remove(&primary);
         let was_unchecked = self.table.entries[key].is_unchecked();
@@ -445,7 +462,7 @@ impl Inbox {
     }
 
     /// Takes `batch` as the answer to the fetch of its group, and confirms it with the next fetch.
-    pub(super) fn handle_shared_answer(&mut self, key: Key, batch: MessageBatch) {
+    pub(super) fn handle_shared_answer(&mut self, context: &Context, key: Key, batch: MessageBatch) {
         let request = self.fetches.pending.get(&key).and_then(|fetch| fetch.request);
         let Some((Need { range: Some((_, last)), .. }, primary)) = request
             .filter(|(need, _)| need.range.is_some_and(|(first, _)| batch.after < first && first <= batch.through))
@@ -454,6 +471,9 @@ impl Inbox {
         };
         let membership = &mut self.table.entries[key];
         membership.announced_sequence = membership.announced_sequence.max(last);
+        if batch.through < last {
+            self.fetches.resize_share(context, key, primary);
+        }
         self.fetches.pauses.remove(&primary);
         self.fetches.cancel_fetch(key);
         self.buffer_batch(key, batch);

@@ -239,7 +239,7 @@ impl Inbox {
             }
             Broadcast::SharedAnswer(group, _, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
-                self.handle_shared_answer(key, batch);
+                self.handle_shared_answer(context, key, batch);
             }
             Broadcast::Head { group, size_class, sequence, report_mode, .. } => {
                 let key = self.record_sequence(context, &group, sequence);

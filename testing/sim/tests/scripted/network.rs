@@ -187,6 +187,17 @@ fn cut_off_peer_refuses_new_sends_at_once_until_it_is_reconnected() -> TestResul
 
 #[test]
 fn member_that_catches_up_slowly_receives_each_message_once() -> TestResult {
+    // This limits its fetches to 1.7 times the group's rate.
+    check_catch_up_without_copies(vec![Fault::LimitDownlink(RECEIVER, 1_800_000)])
+}
+
+#[test]
+fn distant_member_that_catches_up_receives_each_message_once() -> TestResult {
+    check_catch_up_without_copies(Vec::new())
+}
+
+/// Restarts a member with a backlog, a delay of 150 ms and `extra_faults`, and bounds the bytes that it receives per message.
+fn check_catch_up_without_copies(extra_faults: Vec<Fault>) -> TestResult {
     let mut simulation = start_cluster(1, 2, |_| {})?;
     let send_messages = |simulation: &mut listcast_sim::Simulation, count: usize| {
         (0..count / 10).try_for_each(|_| {
@@ -199,7 +210,7 @@ fn member_that_catches_up_slowly_receives_each_message_once() -> TestResult {
     };
     simulation.apply_fault(Fault::Kill(RECEIVER))?;
     send_messages(&mut simulation, 2000)?;
-    // The delay limits its fetches to 1.7 times the group's rate.
+    apply_faults(&mut simulation, extra_faults)?;
     apply_faults(&mut simulation, [Fault::Start(RECEIVER), Fault::SetDelay(RECEIVER, MILLISECOND * 150)])?;
     send_messages(&mut simulation, 3000)?;
     let message_count = count_messages(&simulation, RECEIVER) as u64;
@@ -266,4 +277,49 @@ fn member_behind_a_slow_link_catches_up_although_each_group_lags_by_only_a_few_m
     assert!(lag < 25, "the member lacks {lag} messages");
     simulation.heal_faults()?;
     simulation.check_convergence()
+}
+
+/// Makes 400 sends of 4 KiB per second for 30 s, in batches of `batch_size`, to `member_count` members with a round trip of
+/// 200 ms. They are paused for `pause_duration` after 5 s. Returns the largest number of messages that one lacks at the end.
+fn measure_distant_lag(member_count: usize, batch_size: usize, pause_duration: Duration) -> Result<usize, Violation> {
+    const SEND_COUNT: usize = 12_000;
+    const WARM_UP_COUNT: usize = 200;
+    let mut simulation = start_cluster(1, 1 + member_count, |_| {})?;
+    let members = RECEIVER..RECEIVER + member_count;
+    // The delay rises gradually, so that it causes no retransmission timeout.
+    for step in 1..=WARM_UP_COUNT as u32 {
+        apply_faults(&mut simulation, members.clone().map(|member| Fault::SetDelay(member, MILLISECOND * step)))?;
+        save_message(&mut simulation)?;
+        simulation.advance_time(MILLISECOND * 100)?;
+    }
+    if !pause_duration.is_zero() {
+        for member in members.clone() {
+            simulation.schedule_fault(SECOND * 5, Fault::Pause(member));
+            simulation.schedule_fault(SECOND * 5 + pause_duration, Fault::Resume(member));
+        }
+    }
+    for _ in 0..SEND_COUNT / batch_size {
+        for _ in 0..batch_size {
+            let send = simulation.create_send(SENDER, 4096, false);
+            simulation.start_call(SENDER, GROUP, send, SECOND * 10).unwrap();
+        }
+        simulation.advance_time(SECOND * batch_size as u32 / 400)?;
+    }
+    let lag = members.map(|member| WARM_UP_COUNT + SEND_COUNT - count_messages(&simulation, member)).max().unwrap();
+    simulation.heal_faults()?;
+    simulation.check_convergence().map(|()| lag)
+}
+
+#[test]
+fn distant_members_keep_up_with_batched_sends() -> TestResult {
+    let lags = [measure_distant_lag(1, 400, Duration::ZERO)?, measure_distant_lag(3, 400, Duration::ZERO)?];
+    assert!(lags[0] == 0 && lags[1] <= 400, "the members lack {lags:?} messages");
+    Ok(())
+}
+
+#[test]
+fn distant_members_catch_up_with_a_busy_group_after_a_pause() -> TestResult {
+    let lags = [measure_distant_lag(1, 4, SECOND * 4)?, measure_distant_lag(3, 4, SECOND * 4)?];
+    assert!(lags.iter().all(|&lag| lag < 800), "the members lack {lags:?} messages");
+    Ok(())
 }

@@ -13,7 +13,10 @@ use std::collections::VecDeque;
 
 /// Further fetches are dropped, and their members repeat them. One takes at most 400 bytes.
 const MAX_QUEUED_FETCH_COUNT: usize = 1 << 16;
-pub(super) const MAX_ANSWER_BYTES: usize = 256 << 10;
+/// A member's whole window. It requests more than `TURN_BYTES` only on a long path.
+pub(super) const MAX_ANSWER_BYTES: usize = 1 << 20;
+/// A member's turn ends once its started fetches request this much.
+pub(super) const TURN_BYTES: usize = 256 << 10;
 /// A member that is further behind has no room for live messages.
 const MAX_BUFFERED_LAG_BYTES: u64 = 3 << 20;
 /// A larger frame is catch-up, and yields to live traffic.
@@ -75,7 +78,7 @@ impl Server<'_> {
         let queue = &mut self.service.reconciler.fetches;
         let Some((process, mut queued)) = queue.fetches.pop_work() else { return false };
         let (mut fetches, mut requested_bytes) = (Vec::new(), 0);
-        while requested_bytes < MAX_ANSWER_BYTES
+        while requested_bytes < TURN_BYTES
             && let Some(fetch) = queued.pop_front()
         {
             requested_bytes += fetch.max_bytes as usize + GROUP_COST_BYTES;

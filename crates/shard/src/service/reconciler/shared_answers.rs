@@ -5,7 +5,7 @@
 //! where the next members wait, so all converge on one position. See `journal/bug-803-members-never-catch-up.md`.
 
 use super::RECIPIENT_COST_BYTES;
-use super::fetches::MAX_ANSWER_BYTES;
+use super::fetches::{MAX_ANSWER_BYTES, TURN_BYTES};
 use super::reads::Purpose;
 use super::turn_queue::Process;
 use crate::service::Server;
@@ -24,7 +24,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A member is forgotten after this time without a fetch, which exceeds its longest backoff.
 const READER_LIFETIME: Duration = Duration::from_secs(30);
 /// A member that shares answers and is further behind discards live messages.
-const MAX_BUFFERED_LAG_BYTES: u64 = (1 << 20) - MAX_ANSWER_BYTES as u64;
+const MAX_BUFFERED_LAG_BYTES: u64 = (1 << 20) - TURN_BYTES as u64;
 /// Further members are answered directly.
 const MAX_READER_COUNT: usize = 1 << 16;
 /// The rearmost members get this many times the time of all others.
