@@ -409,7 +409,7 @@ fn storage_peer_repeats_its_admission_to_its_first_seed_and_to_the_peer_that_has
     cluster.set_seeds((100..140).map(|index| create_sender(index).address).collect());
     for _ in 0..5 {
         let now = cluster.poll_timeout().unwrap();
-        let redirect = FromController::Redirect { leader: None, controllers: Vec::new() };
+        let redirect = FromController::Redirect { leader: None, controllers: Vec::new(), peer_count: None };
         cluster.handle_controller_message(now, create_sender(139), redirect);
         let requests = list_requests(take_outputs(&mut cluster, now + Duration::from_secs(20)));
         for index in [100, 139] {

@@ -184,6 +184,14 @@ impl RouteFinder {
             .filter(|completed| envelope.is_search && !has_loop && completed.count_relays() <= MAX_RELAY_COUNT + 1)
     }
 
+    /// Returns the first relay of a search without a directory. `latest_relay` may have no other link, so half of the searches
+    /// start at a random recent source.
+    pub fn select_first_hop(&mut self, latest_relay: SocketAddr, destination: SocketAddr) -> Option<SocketAddr> {
+        let sources = self.recent_sources.iter().copied().filter(|&source| source != destination);
+        let uses_latest = latest_relay != destination && self.random.random();
+        if uses_latest { Some(latest_relay) } else { sources.choose(&mut self.random) }
+    }
+
     /// Returns the next peer of the search in `envelope`, unless the rate limit is reached. It may be marked down, which
     /// a partition causes. `known_peers` have recently been reached directly.
     pub fn select_next_hop(

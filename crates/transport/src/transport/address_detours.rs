@@ -34,7 +34,7 @@ impl Transport {
         }
         let hello = self.create_hello(now, address, None).encode(&self.protector.secret, None);
         self.search_route(now, directory, address, needs_walks, |_| hello.clone());
-        // Without a directory, the walk has started at the only relay.
+        // Without a directory, the walk has already used one of the known relays.
         if !SEARCH_ATTEMPTS.contains(&attempt_count) || (needs_walks && directory.is_none()) {
             return;
         }
@@ -76,7 +76,8 @@ impl Transport {
         let envelope = AddressEnvelope { previous_hops: Vec::new(), next_hops: vec![destination], is_search: true };
         let walk_count = if directory.is_some() { WALKS_PER_ROUND } else { 1 };
         for _ in (0..walk_count).filter(|_| needs_walks) {
-            let seed = self.relays.hello_relay.filter(|&relay| directory.is_none() && relay != destination);
+            let latest_relay = self.relays.hello_relay.filter(|_| directory.is_none());
+            let seed = latest_relay.and_then(|relay| self.routes.select_first_hop(relay, destination));
             let Some(relay) = seed.or_else(|| self.select_next_hop(now, directory, &envelope)) else { return };
             let probe = create_probe(self);
             self.statistics.detour_probes_sent += 1;

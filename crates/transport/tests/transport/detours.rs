@@ -221,3 +221,17 @@ fn hello_that_is_replayed_from_another_address_starts_no_search() {
     }
     assert_eq!(network.capture.len(), 5);
 }
+
+#[test]
+fn unadmitted_peer_finds_a_route_although_its_latest_handshake_was_with_a_leaf() {
+    let (relay, destination, leaf) = (1, 2, 3);
+    let mut network = Network::new_unadmitted(4, 0);
+    for (first, second) in [(0, destination), (leaf, relay), (leaf, destination)] {
+        network.block_pair(first, second);
+    }
+    for to in [relay, leaf].into_iter().chain([destination; 15]) {
+        network.send_to(0, Destination::Address(get_address(to)), Lane::Control, "request".into());
+        network.run_for_millis(1000);
+    }
+    assert!(!network.list_frames(destination).is_empty());
+}
