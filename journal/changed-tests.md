@@ -125,3 +125,4 @@ A model that had made none of them read the removed lines of tests, checkers and
 | testing/model | Forks, and a sole replica | | Stricter: the earlier bounds remain |
 | The recipe's follower in examples/test_recipes.py, and the `#N/A` row of member files | Inputs that reach the bugs | | Stricter |
 | The mocks and mutations of the libraries, and the harnesses | The same with new commands and fields | | As strict |
+| `member_that_catches_up_slowly_receives_each_message_once` | The same with a limited downlink; the old set-up remains as `distant_member_that_catches_up_receives_each_message_once` | Its delay alone no longer makes the catch-up slow (841) |
