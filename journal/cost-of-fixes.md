@@ -38,3 +38,31 @@ listcast bench --nodes 300 --groups 10000 --rate 2000 --duration 60s --churn 10%
 Every send was acknowledged, and every delivery was right. The median CPU is 5.9% higher, which is above the old build's range. Churn causes no more datagrams than before.
 
 Each run takes 9 s longer, because `bench` and `cluster up` now read the kernel's TCP tables before they choose a node's port: about 30 ms per node. A node's own start is not affected.
+
+## The fleet scenarios, for bugs 833 to 844
+
+Simulated, before and after those fixes. The later build also has the other fixes since 7abaeb2. Three figures are for seeds 1 to 3, and a single one is for seed 1.
+
+```sh
+listcast-sim fleet SCENARIO --peers 1000 --groups 5000 --rate 500 --sites 3 --seed SEED
+```
+
+| Scenario | Figure | 7abaeb2 | After |
+|---|---|---|---|
+| `traffic` | Datagrams per send | 24.5 | 24.5 |
+| `traffic` | p99, ms | 115 | 115 |
+| `churn` | Datagrams per delivery at 10% | 3.21; 2.76; 2.98 | 3.22; 2.76; 3.01 |
+| `churn` | p99.9 at 10%, ms | 157; 159; 156 | 228; 154; 154 |
+| `churn` | All shards available after a site's loss, s | 3.02; 3.04; 3.01 | 2.94; 2.43; 3.02 |
+| `churn` | p99 during that loss, ms | 2,313; 2,344; 2,391 | 2,509; 2,310; 2,159 |
+| `large-group` | p99 of a stream's last member, ms | 168 | 167 |
+| `large-group` | p99 of the small groups alone, ms | 123 | 142 |
+| `large-faults` | p99 of the last member under churn, ms | 162; 247; 148 | 321; 168; 148 |
+| `large-faults` | p99 of all members with dead senders, ms | 818; 848; 810 | 1,412; 1,438; 815 |
+| `large-faults` | Fetches with dead senders | 340; 351; 296 | 1,008; 980; 327 |
+| `growth` | All ready, s | 1.81 | 1.74 |
+| `growth` | All ready after a restart, s | 2.59 | 2.30 |
+| `growth` | kB received per peer in that restart | 57.3 | 67.6 |
+
+Steady traffic and churn cost the same datagrams. With dead senders, both builds have two modes: over ten seeds, the p99 exceeded 1 s once before and four times after.
+That is too few runs to show a cost or to rule one out, and the cause of the slow mode was not examined.
