@@ -6,8 +6,8 @@
 
 **Cause.** That of [134](bug-134-ack-in-flight-through-restore.md). And the node refused the call as `unavailable` during its check, which a library repeats only on its next connection.
 
-**Fix.** That of 134. A call that the shard checks is no longer refused as `unavailable`.
+**Fix.** That of 134. The timeout remains: leaving that check to the shard caused [145](bug-145-named-ack-hides-purged-sends.md), and was undone.
 
 **Cost.** As before, the ack succeeds once the gap has been written to a subscriber, which may not have read it yet.
 
-**Test.** `test_durable_ack_that_is_in_flight_through_a_restore_is_refused` in sdk/conformance. The timeout has no test.
+**Test.** `test_durable_ack_that_is_in_flight_through_a_restore_is_refused` in sdk/conformance.

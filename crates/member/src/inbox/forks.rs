@@ -127,11 +127,6 @@ impl Inbox {
 
     /// Refuses an ack call whose `sequence` a lost history may have given out, until its gap has been delivered.
     pub fn check_ack_call(&mut self, group: &GroupName, sequence: Sequence) -> Result<(), OperationError> {
-        // The shard checks such a call, and a client library would not repeat it on the same connection.
-        let is_named = self
-            .table
-            .find_key(group.as_str())
-            .is_some_and(|key| self.named.find_version(key, (sequence, 0)).is_some());
         // An application that has read up to `sequence` in pages relies only on the position at which those began.
         // The ack of a peer with a subscriber may be of a delivery, whoever has read the pages.
         let page_range = self.forks.page_ranges.get(group).filter(|(_, through)| {
@@ -151,7 +146,7 @@ impl Inbox {
         }
         let Some(key) = self.table.find_key(group.as_str()) else { return Ok(()) };
         let membership = &self.table.entries[key];
-        if sequence > 0 && self.history.may_have_lost(sequence) && membership.awaits_fork_point() && !is_named {
+        if sequence > 0 && self.history.may_have_lost(sequence) && membership.awaits_fork_point() {
             let message = format!("the ack {sequence} of group {group:?} is being checked after a restore; retry it");
             return Err(OperationError::refused(ErrorCode::Unavailable, message));
         }

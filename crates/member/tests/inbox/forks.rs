@@ -315,3 +315,15 @@ fn peer_that_has_followed_an_undone_generation_suspects_no_earlier_one() {
         restart_process(&mut harness, true);
     }
 }
+
+#[test]
+fn ack_call_after_a_recovery_waits_for_the_check_of_a_named_position() {
+    let mut harness = create_reader(5);
+    let history_id = harness.member.get_history_id().unwrap();
+    restart_shard(&mut harness, 6, 6);
+    accept_loss(&mut harness);
+    restart_process(&mut harness, false);
+    let position = listcast_group::HistoryPosition { group: get_group(0), sequence: 5, event_id: 0, history_id };
+    harness.call_member(|member, context, _| member.claim_named_position(context, WORKER, position, false).unwrap());
+    assert_eq!(submit_ack(&mut harness, 5), Some(ErrorCode::Unavailable));
+}
