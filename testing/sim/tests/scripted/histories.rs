@@ -454,3 +454,53 @@ fn only_replica_acknowledges_no_send_whose_rollback_would_go_unnoticed() -> Test
     simulation.apply_fault(Fault::DamageDisk(replica, DiskDamage::RollBack))?;
     simulation.check_convergence()
 }
+
+const ABSENT_PEERS: std::ops::Range<PeerNumber> = 1..5;
+
+/// Kills `ABSENT_PEERS`, and forces a recovery. Returns the peers of the recovered cluster.
+fn recover_without_majority() -> Result<(Simulation, [PeerNumber; 2]), Violation> {
+    let mut simulation = Simulation::start(RunConfiguration::new(1, STORAGE_PEERS.len(), 0))?;
+    simulation.wait_until_healthy()?;
+    acknowledge_call(&mut simulation, 0, Action::Create { members: STORAGE_PEERS.collect(), is_open: true })?;
+    simulation.advance_time(SECOND)?;
+    apply_faults(&mut simulation, ABSENT_PEERS.map(Fault::Kill))?;
+    let replacement = simulation.add_peer(true)?;
+    simulation.recover_cluster(0)?;
+    simulation.advance_time(SECOND * 60)?;
+    Ok((simulation, [0, replacement]))
+}
+
+/// Returns whether a send through one of `ABSENT_PEERS` is saved under a sequence that the recovery has skipped.
+fn is_lost_history_writable(simulation: &mut Simulation) -> Result<bool, Violation> {
+    let send = simulation.create_send(ABSENT_PEERS.start, 100, false);
+    let result = simulation.complete_call(ABSENT_PEERS.start, GROUP, send)?;
+    Ok(matches!(result, CallResult::Acknowledged(Response::Sent { sequence: ..100 })))
+}
+
+#[test]
+fn resumed_lost_history_finds_the_recovered_cluster_through_its_seeds() -> TestResult {
+    let (mut simulation, recovered_peers) = recover_without_majority()?;
+    let partition =
+        Partition { sources: recovered_peers.into(), destinations: ABSENT_PEERS.collect(), is_symmetric: true };
+    simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
+    apply_faults(&mut simulation, ABSENT_PEERS.map(Fault::Start))?;
+    simulation.advance_time(SECOND * 120)?;
+    assert!(is_lost_history_writable(&mut simulation)?);
+    simulation.apply_fault(Fault::RemovePartition(partition))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert!(!is_lost_history_writable(&mut simulation)?);
+    simulation.wait_until_healthy()
+}
+
+#[test]
+fn resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery() -> TestResult {
+    let (mut simulation, recovered_peers) = recover_without_majority()?;
+    apply_faults(&mut simulation, recovered_peers.map(Fault::Kill))?;
+    apply_faults(&mut simulation, ABSENT_PEERS.map(Fault::Start))?;
+    simulation.advance_time(SECOND * 10)?;
+    assert!(is_lost_history_writable(&mut simulation)?);
+    apply_faults(&mut simulation, recovered_peers.map(Fault::Start))?;
+    simulation.advance_time(MILLISECOND * 20)?;
+    assert!(!is_lost_history_writable(&mut simulation)?);
+    simulation.wait_until_healthy()
+}
