@@ -11,3 +11,27 @@ The two histories cannot be merged afterwards: each has ordered its own sends an
 So the manual has the operator erase the absent nodes' disks.
 
 **Test.** tests/known_bugs/recoveries/absent_majority_resumes_lost_history.py. With `--control` it follows the manual, and no send is saved.
+
+## Fixed: the lost history outlasted the separation
+
+**Causes.**
+
+- Shards commit without controllers. A controller that was told of the recovery gave up only its log, and its peer kept the old directory until a ping showed a newer one. In the seed, all three were told at 24.89 s, and saved a send at 25.17 s.
+- Only controllers without a leader, and a sole voter, ask their seeds. Once each side had a leader and the other's peers marked down, nothing passed between them, and both saved sends without a time limit.
+
+**Fix.** An admitted peer whose controller log is superseded fetches the directory from the node that said so. In each ring round, of 1 to 8 s, the leader of several controllers pings one seed that is no live peer.
+
+The last send that the lost history saved, after the recovered nodes were started (measured):
+
+| The recovered nodes | Before | After |
+|---|---|---|
+| Start, with the absent nodes among their seeds | Up to 2.7 s, 3 runs | 0.01 to 0.03 s, 5 runs |
+| Start, with only each other as seeds | Still saving at 35 s, 2 runs | 0.6 to 0.8 s, 8 runs |
+
+**Rejected.** Restarting the process whose log is superseded. A decommissioned peer would then join again instead of exiting (by reading).
+
+**Limit.** The sides stay apart if neither leader has a running node of the other side among its seeds.
+
+**Cost.** While a seed is down, or is given by another address than it advertises, the leader pings it. An idle cluster of five with a dead seed sent 135 datagrams/s instead of 132 (measured, one run each).
+
+**Test.** `resumed_lost_history_finds_the_recovered_cluster_through_its_seeds` and `resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery` in testing/sim/tests/scripted/histories.rs.

@@ -75,11 +75,12 @@ Each range ran once (simulated). A count is that of the last progress line befor
 | 42,000,000 | 18,833 | ebcfc9ba | none |
 | 43,000,000 | 2,601 | 1c069885, before a rebase | none |
 | 44,000,000 | 5,991 | fa5fd7e1, before a rebase | none |
-| 45,000,000 | 10,192 | 05179552 | 45009819 |
+| 45,000,000 | 10,192 | 05179552 | 45009819: [bug 144](bug-144-absent-majority-resumes-lost-history.md) |
+| 46,000,000 | 4,219 | 2ffaa4f6 | none |
+| 47,000,000 | 6,548 | 18c0b7fa, with a fix of bug 144 in which a sole controller pinged too | none |
 
-**Seed 45009819 still fails.** After a forced recovery, the recovered nodes lost power, and the three absent ones started. They had a quorum and no record of the recovery, so they resumed the lost history and saved a send.
+**Seed 45009819** draws other faults on 2ffaa4f6, and passes for that reason only. Other seeds can fail as it did. After a forced recovery, the recovered nodes lost power, and the three absent ones started. They had a quorum and no record of the recovery, so they resumed the lost history and saved a send.
 That was undone once the others were back, and the member got `long_absence`. The notice is true, but the checker models no second history under load. No node can detect that state while the others are down.
-However, the lost history still committed 0.2 s after one of its controllers had learned of the restore, which was not analyzed.
 
 **Seed 8120582** fails on 4820dcf2 and passes on the next commit, 40f803ac, which fixed [bug 123](bug-123-undone-process-keeps-its-link.md). Its trace has that bug's symptom.
 
@@ -104,3 +105,6 @@ The faults of 82f6a560 were ported to the simulator of 11f5469, with that releas
 | Only scripts had failing writes and syncs of a fixed delay | Both are among the degraded disks | None | |
 
 A simulated disk completes writes beyond its capacity, so only tests/regressions shows a deadlock at 0 free bytes. A seed loses its history before the workload starts, so only scripts check `lost` gaps.
+
+An independent review of these changes found no weaker predicate, but two losses of coverage. `UnequalDisks` and failing writes set `was_disk_full` even if no disk fills, which excuses every `storage_full` of the run.
+That applies to half of the seeds without a destructive fault. In those with `UnequalDisks`, the timeout for a healthy status also starts only after the deliveries.
