@@ -6,7 +6,7 @@
 
 **Cause.** Each wait asks the shard repeatedly, and each answer scans the recipients. A peer's calls to one group are ordered, so a send queued behind a call of every wait.
 
-**Fix.** At most 64 waits of a peer and group ask at a time, in turn. The last call of a wait, at its end, needs no turn.
+**Fix.** At most 64 waits of a peer and group ask at a time, in turn.
 
 **Cost.** With thousands of waits in one group, each asks once per 64th of their number of round trips, so it can notice the last ack later.
 

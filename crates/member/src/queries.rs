@@ -173,9 +173,10 @@ impl Queries {
         self.round_timers.cancel(&token);
     }
 
-    /// Returns whether the due round of `token` may start. The round at the end of a wait needs no turn.
+    /// Returns whether the due round of `token` may start. A wait that ends without a turn gets its last result.
     fn acquire_turn(&mut self, now: Time, token: u64) -> bool {
-        let Some(query) = self.queries.get(&token).filter(|query| now < query.get_wait_end()) else {
+        let needs_turn = |query: &&Query| query.start_time < query.get_wait_end() && now < query.get_deadline();
+        let Some(query) = self.queries.get(&token).filter(needs_turn) else {
             self.end_turn(token);
             return true;
         };
@@ -184,13 +185,21 @@ impl Queries {
             return true;
         }
         let has_room = turns.active_tokens.len() < MAX_CALL_COUNT;
+        let end_time = if query.round.result.is_some() { query.get_wait_end() } else { query.get_deadline() };
         if has_room {
             turns.active_tokens.push(token);
-        } else {
+        } else if now < end_time {
             turns.queued_tokens.push_back(token);
-            self.round_timers.set(token, query.get_wait_end());
+            self.round_timers.set(token, end_time);
+        } else {
+            self.end_turn(token);
+            self.complete_query(token);
         }
         has_room
+    }
+
+    fn complete_query(&mut self, token: u64) {
+        self.completions.extend(self.queries.remove(&token).and_then(|query| Some((token, query.round.result?))));
     }
 
     /// Takes `token` out of its group's queue, or passes its turn on.
@@ -257,9 +266,7 @@ impl Queries {
         self.end_turn(token);
         match next_round_time {
             Some(time) => self.round_timers.set(token, time),
-            None => self
-                .completions
-                .extend(self.queries.remove(&token).and_then(|query| Some((token, query.round.result?)))),
+            None => self.complete_query(token),
         }
     }
 

@@ -139,3 +139,32 @@ fn waits_for_receipts_take_turns_so_that_a_send_does_not_queue_behind_all() {
     }
     assert_eq!((completed_tokens.len(), completed_tokens.iter().position(|&token| token == 0)), (1001, Some(64)));
 }
+
+#[test]
+fn waits_for_receipts_that_end_together_take_turns_too() {
+    let (mut harness, wait) = (Harness::new(), Duration::from_millis(10));
+    for token in 1..=200 {
+        let operation = Operation::GetReceipts { sequence: token, after: None, limit: 1, wait };
+        let request = Request::new(get_group(0), operation);
+        harness.call_member(|member, context| member.submit_request(context, token, request));
+    }
+    let mut is_send_by_call = Vec::new();
+    for step in 0..1000 {
+        if step == 500 {
+            harness.now = harness.now + wait;
+            harness.call_member(|_, _| {});
+            harness.submit_send();
+        }
+        harness.call_member(|_, _| {});
+        for Call { counter, operation, .. } in harness.take_calls() {
+            let is_send = matches!(operation, Operation::Send { .. });
+            let receipts = Receipts { owed_count: 1, acknowledged_count: 0, pending: Vec::new(), next_after: None };
+            let result = Ok(if is_send { Response::Sent { sequence: 1 } } else { Response::Receipts(receipts.into()) });
+            harness.deliver_message(ToMember::Reply { counter, result, fan_out: None, credit: Credit::INITIAL });
+            is_send_by_call.push(is_send);
+        }
+    }
+    assert_eq!(is_send_by_call.iter().position(|&is_send| is_send), Some(200 + 64));
+    let completions = std::iter::from_fn(|| harness.member.poll_completion());
+    assert_eq!(completions.filter(|(_, result)| result.is_ok()).count(), 201);
+}
