@@ -6,7 +6,7 @@
 
 **Cause.** `iter_readable` omitted replaced values only before the reader's join. The removal was gone, because everybody had acknowledged it.
 
-**Fix.** Pages omit replaced values for every reader. Deliveries to former members do not change.
+**Fix.** A member's pages omit all replaced values. An admin still reads all that is retained, as the manual promises. Deliveries to former members do not change.
 
 **Cost.** One lookup per message of a compact group's page.
 

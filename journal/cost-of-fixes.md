@@ -26,16 +26,16 @@ The same method, with 30 departures in a minute, half of them by SIGKILL and a t
 listcast bench --nodes 300 --groups 10000 --rate 2000 --duration 60s --churn 10%
 ```
 
-| | 11f5469 | a436c5b |
+| | 11f5469 | 4782db4 |
 |---|---|---|
-| Node CPU per send, us | 2,061; 1,896; 1,952 | 2,068; 2,057; 2,094 |
-| Delivery p99, ms | 3.84; 3.52; 3.71 | 3.90; 3.90; 3.97 |
-| Slowest catch-up after a return, ms | 7.7; 9.0; 7.7 | 53.2; 8.8; 8.7 |
-| Datagrams per send | 17.79; 17.78; 17.82 | 17.77; 17.71; 17.78 |
-| Datagram bytes per send | 6,629; 6,629; 6,634 | 6,764; 6,750; 6,766 |
-| All nodes, MiB | 5,002; 4,999; 4,978 | 5,256; 5,277; 5,268 |
+| Node CPU per send, us | 1,978; 1,923; 2,021 | 2,052; 2,248; 2,145 |
+| Delivery p99, ms | 3.71; 3.58; 3.97 | 3.77; 4.48; 3.97 |
+| Slowest catch-up after a return, ms | 7.7; 50.0; 9.7 | 8.4; 10.2; 9.2 |
+| Datagrams per send | 17.80; 17.78; 17.82 | 17.90; 17.80; 17.71 |
+| Datagram bytes per send | 6,625; 6,619; 6,630 | 6,834; 6,826; 6,806 |
+| All nodes, MiB | 5,027; 5,039; 5,029 | 5,257; 5,246; 5,224 |
 
-Every send was acknowledged, and every delivery was right. The median CPU is 5.9% higher, which is above the old build's range. Churn causes no more datagrams than before.
+Every send was acknowledged, and every delivery was right. The median CPU is 8.4% higher, which is above the old build's range. At a436c5b it was 5.9% higher. Churn causes no more datagrams than before.
 
 Each run takes 9 s longer, because `bench` and `cluster up` now read the kernel's TCP tables before they choose a node's port: about 30 ms per node. A node's own start is not affected.
 

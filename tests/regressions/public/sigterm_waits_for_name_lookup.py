@@ -19,6 +19,8 @@ def main() -> tuple[str, str, bool]:
         node.start_process()
         node.wait_until_ready()
         require(wait_until((node.directory / "peers.txt").exists, 30), "the node has saved no addresses")
+        require(wait_until((node.directory / "shards").exists, 60), "the node has no storage")
+        cluster.wait_until_settled()
 
         server.is_silent = not IS_CONTROL
         (node.directory / "peers.txt").unlink()

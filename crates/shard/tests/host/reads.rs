@@ -216,10 +216,10 @@ fn new_member_of_a_compact_group_reads_no_value_that_was_replaced_before_its_joi
         set_value(&mut harness, "replaced", "public");
         harness.call_group("list", Operation::Join { peer: Some(PeerId([2; 16])) }).unwrap();
         set_value(&mut harness, "other", "");
-        // The replaced values are still stored for the former member, so the pages have to omit them.
+        // The replaced values are still stored for the former member, so a member's page has to omit them.
         assert_eq!(harness.host.statistics().retained_messages, 6);
         assert_eq!(read_page(&mut harness, 2, "list", 0), (3, expected, None));
-        assert_eq!(read_page(&mut harness, CALLER, "list", 0), (3, Vec::from_iter(3..=6), None));
+        assert_eq!(read_page(&mut harness, CALLER, "list", 0), (1, Vec::from_iter(1..=6), None));
     }
 }
 
@@ -293,14 +293,16 @@ fn backlog_of_a_deleted_group_names_its_archived_holders() {
 fn page_omits_a_removed_value_that_a_former_member_is_owed() {
     let mut harness = Harness::new(DAY);
     let options = CreateOptions { is_compact: true, ..CreateOptions::default() }.into();
-    let members = vec![CALLER_ID, OFFLINE_PEER];
+    let members = vec![PeerId([2; 16]), OFFLINE_PEER];
+    harness.admit_peer(2);
     harness.call_group("list", Operation::CreateWithOptions { members, options }).unwrap();
     let create_update =
         |key: &str, text: &str| create_text_send(text, SendOptions { key: Some(key.into()), ..Default::default() });
     let leave = Operation::Leave { peer: Some(OFFLINE_PEER) };
-    for operation in [create_update("a", "1"), leave, create_update("a", ""), create_update("b", "3"), create_ack(3)] {
+    for operation in [create_update("a", "1"), leave, create_update("a", ""), create_update("b", "3")] {
         harness.call_group("list", operation).unwrap();
     }
+    harness.call_as_peer(2, "list", create_ack(3)).unwrap();
     assert_eq!(harness.host.statistics().retained_messages, 2);
-    assert_eq!(read_all_messages(&mut harness, CALLER, "list"), [3]);
+    assert_eq!(read_all_messages(&mut harness, 2, "list"), [3]);
 }

@@ -49,7 +49,7 @@ pub(super) struct PageRead {
 /// end before the first one that is missing, so that the `first_available_sequence` of the next page shows it.
 fn plan_messages(
     group: &Group,
-    joined_after: Sequence,
+    joined_after: Option<Sequence>,
     after: Sequence,
     limit: usize,
 ) -> (PageKind, (Vec<Sequence>, bool)) {
@@ -127,8 +127,7 @@ impl Server<'_> {
                 )
             }
             Operation::ReadMessages { after, limit } => {
-                let joined_after =
-                    interval.filter(|_| !is_admin).map_or(0, |next| next.first_sequence.saturating_sub(1));
+                let joined_after = interval.filter(|_| !is_admin).map(|next| next.first_sequence.saturating_sub(1));
                 plan_messages(group, joined_after, after, max_count.min(limit as usize))
             }
             _ => unreachable!("answer_call passes only reads of messages"),

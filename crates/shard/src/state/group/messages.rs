@@ -84,12 +84,17 @@ impl Group {
 
     /// Returns the ranges of the messages after `after` that a member may read whose membership starts after
     /// `joined_after`. What is retained only for earlier members or for a predecessor is not among them.
-    pub fn iter_readable(&self, after: Sequence, joined_after: Sequence) -> impl Iterator<Item = SequenceRange> {
-        let history_start = self.get_history_start().unwrap_or(Sequence::MAX);
-        let start = if self.is_compact { 0 } else { joined_after.min(history_start) };
+    /// An admin, whose `joined_after` is `None`, also reads what is retained for earlier members.
+    pub fn iter_readable(
+        &self,
+        after: Sequence,
+        joined_after: Option<Sequence>,
+    ) -> impl Iterator<Item = SequenceRange> {
+        let readable_after = joined_after.map(|after| after.min(self.get_history_start().unwrap_or(Sequence::MAX)));
+        let start = readable_after.filter(|_| !self.is_compact).unwrap_or(0);
         let ranges = self.iter_retained(after.max(start).max(self.get_inherited_sequence()), Sequence::MAX);
         merge_ranges(ranges.filter(move |&(first, _)| {
-            self.get_compaction().is_none_or(|next| next.is_public(first, history_start.min(joined_after)))
+            self.get_compaction().zip(readable_after).is_none_or(|(next, after)| next.is_public(first, after))
         }))
     }
 
