@@ -112,7 +112,7 @@ A model that had made none of them read the removed lines of tests, checkers and
 | `operator_commands_retry_until_the_node_answers` | The same, which also shuts its listener down | It timed out once. The likely cause is another test's child process, which kept the port from the node | As strict |
 | tests/regressions/rollback/recovery_fails_under_churn.py | The same with four of six hosts lost, which accepts `group_not_found` | With two of five, no shard may need a recovery. The lost hosts are a write quorum, so a creation may be undone (243) | **Was weaker**: a shard that saved nothing could pass. It now creates such a group again and demands a saved send. Run: it fails on 11f5469 and passes now |
 | `test_durable_ack_that_is_in_flight_through_a_restore_is_refused` | The same with the subscription closed during the ack | An open one can be given the gap first, after which the ack is valid (138) | **Was narrower**. `test_durable_ack_that_is_in_flight_through_a_restore_hides_no_gap` now covers the open subscription |
-| shard: `new_member_of_a_compact_group_reads_no_value_that_was_replaced_before_its_join` | The earlier member's page starts at 3, not 1 | Pages omit replaced values for every reader (531) | **Was weaker**: only that assertion showed that the replaced values were still stored. It now counts them |
+| shard: `new_member_of_a_compact_group_reads_no_value_that_was_replaced_before_its_join` | The earlier member's page starts at 3, not 1 | Pages omit replaced values for every reader (531) | **Was weaker**: only that assertion showed that the replaced values were still stored. It now counts them. The original assertion is back, because an admin again reads all that is retained |
 | `test_ack_that_completes_a_release_names_its_history` | Waits for any bytes, not for the group's name | A masked frame hides the name | **Was weaker**: a `clock` command ended the wait. It now finds the name under the mask |
 | sim: `history_gives_way_to_refused_sends_after_the_quota_of_one_needed_disk_is_lowered` | Smaller storage thresholds, and 30 s instead of 1 s before the quota is lowered | None recorded (c53bb476) | **Weaker**. Its first form fails: 1 of 605 messages of history is dropped after about 30 s, without any send. The cause is not known, and docs/groups.md permits it on such a disk. That workload is a second test again, which accepts that one message |
 | known bugs: 724 | Tests of the read `backlog` in four suites | The other reads still refuse a deleted group | **Not equivalent**: the script still fails, because it does not try the new read. The manual's procedure, `group show`, is tested |
@@ -126,3 +126,7 @@ A model that had made none of them read the removed lines of tests, checkers and
 | The recipe's follower in examples/test_recipes.py, and the `#N/A` row of member files | Inputs that reach the bugs | | Stricter |
 | The mocks and mutations of the libraries, and the harnesses | The same with new commands and fields | | As strict |
 | `member_that_catches_up_slowly_receives_each_message_once` | The same with a limited downlink; the old set-up remains as `distant_member_that_catches_up_receives_each_message_once` | Its delay alone no longer makes the catch-up slow (841) |
+
+## The set-up of `sigterm_waits_for_name_lookup`
+
+On a busy machine, the script once removed the node's `shards` directory before it existed. It now first waits for that directory, and for a settled cluster. Its trigger and its limit are the same. No second model has reviewed that.
