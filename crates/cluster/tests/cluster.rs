@@ -417,3 +417,15 @@ fn storage_peer_repeats_its_admission_to_its_first_seed_and_to_the_peer_that_has
         }
     }
 }
+
+#[test]
+fn storage_peer_repeats_its_admission_to_all_given_seeds() {
+    let mut cluster = create_peer(2);
+    cluster.set_seeds((100..140).map(|index| create_sender(index).address).collect());
+    cluster.set_given_seed_count(4);
+    for _ in 0..5 {
+        let now = cluster.poll_timeout().unwrap();
+        let requests = list_requests(take_outputs(&mut cluster, now + Duration::from_secs(20)));
+        assert!((100..104).all(|index| requests.iter().any(|(address, _)| *address == create_sender(index).address)));
+    }
+}

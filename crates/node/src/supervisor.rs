@@ -209,6 +209,7 @@ impl Supervisor {
 
     async fn run_instances(&mut self, mut instance: PeerInstance) -> Result<(), NodeError> {
         loop {
+            instance.peer.set_given_seed_count(self.seeds.names.len());
             let exit = EventLoop::new(self, &mut instance).run().await;
             let cluster_id = instance.peer.get_cluster_id();
             // Closing a store waits for its threads.

@@ -224,6 +224,11 @@ impl Cluster {
         self.leader.set_seeds(seeds);
     }
 
+    /// Sets how many of the first seeds an operator has given. The others are remembered addresses.
+    pub fn set_given_seed_count(&mut self, count: usize) {
+        self.leader.given_seed_count = count;
+    }
+
     /// Shares directory versions and recent deltas with the other peers of this process.
     pub fn set_directory_cache(&mut self, cache: DirectoryCache) {
         self.follower.set_cache(cache);

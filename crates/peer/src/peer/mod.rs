@@ -214,6 +214,11 @@ impl Peer {
         self.cluster.set_seeds(seeds);
     }
 
+    /// Sets how many of the first seeds an operator has given. The others are remembered addresses.
+    pub fn set_given_seed_count(&mut self, count: usize) {
+        self.cluster.set_given_seed_count(count);
+    }
+
     /// Shares directory versions and recent deltas with the other peers of this process that use `cache`.
     pub fn set_directory_cache(&mut self, cache: DirectoryCache) {
         self.cluster.set_directory_cache(cache);
