@@ -12,14 +12,15 @@ So the manual has the operator erase the absent nodes' disks.
 
 **Test.** tests/known_bugs/recoveries/absent_majority_resumes_lost_history.py. With `--control` it follows the manual, and no send is saved.
 
-## Fixed: the lost history outlasted the separation
+## Partly fixed: the lost history outlasted the separation
 
 **Causes.**
 
 - Shards commit without controllers. A controller that was told of the recovery gave up only its log, and its peer kept the old directory until a ping showed a newer one. In the seed, all three were told at 24.89 s, and saved a send at 25.17 s.
 - Only controllers without a leader, and a sole voter, ask their seeds. Once each side had a leader and the other's peers marked down, nothing passed between them, and both saved sends without a time limit.
 
-**Fix.** An admitted peer whose controller log is superseded fetches the directory from the node that said so. In each ring round, of 1 to 8 s, the leader of several controllers pings one seed that is no live peer.
+**Fix.** An admitted peer whose controller log is superseded fetches the directory from the node that said so. For the second cause, the leader pinged one seed that is no live peer in each ring round.
+That caused [bug 147](bug-147-rehearsal-undoes-healthy-cluster.md), and was undone with its test. The figures below include it.
 
 The last send that the lost history saved, after the recovered nodes were started (measured):
 
@@ -30,8 +31,6 @@ The last send that the lost history saved, after the recovered nodes were starte
 
 **Rejected.** Restarting the process whose log is superseded. A decommissioned peer would then join again instead of exiting (by reading).
 
-**Limit.** The sides stay apart if neither leader has a running node of the other side among its seeds.
+**Still open.** Once each side has a leader and the other's peers marked down, they stay apart.
 
-**Cost.** While a seed is down, or is given by another address than it advertises, the leader pings it. An idle cluster of five with a dead seed sent 135 datagrams/s instead of 132 (measured, one run each).
-
-**Test.** `resumed_lost_history_finds_the_recovered_cluster_through_its_seeds` and `resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery` in testing/sim/tests/scripted/histories.rs.
+**Test.** `resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery` in testing/sim/tests/scripted/histories.rs.

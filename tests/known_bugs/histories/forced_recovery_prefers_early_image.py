@@ -50,7 +50,7 @@ def main() -> tuple[str, str, bool]:
         first.start_process()
         time.sleep(5)
         subprocess.run(["nft", "delete table ip cut"], check=True)
-        for node in cluster.nodes[1:3] + [member]:
+        for node in [*cluster.nodes[1:3], member]:
             node.start_process()
         time.sleep(4)
         print(second.run_command("cluster", "recover", "--accept-data-loss"), flush=True)

@@ -2,11 +2,9 @@
 
 use super::Cluster;
 use crate::ClusterOutput;
-use crate::outbox::create_address_recipient;
+use listcast_directory::Context;
 use listcast_directory::control::ToController;
-use listcast_directory::{Context, Directory};
-use listcast_wire::{Endpoint, Time};
-use rand::seq::IndexedRandom;
+use listcast_wire::Time;
 use std::time::Duration;
 
 /// A flush this long after its deadline shows that the process was paused or starved.
@@ -93,9 +91,6 @@ impl Cluster {
         if is_search_due {
             self.leader.ping_candidates(now, directory, &mut self.outbox);
         }
-        if is_new_round {
-            self.ping_unlisted_seed(now, local);
-        }
         for endpoint in silent_peers {
             self.suspect_peer(now, endpoint, self.prober.get_answer_delay(endpoint));
         }
@@ -104,25 +99,6 @@ impl Cluster {
         {
             self.outbox.statistics.suspicions_reported += endpoints.len() as u64;
             requests.push((0, ToController::Suspect { endpoints, answer_delay }));
-        }
-    }
-
-    /// On the leader, pings one seed that is no live peer. An operator may have recovered its cluster without the local
-    /// peers. Each side then has the other's peers marked down, and sends them nothing else.
-    fn ping_unlisted_seed(&mut self, now: Time, local: Endpoint) {
-        // A sole voter's controller queries the seeds itself.
-        let is_led_locally =
-            |directory: &&Directory| matches!(directory.controllers(), [leader, _, ..] if *leader == local.index);
-        let Some(directory) = self.follower.directory().filter(is_led_locally) else { return };
-        let mut seeds = Vec::from_iter(self.leader.get_remote_seeds());
-        let mut live_records = directory.iter_peers().map(|(_, record)| record).filter(|record| record.is_live());
-        while !seeds.is_empty()
-            && let Some(record) = live_records.next()
-        {
-            seeds.retain(|&seed| seed != record.address);
-        }
-        if let Some(&seed) = seeds.choose(&mut self.outbox.random) {
-            self.outbox.send_ping(now, create_address_recipient(seed), directory, false);
         }
     }
 
