@@ -129,4 +129,6 @@ A model that had made none of them read the removed lines of tests, checkers and
 
 ## The set-up of `sigterm_waits_for_name_lookup`
 
-On a busy machine, the script once removed the node's `shards` directory before it existed. It now first waits for that directory, and for a settled cluster. Its trigger and its limit are the same. No second model has reviewed that.
+On a busy machine, the script once removed the node's `shards` directory before it existed. It now first waits for that directory, and for a settled cluster. Its trigger and its limit are the same. A second model found it as strict.
+
+That model also read two other changes. `member_that_catches_up_slowly_receives_each_message_once` is as strict. The test of a lowered quota is **slightly weaker**: its original workload now permits one early drop of 605 messages.
