@@ -36,12 +36,18 @@ impl LiveSize {
             live.record_copy(bytes, space);
         }
         live.record_size(bytes, space, false);
-        // The capacity of a file system varies a little with the size of the log.
-        let is_lowered = new_space.get_lasting().capacity_bytes < capacity_bytes - capacity_bytes / 128;
-        if is_lowered && !(Space { used_bytes: bytes, ..space }).is_scarce() {
-            live.exempt_growth();
-        }
+        live.record_capacity(capacity_bytes, new_space);
         live
+    }
+
+    /// Adds the growth to the base if `space` is below `previous_capacity_bytes`, unless its drop was due already.
+    pub fn record_capacity(&mut self, previous_capacity_bytes: u64, space: Space) {
+        let previous = Space { used_bytes: self.bytes, capacity_bytes: previous_capacity_bytes, unavailable_bytes: 0 };
+        // The capacity of a file system varies a little with the size of the log.
+        let is_lowered = space.get_lasting().capacity_bytes < previous_capacity_bytes - previous_capacity_bytes / 128;
+        if is_lowered && !previous.is_scarce() {
+            self.exempt_growth();
+        }
     }
 
     pub fn create_record(self, copy_count: usize, space: Space) -> LiveRecord {

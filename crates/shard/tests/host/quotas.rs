@@ -313,6 +313,22 @@ fn history_gives_way_to_groups_with_long_names() {
 }
 
 #[test]
+fn capacity_that_falls_slightly_at_run_time_drops_no_history() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+    for _ in 0..1430 {
+        harness.call_group("chat", create_send()).unwrap();
+    }
+    harness.advance_time(30 * SECOND);
+    assert_eq!(harness.describe_group("chat").retained_message_count, 1430);
+    harness.disk.set_quota(Some(QUOTA_BYTES / 10 * 9));
+    harness.describe_group("chat");
+    harness.advance_time(30 * SECOND);
+    assert_eq!(harness.describe_group("chat").retained_message_count, 1430);
+}
+
+#[test]
 fn short_messages_in_many_groups_displace_their_history() {
     for name_bytes in [8, 64, 255] {
         let mut harness = Harness::new(DAY);
