@@ -39,6 +39,7 @@ pub enum RefusalReason {
     TooManyKeyReuses,
     UnknownKeyOrigin,
     SequenceUndone,
+    TooFewCopies,
 }
 
 /// A shard's refusal of a call.
@@ -137,6 +138,13 @@ impl Refusal {
                      otherwise it needs another key"
                 ),
             ),
+            TooFewCopies => (
+                Code::Unavailable,
+                format!(
+                    "an earlier release logged this send as sequence {value} of group {group:?}, and a write quorum may \
+                     not have stored it yet; repeat it once the shard's replicas have free space"
+                ),
+            ),
             CounterReused => (Code::InvalidRequest, "the session counter was used for another request".into()),
             Superseded => {
                 (Code::Superseded, format!("a later operation of this session on group {group:?} took effect first"))
@@ -156,8 +164,11 @@ impl Refusal {
             ),
             MaxBytesReached => (Code::StorageFull, format!("group {group:?} has reached its max_bytes of {value}")),
         };
-        let outcome =
-            if matches!(self.reason, SessionExpired | UnknownKeyOrigin) { Outcome::Unknown } else { Outcome::Refused };
+        let outcome = if matches!(self.reason, SessionExpired | UnknownKeyOrigin | TooFewCopies) {
+            Outcome::Unknown
+        } else {
+            Outcome::Refused
+        };
         OperationError { code, outcome, message, last_sequence: (self.reason == SequenceConflict).then_some(value) }
     }
 }

@@ -1,11 +1,11 @@
 //! State that entries have built by the rules of format version 2.
 
-use crate::harness::{DAY, Harness, OFFLINE_PEER};
+use crate::harness::{DAY, Harness, OFFLINE_PEER, get_group};
 use crate::lifetime::rewrite_disk;
 use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack, create_text_send};
 use listcast_directory::Change;
 use listcast_group::protocol::ToMember;
-use listcast_group::{ErrorCode, GroupSettings, Operation, Response, SendOptions};
+use listcast_group::{ErrorCode, GroupSettings, Operation, Outcome, Response, SendOptions};
 use listcast_shard::ShardOutput;
 
 /// The length and the encoding of the entries `Upgrade` and `FoldNames`. The latter has no effect on a new shard.
@@ -66,7 +66,7 @@ fn archived_member_proves_that_a_key_from_before_the_upgrade_is_of_its_group() {
 }
 
 #[test]
-fn retry_of_a_send_from_before_the_upgrade_waits_for_a_write_quorum_of_complete_replicas() {
+fn retry_of_a_send_from_before_the_upgrade_ends_as_unknown_without_a_write_quorum_of_complete_replicas() {
     let create_send =
         |key: &str| create_text_send("x", SendOptions { idempotency_key: Some(key.into()), ..SendOptions::default() });
     let mut harness = Harness::new(DAY);
@@ -75,7 +75,9 @@ fn retry_of_a_send_from_before_the_upgrade_waits_for_a_write_quorum_of_complete_
     harness.apply_change(Change::StartGeneration { generation_id: 1 });
     repeat_upgrade(&mut harness);
     harness.call_group("chat", create_send("after")).unwrap();
-    for (key, is_reply_expected) in [("before", false), ("after", true), ("new", true)] {
+    for (key, expected) in
+        [("before", Err((ErrorCode::Unavailable, Outcome::Unknown))), ("after", Ok(2)), ("new", Ok(3))]
+    {
         // The stalled disk defers the activation that tells which replicas are complete.
         harness.is_disk_stalled = true;
         harness.restart_intact_host();
@@ -83,9 +85,13 @@ fn retry_of_a_send_from_before_the_upgrade_waits_for_a_write_quorum_of_complete_
         harness.submit_call("chat", create_send(key));
         harness.is_disk_stalled = false;
         harness.call_host(|_, _| {});
-        let is_reply =
-            |output: &ShardOutput| matches!(output, ShardOutput::ToMember { message: ToMember::Reply { .. }, .. });
-        assert_eq!(harness.outputs.iter().any(is_reply), is_reply_expected, "{key}");
+        let result = harness.outputs.drain(..).find_map(|output| match output {
+            ShardOutput::ToMember { message: ToMember::Reply { result, .. }, .. } => Some(
+                result.map_err(|refusal| refusal.into_error(&get_group())).map_err(|error| (error.code, error.outcome)),
+            ),
+            _ => None,
+        });
+        assert_eq!(result, Some(expected.map(|sequence| Response::Sent { sequence })), "{key}");
     }
     assert_eq!(harness.call_group("chat", create_send("before")), Ok(Response::Sent { sequence: 1 }));
 }

@@ -95,6 +95,7 @@ impl Server<'_> {
             }
             CallStatus::Duplicate(verdict) => {
                 self.append_barrier();
+                let verdict = self.get_repeated_verdict(&received.call, verdict);
                 let fan_out = self.find_lost_fan_out(&received.call, verdict);
                 self.answer_call(received, verdict, fan_out, Lane::Data);
             }
@@ -118,20 +119,24 @@ impl Server<'_> {
         true
     }
 
-    /// Returns whether the message `sequence` may be on fewer disks than an acknowledgment promises.
-    fn may_lack_write_quorum(&self, name: &GroupName, sequence: Sequence) -> bool {
-        self.log.may_lack_legacy_rows(self.context.directory.settings())
-            && self.state.may_precede_fork_points(name, sequence)
+    /// Returns the answer to a repetition of `call`. That is the logged `verdict`, unless it would acknowledge a message
+    /// that may be on fewer disks than a write quorum.
+    fn get_repeated_verdict(&self, call: &Call, verdict: Verdict) -> Verdict {
+        let sequence = verdict?;
+        let may_lack_write_quorum = call.operation.as_send().is_some()
+            && self.log.may_lack_legacy_rows(self.context.directory.settings())
+            && self.state.may_precede_fork_points(&call.group, sequence);
+        if may_lack_write_quorum {
+            Err(Refusal { reason: RefusalReason::TooFewCopies, value: sequence })
+        } else {
+            verdict
+        }
     }
 
     fn log_call(&mut self, received: &ReceivedCall, verdict: Verdict, effect: Option<Effect>) {
         let &ReceivedCall { from, caller, ref call, digest, .. } = received;
         let name = &call.group;
         let is_effective = effect.is_some();
-        let is_repeated_send = !is_effective && call.operation.as_send().is_some();
-        if is_repeated_send && verdict.is_ok_and(|sequence| self.may_lack_write_quorum(name, sequence)) {
-            return self.request_repetition(from, name.clone());
-        }
         if let Some(Effect::Create { .. }) = effect {
             self.discard_row(&rows::get_deleted_name_key(name));
         }
@@ -164,6 +169,7 @@ impl Server<'_> {
             _ => {}
         }
         changed_recipients.into_iter().for_each(|peer| self.handle_recipient_change(name, peer));
+        let verdict = if is_effective { verdict } else { self.get_repeated_verdict(call, verdict) };
         self.answer_call(received, verdict, fan_out, Lane::Recoverable);
     }
 
