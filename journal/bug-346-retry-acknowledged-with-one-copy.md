@@ -6,13 +6,13 @@
 
 **Cause.** A full backup takes those entries without their rows, and they commit. A retry was answered from that commit.
 
-**Fix.** A repeated send whose message is from before the upgrade is answered only while the activated configuration has a write quorum of complete replicas. Until then the primary asks for a repetition.
+**Fix.** A repeated send whose message is from before the upgrade is acknowledged only while the activated configuration has a write quorum of complete replicas. Until then it ends as unknown ([bug 358](bug-358-held-retry-blocks-calls.md)).
 That covers idempotency keys and sessions. A message is from before the upgrade if it precedes the shard's first fork point.
 
 **Rejected.** Committing those entries only with their rows is the deadlock of bug 302. Refusing the retry would be false, because the message is delivered.
 
-**Cost.** Such a retry ends as unknown until acks or larger disks let the backups fill their holes, also if its own message is not in one. Its peer's later calls to that group wait behind it.
+**Cost.** Such a retry ends as unknown until acks or larger disks let the backups fill their holes, also if its own message is not in one.
 
 **Limit.** The unknown sends are still on one disk until then, because no other has room. If that disk is lost, their shards need `cluster recover --accept-data-loss`, and one member may have received a message for which another gets a `lost` gap.
 
-**Test.** `retry_of_a_send_from_before_the_upgrade_waits_for_a_write_quorum_of_complete_replicas` in crates/shard/tests/host/upgrades.rs, and tests/regressions/histories/upgrade_acknowledges_no_single_copy.py. Both use idempotency keys.
+**Test.** `retry_of_a_send_from_before_the_upgrade_ends_as_unknown_without_a_write_quorum_of_complete_replicas` in crates/shard/tests/host/upgrades.rs, and tests/regressions/histories/upgrade_acknowledges_no_single_copy.py. Both use idempotency keys.

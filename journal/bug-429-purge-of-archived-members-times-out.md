@@ -13,9 +13,9 @@
 **Second fix.** The purge still read a row per former member, so 600,000 took 8 to 18 s, and their return to the archive filled a nearly full disk. Beyond 1,024 archived recipients, it now leaves the former members there.
 It ends their hold, and records its ID, its unexpired range and the clock (`crates/shard/src/state/group/purges.rs`). A restore then gives each its `purged` gap. The script that showed the bug now passes at the first call.
 
-Unlike the rule before bug 415, this applies only if the purge spares nobody, so no purged message stays retained.
+[Bug 440](bug-440-protected-purge-times-out.md) extends this to purges that spare somebody.
 
-**Its cost.** Such a deleted group stays in memory for seven periods. A purge that spares a predecessor's members still restores all recipients first, and may have to be repeated. The operator's purge spares nobody.
+**Its cost.** Such a deleted group stays in memory for seven periods.
 
 **Test.** `restored_recipients_of_a_large_group_cause_a_trim_only_when_the_archive_retains_less` in crates/shard/src/state/tests.rs, and
 `purge_leaves_many_former_members_archived_and_gives_each_its_gap_for_seven_periods` in crates/shard/tests/host/absences.rs.

@@ -328,7 +328,7 @@ fn apply_effect(
         Effect::SetAdmin { peer, is_admin } => group.admins.set_role(peer, is_admin),
         Effect::ReplaceAdmins(peers) => group.admins = peers.into_iter().collect(),
         Effect::Configure(settings) => group.set_settings(settings),
-        Effect::Purge { kept_through } => group.purge_messages(kept_through, header),
+        Effect::Purge { kept_through } => group.purge_messages(kept_through, index, header),
         Effect::Send { .. }
         | Effect::SendWithReusedKey { .. }
         | Effect::Create { .. }

@@ -35,7 +35,8 @@ pub(crate) struct ArchivedRecipient {
     /// Those of its group, which may leave memory.
     pub last_sequence: Sequence,
     pub purged_through: Sequence,
-    /// The ID of the hold that retains its messages, or 0.
+    /// The index of the entry that has added it to a hold, or 0. A hold that has started by then retains its messages.
+    /// Format version 2 stored the index of the hold's start.
     pub hold_id: u64,
     /// A clock since which the peer has been absent. Rows of format version 2 and log entries lack it.
     #[serde(skip)]

@@ -8,7 +8,7 @@ use listcast_group::delivery::Report;
 use listcast_group::protocol::{NoticeId, ToMember, ToShard};
 use listcast_group::{GroupSettings, GroupUpdate, Operation, Position};
 use listcast_shard::ShardOutput;
-use listcast_wire::PeerIndex;
+use listcast_wire::{PeerId, PeerIndex};
 use std::time::Duration;
 
 const OFFLINE: u8 = OFFLINE_PEER.0[0];
@@ -412,4 +412,54 @@ fn purge_leaves_many_former_members_archived_and_gives_each_its_gap_for_seven_pe
     harness.advance_time(2 * PERIOD);
     let statistics = harness.host.statistics();
     assert_eq!((statistics.owed_notices, statistics.groups), (1501, 1));
+}
+
+#[test]
+fn purge_that_spares_many_archived_former_members_reads_none_of_them() {
+    const ADMIN: u8 = 2;
+    let [earlier_member, later_member, common_member] = [3, 4, 5].map(|number| PeerId([number; 16]));
+    let mut harness = Harness::new(PERIOD);
+    harness.admit_peer(ADMIN);
+    let members: Vec<_> = (0..1500).map(create_absent_peer).chain([earlier_member, common_member]).collect();
+    harness.create_group("chat", &members, GroupSettings::default());
+    harness.send_text("chat", "x");
+    harness.call_group("chat", Operation::Delete).unwrap();
+    let creation = Operation::Create { members: vec![later_member, common_member], is_open: false };
+    let [first_leave, second_leave] = [common_member, later_member].map(|peer| Operation::Leave { peer: Some(peer) });
+    for operation in [creation, create_send(), first_leave, create_send(), second_leave] {
+        harness.call_as_peer(ADMIN, "chat", operation).unwrap();
+    }
+    harness.advance_time(SECOND);
+    harness.disk.set_reads_deferred(true);
+    harness.call_as_peer(ADMIN, "chat", Operation::Purge).unwrap();
+    harness.restart_intact_host();
+    let statistics = harness.host.statistics();
+    assert_eq!((statistics.retained_messages, statistics.archived_recipients), (2, 1502));
+    for (number, expected) in [(4, (vec![(2, 3)], vec![])), (3, (vec![], vec![1])), (5, (vec![], vec![1]))] {
+        harness.announce_arrival(number);
+        let (status, sequences) = harness.fetch_backlog(number, "chat");
+        assert_eq!((status.purged_ranges, sequences), expected, "peer {number}");
+    }
+    harness.call_as_peer(5, "chat", create_ack(1)).unwrap();
+    assert_eq!(harness.fetch_backlog(5, "chat").1, [2]);
+}
+
+#[test]
+fn former_member_that_a_purge_has_spared_keeps_its_messages_if_it_is_archived_afterwards() {
+    const ADMIN: u8 = 2;
+    let mut harness = create_chat(1500, None);
+    harness.admit_peer(ADMIN);
+    harness.call_group("chat", Operation::Delete).unwrap();
+    let creation = Operation::Create { members: vec![OFFLINE_PEER, create_absent_peer(2000)], is_open: false };
+    for operation in [creation, create_send(), Operation::Delete] {
+        harness.call_as_peer(ADMIN, "chat", operation).unwrap();
+    }
+    harness.advance_time(SECOND);
+    harness.call_as_peer(ADMIN, "chat", Operation::Purge).unwrap();
+    harness.announce_arrival(OFFLINE);
+    harness.call_as_peer(OFFLINE, "chat", create_ack(1)).unwrap();
+    mark_down(&mut harness);
+    harness.advance_time(PERIOD / 2);
+    harness.announce_arrival(OFFLINE);
+    assert_eq!(harness.fetch_backlog(OFFLINE, "chat").1, [2]);
 }

@@ -147,8 +147,7 @@ impl Server<'_> {
             Operation::Delete | Operation::ListMembers { .. } => return state.list_archived(name, Sequence::MAX),
             Operation::Purge => {
                 let mut locators = state.list_all_archived(name);
-                let can_defer =
-                    |group: &Group| group.can_defer_purge() && get_protected_sequence(group, *caller, call) == 0;
+                let can_defer = |group: &Group| group.can_defer_purge(get_protected_sequence(group, *caller, call));
                 if locators.len() > MAX_PURGE_RESTORE_COUNT.get() && state.groups.get(name).is_some_and(can_defer) {
                     locators.retain(|locator| locator.is_member());
                 }

@@ -69,6 +69,17 @@ impl Extras {
         }
         hold
     }
+
+    /// Makes the hold retain no message after `through`. No held range may span that sequence.
+    pub(super) fn truncate_hold(&mut self, through: Sequence) {
+        self.resumed_after = None;
+        self.held_ranges.iter_mut().for_each(|ranges| ranges.truncate_ranges(through));
+        let last_held = self.held_ranges.iter().flat_map(RangeCounts::iter_union).last().map_or(0, |range| range.1);
+        self.hold.take_if(|hold| {
+            (hold.last_sequence, hold.progress_clock) = (last_held, None);
+            hold.after >= last_held
+        });
+    }
 }
 
 impl Recipient {
@@ -296,7 +307,11 @@ impl Group {
         }
         match first_range {
             None => is_crowded || !recipient.intervals.is_empty(),
-            Some((first, _)) => is_crowded && Some(recipient.progress_clock) <= self.backlog.get_clock_after(first - 1),
+            Some((first, _)) => {
+                is_crowded
+                    && !self.spans_predecessor(recipient)
+                    && Some(recipient.progress_clock) <= self.backlog.get_clock_after(first - 1)
+            }
         }
     }
 
@@ -335,7 +350,8 @@ impl Group {
             let hold = extras.extend_hold(empty, recipient.iter_owed_ranges(0, Sequence::MAX), header);
             (hold.after, hold.last_sequence) = (hold.after.min(first - 1), hold.last_sequence.max(last_sequence));
             hold.progress_clock = hold.progress_clock.max(is_member.then_some(absent_clock));
-            (hold_id, hold.recipient_count) = (hold.id, hold.recipient_count.saturating_add(1));
+            hold.recipient_count = hold.recipient_count.saturating_add(1);
+            hold_id = if header.is_upgraded() { index } else { hold.id };
         }
         let purged_through = extras.purged_through;
         if is_dormant {
@@ -382,12 +398,12 @@ impl Group {
         if self.lifecycle == Lifecycle::Retired {
             self.last_sequence = self.last_sequence.max(last_sequence);
         }
-        if let Some(Extras { hold: Some(hold), held_ranges: Some(held_ranges), .. }) = self.extras.as_deref_mut()
-            && hold.id == hold_id
+        if !self.apply_deferred_purge(&mut recipient, hold_id, header)
+            && let Some(Extras { hold: Some(hold), held_ranges: Some(held_ranges), .. }) = self.extras.as_deref_mut()
+            && hold.id <= hold_id
         {
             recipient.iter_owed_ranges(0, Sequence::MAX).for_each(|range| held_ranges.remove_range(range));
         }
-        self.apply_deferred_purge(&mut recipient, hold_id, header);
         let last_missing = (recipient.iter_owed_ranges(0, self.last_sequence).rev())
             .find_map(|range| self.backlog.find_last_missing(range));
         recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
@@ -400,7 +416,7 @@ impl Group {
         self.insert_recipient(recipient);
     }
 
-    /// Stops counting an archived recipient, which the hold `hold_id` has stood in for. A trim must follow.
+    /// Stops counting an archived recipient, whose row has `hold_id`. A trim must follow.
     pub(in crate::state) fn record_archive_exit(&mut self, is_member: bool, hold_id: u64) {
         let extras = self.extras.get_or_insert_default();
         extras.archived_member_count = extras.archived_member_count.saturating_sub(is_member.into());
@@ -410,7 +426,7 @@ impl Group {
             (extras.recent_after, extras.resumed_after) = (None, None);
         }
         extras.hold.take_if(|hold| {
-            hold.recipient_count = hold.recipient_count.saturating_sub((hold.id == hold_id).into());
+            hold.recipient_count = hold.recipient_count.saturating_sub((hold.id <= hold_id).into());
             hold.progress_clock.take_if(|_| !has_archived_member);
             hold.recipient_count == 0 && extras.resumed_after.is_none()
         });

@@ -1,7 +1,6 @@
 //! Adds, finds and drops a group's messages.
 
 use super::backlog::{SequenceRange, contains_sequence};
-use super::purges::DeferredPurge;
 use super::{Group, Recipient};
 use crate::state::Header;
 use itertools::Itertools;
@@ -216,7 +215,7 @@ impl Group {
     /// Drops the backlog and the history. The values of a compact group stay, because members that are not behind have them.
     /// A recipient that is owed a message up to `kept_through` loses nothing, because a gap can only precede its messages.
     /// The archived members must have been restored, and the former ones too unless the purge can be deferred for them.
-    pub(in crate::state) fn purge_messages(&mut self, kept_through: Sequence, header: &Header) {
+    pub(in crate::state) fn purge_messages(&mut self, kept_through: Sequence, index: u64, header: &Header) {
         let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
         let is_owed = |recipient: &&mut Recipient| recipient.get_first_owed(last_sequence) > Some(kept_through);
         for recipient in self.members.iter_mut().chain(extras.former_members.iter_mut()).filter(is_owed) {
@@ -225,14 +224,15 @@ impl Group {
             }
             recipient.expire_messages(last_sequence, header.clock, header);
         }
-        if let Some(hold) = extras.hold.take_if(|_| header.is_upgraded() && kept_through == 0) {
-            let range = (hold.get_range().0, last_sequence);
-            extras.deferred_purges.push(DeferredPurge { hold_id: hold.id, range, clock: header.clock });
-            extras.resumed_after = None;
-        }
-        extras.hold.iter_mut().filter(|hold| hold.after >= kept_through).for_each(|hold| hold.after = last_sequence);
         extras.recent_after = None;
-        if !header.is_upgraded() {
+        if header.is_upgraded() {
+            self.defer_purge(kept_through, index, header.clock);
+        } else {
+            extras
+                .hold
+                .iter_mut()
+                .filter(|hold| hold.after >= kept_through)
+                .for_each(|hold| hold.after = last_sequence);
             extras.purged_through = last_sequence;
         }
         self.release_history(last_sequence);

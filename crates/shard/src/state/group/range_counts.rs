@@ -69,6 +69,18 @@ impl RangeCounts {
         }
     }
 
+    /// Removes the ranges that start after `through`, and ends the others there at the latest.
+    pub fn truncate_ranges(&mut self, through: Sequence) {
+        self.0.retain(|&first, _| first <= through);
+        let [start_count, end_count] =
+            [0, 1].map(|side| self.0.values().map(|bucket| bucket.counts[side]).fold(0, u32::saturating_add));
+        if let Some((&first, bucket)) = self.0.iter_mut().next_back() {
+            // A merged bucket may count the starts of removed ranges.
+            bucket.width = bucket.width.min(through - first);
+            bucket.counts[1] = bucket.counts[1].saturating_add(start_count.saturating_sub(end_count));
+        }
+    }
+
     /// Returns the union as disjoint ascending ranges.
     pub fn iter_union(&self) -> impl Iterator<Item = SequenceRange> {
         let (mut open_count, mut start) = (0u64, 0);
@@ -112,6 +124,25 @@ mod tests {
             }
             ranges.into_iter().for_each(|range| counts.remove_range(range));
             prop_assert!(counts.0.is_empty());
+        }
+
+        #[test]
+        fn truncation_keeps_the_earlier_ranges_and_no_later_sequence(
+            ranges in prop::collection::vec((1..400u64, 0..5u64), 0..200),
+            through in 0..400u64,
+        ) {
+            let ranges = ranges.into_iter().map(|(first, length)| (first, first + length));
+            let (mut earlier, later): (Vec<_>, Vec<_>) =
+                ranges.filter(|&(first, last)| last <= through || through < first).partition(|range| range.1 <= through);
+            let mut counts = RangeCounts::default();
+            earlier.iter().interleave(&later).for_each(|&range| counts.insert_range(range, 0));
+            counts.truncate_ranges(through);
+            while let Some(removed) = earlier.pop() {
+                counts.remove_range(removed);
+                let union = counts.iter_union().collect_vec();
+                prop_assert!(union.iter().all(|range| range.1 <= through));
+                prop_assert!(earlier.iter().all(|range| union.iter().any(|next| next.0 <= range.0 && range.1 <= next.1)));
+            }
         }
     }
 }

@@ -59,7 +59,7 @@ fn unacknowledged_memberships_prevent_a_rejoin_at_their_limit() {
             (number % message_interval == 0).then(|| add_next_message(&mut group, None, "x"));
             group.remove_member(PEER, 2 * number + 2);
         }
-        is_purged.then(|| group.purge_messages(0, &Header::default()));
+        is_purged.then(|| group.purge_messages(0, 1, &Header::default()));
         assert!(!group.find_recipient(PEER).unwrap().can_rejoin());
         // Format version 2 has logged such joins.
         if can_replay {
