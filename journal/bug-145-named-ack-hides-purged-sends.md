@@ -8,6 +8,6 @@
 
 **Fix.** That part is undone.
 
-**Cost.** An `ack_durably` that spans a restore and its recovery ends as unknown at its timeout again.
+**Cost.** An `ack_durably` that spans a restore and its recovery ended as unknown at its timeout again, until the libraries repeated it.
 
 **Test.** `ack_call_after_a_recovery_waits_for_the_check_of_a_named_position` in crates/member.

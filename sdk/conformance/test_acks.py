@@ -8,7 +8,7 @@ import pytest
 
 from cluster import TIMEOUT, Cluster, wait_until
 from conftest import Environment
-from driver import DRIVER_COMMANDS, get_result
+from driver import DRIVER_COMMANDS, get_error, get_result
 from test_consumers import start_consumer
 from test_scenarios import receive_sequences, send_messages
 
@@ -300,6 +300,28 @@ def test_acks_that_no_shard_could_save_outlast_an_orderly_restart_without_their_
             environment.node.start()
             send_messages(second, environment.group, 1)
             assert receive_sequences(second, 1) == [4]
+
+
+def test_close_saves_the_other_acks_after_the_node_has_refused_a_durable_ack(tmp_path):
+    """All clients run at once, because each waits for two timeouts."""
+    with Cluster(tmp_path, node_count=1) as cluster, ExitStack() as exit_stack:
+        environments = [Environment(cluster, command, exit_stack) for command in DRIVER_COMMANDS.values()]
+        clients = {environment.group: environment.connect_member(timeout_ms=5000) for environment in environments}
+        for group, client in clients.items():
+            send_messages(client, group, 2)
+            client.call("subscribe")
+            assert receive_sequences(client, 1) == [1]
+        cluster.nodes[0].process.send_signal(signal.SIGSTOP)
+        # A node holds back the calls for a shard that has left one unanswered, and refuses them at their timeout.
+        for op, fields in [("join", {}), ("ack_durably", {"sequence": 2})]:
+            for call in [client.start_call(op, group=group, **fields) for group, client in clients.items()]:
+                assert get_error(call)[1] == "unavailable"
+        cluster.nodes[0].process.send_signal(signal.SIGCONT)
+        for environment, (group, client) in zip(environments, clients.items(), strict=True):
+            environment.node.get_json(f"/v1/groups/{group}?timeout_ms=50000")
+            client.call("ack", group=group, sequence=1)
+            client.call("close")
+            assert environment.get_cursor() == 1
 
 
 def test_closed_subscription_that_was_taken_over_does_not_subscribe_again(environment):

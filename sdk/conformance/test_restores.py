@@ -142,6 +142,21 @@ def test_durable_ack_that_is_in_flight_through_a_restore_hides_no_gap(environmen
     assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
 
 
+def test_durable_ack_that_is_in_flight_through_a_recovery_gets_its_result(environment):
+    client = start_reader(environment, False)
+    client.call("unsubscribe")
+    restore_cluster(environment)
+    acks = [client.start_call("ack_durably", group=environment.group, sequence=sequence) for sequence in (1, 5)]
+    send_messages(environment, 5)
+    environment.cluster.nodes[0].run_command("cluster", "recover", "--accept-data-loss")
+    send_messages(environment, 1)
+    environment.proxy.is_accepting = True
+    get_result(acks[0])
+    assert get_error(acks[1]) == ("refused", "invalid_request")
+    client.call("close")
+    assert environment.get_cursor() == 1
+
+
 def has_masked_text(frames: bytes, text: bytes) -> bool:
     """Returns whether a WebSocket frame contains `text`. The XOR of bytes at a distance of 4 cancels the mask."""
 

@@ -2,7 +2,8 @@
 
 use listcast_frames::{Command, binary};
 use listcast_group::{
-    DEFAULT_TIMEOUT, ErrorCode, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Request, Sequence,
+    DEFAULT_TIMEOUT, ErrorCode, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Outcome, Request,
+    Sequence,
 };
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -145,6 +146,9 @@ impl AckTable {
     /// Returns false if the command has to be retried after a delay.
     pub fn handle_answer(&mut self, id: u64, error: Option<OperationError>) -> bool {
         let Some((group, sequence)) = self.requests.remove(&id) else {
+            // After `invalid_request`, only a refused call is unsaved, which has its own result.
+            let error =
+                error.filter(|error| (error.code, error.outcome) != (ErrorCode::InvalidRequest, Outcome::Unknown));
             self.flush_id = None;
             self.is_flush_due |= error.is_some();
             self.acks.retain(|_, ack| error.is_some() || ack.is_unsent || ack.flush_count == self.flush_count);

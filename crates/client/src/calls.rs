@@ -6,11 +6,13 @@ use listcast_group::{
     ErrorCode, GroupName, Operation, OperationError, Outcome, Request, Sequence, SessionId, SessionTag,
 };
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 use tokio::{sync::oneshot, time::Instant};
 
+/// The delay before an admission probe or an ack that the node has refused is repeated.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The node's timeout ends this much before the client's, because the node knows more about the outcome.
 const MAX_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 /// The size that a node counts for a request without its payload, key and members.
@@ -28,6 +30,8 @@ pub(crate) struct CallTable {
     deadlines: BTreeSet<(Instant, u64)>,
     /// The calls below this ID have been written to the current connection.
     next_unsent_id: u64,
+    /// When each ack that the node has refused on the current connection is written again, in order.
+    retries: VecDeque<(Instant, u64)>,
     byte_count: usize,
     /// The group of the latest call, the first ID of the run of calls to it, and the written size of that run.
     run_group: Option<GroupName>,
@@ -52,6 +56,7 @@ impl CallTable {
             calls,
             deadlines,
             next_unsent_id: 0,
+            retries: VecDeque::new(),
             byte_count: 0,
             run_group: None,
             run_first_id: 0,
@@ -68,6 +73,10 @@ impl CallTable {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         // An emptied tree keeps its root node, which would be a cache miss for each event.
         if self.is_empty() { None } else { self.deadlines.first().map(|(deadline, _)| *deadline) }
+    }
+
+    pub fn get_retry_time(&self) -> Option<Instant> {
+        self.retries.front().map(|(time, _)| *time)
     }
 
     pub fn insert_call(
@@ -110,6 +119,7 @@ impl CallTable {
     pub fn mark_all_unsent(&mut self) {
         self.clock = NodeClock::default();
         self.next_unsent_id = 0;
+        self.retries.clear();
         self.written_byte_count = 0;
     }
 
@@ -128,6 +138,17 @@ impl CallTable {
         frame: &mut Vec<u8>,
         max_frame_bytes: usize,
     ) {
+        while frame.len() < max_frame_bytes
+            && let Some((_, id)) = self.retries.pop_front_if(|(time, _)| *time <= now)
+        {
+            if let Some(call) = self.calls.get_mut(&id).filter(|call| call.deadline > now)
+                && let Command::Request(request) = &mut call.command
+            {
+                request.timeout = subtract_margin(call.deadline - now);
+                call.attempt_count = call.attempt_count.saturating_add(1);
+                binary::encode_command(id, &call.command, frame);
+            }
+        }
         let Some(&floor) = self.calls.keys().next() else { return };
         for (&id, call) in self.calls.range_mut(self.next_unsent_id..) {
             if frame.len() >= max_frame_bytes
@@ -176,10 +197,10 @@ impl CallTable {
         }
     }
 
-    pub fn resolve_call(&mut self, id: u64, mut result: CallResult) {
-        // The node may be stopping. The next connection repeats an ack, unless it times out first.
+    pub fn resolve_call(&mut self, now: Instant, id: u64, mut result: CallResult) {
+        // The node may be stopping, or checking the ack after a restore.
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) && self.get_ack(id).is_some() {
-            return;
+            return self.retries.push_back((now + RETRY_DELAY, id));
         }
         let Some(call) = self.remove_call(id) else { return };
         if let Err(error) = &mut result

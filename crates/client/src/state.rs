@@ -3,7 +3,7 @@
 use crate::{
     ClientOptions,
     acks::AckTable,
-    calls::{CallResult, CallTable, get_ack_position},
+    calls::{CallResult, CallTable, RETRY_DELAY, get_ack_position},
     clock::CLOCK_ID,
     inbox::{Inbox, InboxItem},
 };
@@ -18,8 +18,6 @@ use tokio::{
 
 /// A frame is closed once it has this size.
 const TARGET_FRAME_BYTES: usize = 64 << 10;
-/// The delay before an admission probe or an ack that the node has refused is repeated.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
 const ACK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
@@ -285,6 +283,7 @@ impl State {
         let write_deadline = if let Admission::ProbeAt(time) = self.admission { Some(time) } else { self.ack_deadline };
         let deadlines = [
             self.calls.get_next_deadline(),
+            self.calls.get_retry_time(),
             self.close_deadline,
             self.handover_deadline,
             self.ack_wait_deadline,
@@ -488,7 +487,7 @@ impl State {
             {
                 self.confirm_ack(&group, sequence);
             }
-            self.calls.resolve_call(id, result);
+            self.calls.resolve_call(now, id, result);
         }
         Ok(())
     }

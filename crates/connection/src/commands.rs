@@ -54,6 +54,7 @@ impl<S: Stream> Dispatcher<S> {
         // The frame may be a proxy's, or answer the node's own, while the client's handlers run.
         self.disconnect_subscriber(peer, now, id);
         let token = self.requests.add_caller(Caller::Close(id));
+        self.requests.refused_acks.observe_flush(peer, id, token);
         if self.connections.get(&id).is_some_and(|connection| connection.has_unflushed_acks) {
             peer.flush_acks(now, token, CLOSE_FLUSH_TIMEOUT);
         } else {
@@ -74,7 +75,7 @@ impl<S: Stream> Dispatcher<S> {
         match command {
             Command::Ack { group, sequence, event_id } => {
                 connection.has_unflushed_acks = true;
-                connection.refused_acks.observe_ack(&group, sequence, event_id);
+                self.requests.refused_acks.observe_ack(id, &group, sequence, event_id);
                 self.subscribers.observe_ack(peer, &group, sequence, event_id);
                 peer.record_ack(now, id, &group, sequence, event_id);
                 return Ok(Progress::Applied);
@@ -143,9 +144,7 @@ impl<S: Stream> Dispatcher<S> {
                     self.check_time = Some(now);
                 }
             }
-            Command::FlushAcks { .. }
-                if mem::take(&mut connection.has_lost_acks) | connection.refused_acks.take_refusals() =>
-            {
+            Command::FlushAcks { .. } if mem::take(&mut connection.has_lost_acks) => {
                 return Err(create_lost_acks_error());
             }
             Command::Session => {
@@ -194,7 +193,7 @@ impl<S: Stream> Dispatcher<S> {
             Command::RequestWithDeadline { request, deadline_us }
                 if *deadline_us <= connection.stream.read_clock(now) =>
             {
-                connection.refused_acks.observe_refusal(request);
+                self.requests.refused_acks.observe_refusal(connection_id, request);
                 let message = "the request's deadline passed before the node could start it";
                 return Err(reject_request(request, OperationError::refused(ErrorCode::Unavailable, message)));
             }
@@ -258,7 +257,9 @@ impl<S: Stream> Dispatcher<S> {
                 return Ok(Progress::Waiting);
             }
             Decision::Refuse => {
-                request.into_iter().for_each(|request| connection.refused_acks.observe_refusal(request));
+                request
+                    .into_iter()
+                    .for_each(|request| self.requests.refused_acks.observe_refusal(connection_id, request));
                 let message = "this connection has too many requests that wait for a shard which does not answer";
                 let error = OperationError::refused(ErrorCode::Overloaded, message);
                 return Err(if let Some(request) = request { reject_request(request, error) } else { error });
@@ -279,12 +280,13 @@ impl<S: Stream> Dispatcher<S> {
         match command {
             Command::Request(request) | Command::RequestWithDeadline { request, .. } => {
                 self.subscribers.observe_request(peer, &request);
-                self.connections
-                    .entry(connection_id)
-                    .and_modify(|next| next.refused_acks.observe_request(token, &request));
+                self.requests.refused_acks.observe_request(token, &request);
                 peer.submit_request(now, token, Request { is_operator, ..request });
             }
-            Command::FlushAcks { timeout } => peer.flush_acks(now, token, timeout),
+            Command::FlushAcks { timeout } => {
+                self.requests.refused_acks.observe_flush(peer, connection_id, token);
+                peer.flush_acks(now, token, timeout);
+            }
             query => self.requests.queries.push_back((token, query)),
         }
         Ok(Progress::Applied)

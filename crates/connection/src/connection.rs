@@ -2,7 +2,6 @@
 
 use crate::order::PresenceCheck;
 use crate::reader::{FramingError, Input, Reader};
-use crate::refused_acks::RefusedAcks;
 use crate::usage::Usage;
 use crate::waiting::{WaitingCommands, is_ack};
 use crate::window::RequestWindow;
@@ -63,7 +62,6 @@ pub(crate) struct Connection<S> {
     pub has_dropped_change: bool,
     /// Whether the peer has stopped with unsaved acks since the connection's last `flush_acks`.
     pub has_lost_acks: bool,
-    pub refused_acks: RefusedAcks,
     /// `listcast.binary.v1` cannot acknowledge a `left`. Each group's last one, and the number of the ping behind it.
     pub unconfirmed_leaves: FxHashMap<GroupName, (EventId, u64)>,
     pub ping_count: u64,
@@ -105,7 +103,6 @@ impl<S: Stream> Connection<S> {
             is_client_gone: false,
             has_dropped_change: false,
             has_lost_acks: false,
-            refused_acks: RefusedAcks::default(),
             unconfirmed_leaves: FxHashMap::default(),
             ping_count: 0,
             cursors: Ok(Vec::new()),

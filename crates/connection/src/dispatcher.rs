@@ -2,7 +2,7 @@
 
 use crate::connection::{Connection, Step};
 use crate::order::PresenceCheck;
-use crate::requests::Requests;
+use crate::requests::{LOCAL_ID, Requests};
 use crate::subscription::Subscribers;
 use crate::usage::Usage;
 use crate::window::STALL_TIMEOUT;
@@ -224,6 +224,8 @@ impl<S: Stream> Dispatcher<S> {
         self.create_handover_record(peer, now);
         self.end_subscriptions(OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted"));
         self.interrupt_requests(now);
+        self.requests.refused_acks.remove_covered_acks(peer, LOCAL_ID);
+        self.connections.keys().for_each(|&id| self.requests.refused_acks.remove_covered_acks(peer, id));
         self.stopped_peer_id = Some(peer.peer_id());
         if peer.has_unsaved_acks() {
             self.report_lost_acks();
@@ -316,6 +318,7 @@ impl<S: Stream> Dispatcher<S> {
         self.requests.busy_connection_count -= usize::from(!connection.window.is_empty());
         self.usage.replace_part(connection.usage, Usage::default());
         self.requests.abandon_waits(now, connection.wait_tokens);
+        self.requests.refused_acks.remove_source(id);
     }
 
     fn find_connections(&mut self, mut predicate: impl FnMut(&mut Connection<S>) -> bool) -> ConnectionQueue {
@@ -331,8 +334,12 @@ impl<S: Stream> Dispatcher<S> {
         predicate: impl Fn(&Connection<S>) -> bool,
     ) {
         for id in self.find_connections(|connection| !connection.writer.is_closed() && predicate(connection)) {
+            let has_refused_ack = self.requests.refused_acks.find_error(id).is_some();
             let Some(connection) = self.modify_connection(id) else { continue };
-            if (has_unsaved_acks && connection.has_unflushed_acks) || connection.discard_commands(now, local_id) {
+            if has_refused_ack
+                || (has_unsaved_acks && connection.has_unflushed_acks)
+                || connection.discard_commands(now, local_id)
+            {
                 connection.begin_close(now, CloseCode::Error, "acks may be unsaved: the node stops or restarts");
             } else {
                 connection.begin_close(now, CloseCode::Away, "the node stops or restarts");

@@ -1,71 +1,123 @@
 //! Keeps a flush from confirming an ack with an ID that its shard's outage or overload has left without an effect.
 
-use crate::CommandResult;
+use crate::{CommandResult, ConnectionId};
 use listcast_group::{ErrorCode, EventId, GroupName, Operation, OperationError, Outcome, Request, Sequence};
+use listcast_peer::Peer;
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 
-/// Beyond this many groups, the next flush fails even if later acks have covered them all.
-const MAX_GROUP_COUNT: usize = 64;
+/// Beyond this total, the source with the most refusals loses them, and each of its flushes fails.
+const MAX_REFUSAL_COUNT: usize = 1 << 18;
 
-/// The acks of one connection, or of the embedded application.
+type Ack = (GroupName, Sequence, EventId);
+
+#[derive(Default)]
+struct Refusals {
+    acks: BTreeSet<Ack>,
+    has_overflow: bool,
+}
+
+/// The refused acks of each *source*, which is a connection or the embedded application, until another ack covers them.
 #[derive(Default)]
 pub(crate) struct RefusedAcks {
     /// The unanswered acks, by token.
-    calls: FxHashMap<u64, (GroupName, Sequence, EventId)>,
-    /// The refused ones that no later ack has covered, and no flush has reported.
-    positions: FxHashMap<GroupName, (Sequence, EventId)>,
-    has_overflow: bool,
+    calls: FxHashMap<u64, Ack>,
+    /// The results of the unanswered flushes that have started after a refusal, by token.
+    flush_errors: FxHashMap<u64, OperationError>,
+    sources: FxHashMap<ConnectionId, Refusals>,
+    refusal_count: usize,
+}
+
+fn get_ack(request: &Request) -> Option<Ack> {
+    let Operation::Ack { sequence, event_id } = request.operation else { return None };
+    Some((request.group.clone(), sequence, event_id))
 }
 
 impl RefusedAcks {
     pub fn observe_request(&mut self, token: u64, request: &Request) {
-        if let Operation::Ack { sequence, event_id } = request.operation {
-            self.calls.insert(token, (request.group.clone(), sequence, event_id));
-        }
+        self.calls.extend(get_ack(request).map(|ack| (token, ack)));
     }
 
-    pub fn observe_result(&mut self, token: u64, result: &CommandResult) {
-        let Some((group, sequence, event_id)) = self.calls.remove(&token) else { return };
+    /// A flush does not wait for later acks, so those cannot make it succeed.
+    pub fn observe_flush(&mut self, peer: &Peer, source: ConnectionId, token: u64) {
+        self.remove_covered_acks(peer, source);
+        self.flush_errors.extend(self.find_error(source).map(|error| (token, error)));
+    }
+
+    /// Takes the `result` of the command `token`, and returns it, or an error in place of a flush's success.
+    pub fn check_result(&mut self, source: ConnectionId, token: u64, result: CommandResult) -> CommandResult {
+        let Some(ack) = self.calls.remove(&token) else {
+            let error = self.flush_errors.remove(&token);
+            return result.and_then(|reply| error.map_or(Ok(reply), Err));
+        };
         match result {
             // The peer goes on saving an ack whose outcome is unknown.
             Ok(_) | Err(OperationError { outcome: Outcome::Unknown, .. }) => {
-                self.observe_ack(&group, sequence, event_id)
+                self.observe_ack(source, &ack.0, ack.1, ack.2)
             }
             Err(OperationError { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }) => {
-                self.record_refusal(group, sequence, event_id)
+                self.record_refusal(source, ack)
             }
-            Err(_) => {}
+            // No repetition can save this ack.
+            Err(_) => {
+                let is_removed = self.sources.get_mut(&source).is_some_and(|refusals| refusals.acks.remove(&ack));
+                self.refusal_count -= usize::from(is_removed);
+            }
         }
+        result
+    }
+
+    /// Forgets a command that gets no answer.
+    pub fn remove_command(&mut self, token: u64) {
+        self.calls.remove(&token);
+        self.flush_errors.remove(&token);
+    }
+
+    pub fn remove_source(&mut self, source: ConnectionId) {
+        self.refusal_count -= self.sources.remove(&source).map_or(0, |refusals| refusals.acks.len());
     }
 
     /// Takes a request that the dispatcher refuses before it reaches the peer.
-    pub fn observe_refusal(&mut self, request: &Request) {
-        if let Operation::Ack { sequence, event_id } = request.operation {
-            self.record_refusal(request.group.clone(), sequence, event_id);
+    pub fn observe_refusal(&mut self, source: ConnectionId, request: &Request) {
+        get_ack(request).into_iter().for_each(|ack| self.record_refusal(source, ack));
+    }
+
+    fn record_refusal(&mut self, source: ConnectionId, ack: Ack) {
+        self.refusal_count += usize::from(self.sources.entry(source).or_default().acks.insert(ack));
+        if self.refusal_count > MAX_REFUSAL_COUNT
+            && let Some(largest) = self.sources.values_mut().max_by_key(|refusals| refusals.acks.len())
+        {
+            self.refusal_count -= std::mem::take(&mut largest.acks).len();
+            largest.has_overflow = true;
         }
     }
 
-    fn record_refusal(&mut self, group: GroupName, sequence: Sequence, event_id: EventId) {
-        if self.positions.len() >= MAX_GROUP_COUNT {
-            self.has_overflow = true;
-            return;
-        }
-        let position = self.positions.entry(group).or_default();
-        *position = (position.0.max(sequence), position.1.max(event_id));
-    }
-
-    pub fn observe_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: EventId) {
-        if self.positions.get(group).is_some_and(|position| *position <= (sequence, event_id)) {
-            self.positions.remove(group);
+    pub fn observe_ack(&mut self, source: ConnectionId, group: &GroupName, sequence: Sequence, event_id: EventId) {
+        if let Some(refusals) = self.sources.get_mut(&source).filter(|refusals| !refusals.acks.is_empty()) {
+            let range = (group.clone(), 0, 0)..=(group.clone(), sequence, event_id);
+            self.refusal_count -= refusals.acks.extract_if(range, |ack| ack.2 <= event_id).count();
         }
     }
 
-    pub fn has_refusal(&self) -> bool {
-        self.has_overflow || !self.positions.is_empty()
+    /// Forgets the refusals of `source` that the acks of any source have covered.
+    pub fn remove_covered_acks(&mut self, peer: &Peer, source: ConnectionId) {
+        if let Some(refusals) = self.sources.get_mut(&source) {
+            self.refusal_count -=
+                refusals.acks.extract_if(.., |ack| peer.is_acknowledged(&ack.0, ack.1, ack.2)).count();
+        }
     }
 
-    /// Returns [`Self::has_refusal`] for a flush, which reports them.
-    pub fn take_refusals(&mut self) -> bool {
-        std::mem::take(&mut self.has_overflow) | !std::mem::take(&mut self.positions).is_empty()
+    /// Returns the error for a flush of `source` that has saved all other acks. Its code says that a retry cannot succeed.
+    pub fn find_error(&self, source: ConnectionId) -> Option<OperationError> {
+        let refusals = self.sources.get(&source)?;
+        let message = if refusals.has_overflow {
+            format!("over {MAX_REFUSAL_COUNT} acks were refused; repeat them on a new connection")
+        } else {
+            let (group, sequence, event_id) = refusals.acks.last()?;
+            format!(
+                "the ack of group {group:?} with sequence {sequence} and event_id {event_id} was refused; repeat it"
+            )
+        };
+        Some(OperationError::unknown(ErrorCode::InvalidRequest, message))
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 /// The source of an embedded application's acks.
-const LOCAL_ID: ConnectionId = SubscriberId(0);
+pub(crate) const LOCAL_ID: ConnectionId = SubscriberId(0);
 const WAIT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum Caller {
@@ -49,7 +49,7 @@ pub(crate) struct Requests {
     pub queries: VecDeque<(u64, Command)>,
     observer: Option<RequestObserver>,
     local_ack_error: Option<OperationError>,
-    local_refused_acks: RefusedAcks,
+    pub refused_acks: RefusedAcks,
     pub changes: ChangeLog,
     /// The number of unanswered requests for the summary of each group, by its hash.
     pub show_counts: FxHashMap<u64, usize>,
@@ -78,7 +78,7 @@ impl<S: Stream> Dispatcher<S> {
     /// Starts an embedded application's request.
     pub fn submit_locally(&mut self, peer: &mut Peer, now: Time, request: Request, callback: Callback) {
         let token = self.requests.add_caller(Caller::Local(callback));
-        self.requests.local_refused_acks.observe_request(token, &request);
+        self.requests.refused_acks.observe_request(token, &request);
         self.start_local_request(peer, now, token, request);
     }
 
@@ -127,9 +127,9 @@ impl<S: Stream> Dispatcher<S> {
         }
     }
 
-    /// Returns whether an embedded application's ack was refused or lost, and no flush has reported that.
+    /// Returns whether an embedded application's next flush would fail for a refused or lost ack.
     pub fn has_unreported_ack_error(&self) -> bool {
-        self.requests.local_ack_error.is_some() || self.requests.local_refused_acks.has_refusal()
+        self.requests.local_ack_error.is_some() || self.requests.refused_acks.find_error(LOCAL_ID).is_some()
     }
 
     /// Makes the next flush of the embedded application and of each connection fail.
@@ -141,16 +141,15 @@ impl<S: Stream> Dispatcher<S> {
     /// Applies an embedded application's ack. If it is refused, the next [`Self::flush_acks_locally`] fails.
     pub fn ack_locally(&mut self, peer: &mut Peer, now: Time, group: &GroupName, sequence: Sequence, event_id: u64) {
         self.subscribers.observe_ack(peer, group, sequence, event_id);
-        self.requests.local_refused_acks.observe_ack(group, sequence, event_id);
+        self.requests.refused_acks.observe_ack(LOCAL_ID, group, sequence, event_id);
         peer.record_ack(now, LOCAL_ID, group, sequence, event_id);
     }
 
     /// Calls `callback` once every earlier ack is replicated, or with an error.
     pub fn flush_acks_locally(&mut self, peer: &mut Peer, now: Time, timeout: Duration, callback: Callback) {
-        if self.requests.local_refused_acks.take_refusals() {
-            return callback(Err(create_lost_acks_error()));
-        }
-        peer.flush_acks(now, self.requests.add_caller(Caller::Local(callback)), timeout);
+        let token = self.requests.add_caller(Caller::Local(callback));
+        self.requests.refused_acks.observe_flush(peer, LOCAL_ID, token);
+        peer.flush_acks(now, token, timeout);
     }
 
     /// Replaces the observer of the connections' requests.
@@ -166,21 +165,17 @@ impl<S: Stream> Dispatcher<S> {
     /// Answers the command that has `token`.
     pub fn complete_command(&mut self, now: Time, token: u64, result: CommandResult) {
         match self.requests.callers.remove(&token) {
-            Some(Caller::Local(callback)) => {
-                self.requests.local_refused_acks.observe_result(token, &result);
-                callback(result);
-            }
+            Some(Caller::Local(callback)) => callback(self.requests.refused_acks.check_result(LOCAL_ID, token, result)),
             Some(Caller::Connection(call)) => self.finish_call(now, token, call, Some(result)),
-            Some(Caller::Close(id)) => match (self.modify_connection(id), result) {
-                (Some(connection), Ok(_)) if connection.refused_acks.has_refusal() => {
-                    connection.begin_close(now, CloseCode::Error, "acks may be unsaved: an ack with an ID was refused");
+            Some(Caller::Close(id)) => {
+                match (self.requests.refused_acks.check_result(id, token, result), self.modify_connection(id)) {
+                    (Ok(_), Some(connection)) => connection.begin_close(now, CloseCode::Normal, ""),
+                    (Err(error), Some(connection)) => {
+                        connection.begin_close(now, CloseCode::Error, &format!("acks may be unsaved: {error}"));
+                    }
+                    (_, None) => {}
                 }
-                (Some(connection), Ok(_)) => connection.begin_close(now, CloseCode::Normal, ""),
-                (Some(connection), Err(error)) => {
-                    connection.begin_close(now, CloseCode::Error, &format!("acks may be unsaved: {error}"));
-                }
-                (None, _) => {}
-            },
+            }
             None => {}
         }
     }
@@ -220,8 +215,11 @@ impl<S: Stream> Dispatcher<S> {
             result,
             None | Some(Err(OperationError { code: Unavailable | Overloaded | PayloadTooLarge | InvalidRequest, .. }))
         );
+        let result = result
+            .filter(|_| self.connections.contains_key(&call.connection_id))
+            .map(|result| self.requests.refused_acks.check_result(call.connection_id, token, result));
+        self.requests.refused_acks.remove_command(token);
         let Some(connection) = self.modify_connection(call.connection_id) else { return };
-        result.iter().for_each(|result| connection.refused_acks.observe_result(token, result));
         match result {
             Some(result) => connection.writer.push_answer(call.command_id, result),
             None => connection.is_interrupted = true,
@@ -261,8 +259,15 @@ impl<S: Stream> Dispatcher<S> {
     fn handle_notice(&mut self, peer: &mut Peer, now: Time, notice: Notice) {
         match notice {
             Notice::AcksFlushed { token, result } => {
-                let is_local = matches!(self.requests.callers.get(&token), Some(Caller::Local(_)));
-                let result = self.requests.local_ack_error.take_if(|_| is_local).map_or(result, Err);
+                let source = match self.requests.callers.get(&token) {
+                    Some(Caller::Local(_)) => LOCAL_ID,
+                    Some(Caller::Connection(ConnectionCall { connection_id: id, .. }) | Caller::Close(id)) => *id,
+                    None => return,
+                };
+                let result = self.requests.local_ack_error.take_if(|_| source == LOCAL_ID).map_or(result, Err);
+                // The refusal of an earlier ack may have arrived after the start of the flush.
+                self.requests.refused_acks.remove_covered_acks(peer, source);
+                let result = result.and_then(|()| self.requests.refused_acks.find_error(source).map_or(Ok(()), Err));
                 self.complete_command(now, token, result.map(|()| Reply::Done));
             }
             Notice::AckRefused { subscriber, group, sequence, error } => {
@@ -300,10 +305,7 @@ pub(crate) fn is_wait(request: &Request) -> bool {
 }
 
 pub(crate) fn create_lost_acks_error() -> OperationError {
-    OperationError::unknown(
-        ErrorCode::Unavailable,
-        "an ack was refused, or the node stopped or restarted before earlier acks were replicated",
-    )
+    OperationError::unknown(ErrorCode::Unavailable, "the node stopped or restarted before earlier acks were replicated")
 }
 
 fn create_client_gone_error() -> OperationError {

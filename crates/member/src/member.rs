@@ -331,6 +331,11 @@ impl Member {
         self.inbox.begin_drain();
     }
 
+    /// Returns whether the acks of `group` so far, replicated or not, cover `sequence` and `event_id`.
+    pub fn is_acknowledged(&self, group: &GroupName, sequence: Sequence, event_id: EventId) -> bool {
+        self.inbox.is_acknowledged(group, sequence, event_id)
+    }
+
     /// Returns whether an ack is not known to be replicated.
     pub fn has_unsaved_acks(&self) -> bool {
         self.inbox.has_unsaved_acks() || !self.ack_calls.is_empty()

@@ -151,7 +151,7 @@ impl Node {
     }
 
     /// Hands over the node's primary and controller roles for at most 8 s, then stops it. Fails with
-    /// [`NodeError::UnsavedAcks`] if an ack may be unsaved that no [`Self::flush_acks`] has reported.
+    /// [`NodeError::UnsavedAcks`] if an ack may be unsaved for which [`Self::flush_acks`] would fail.
     pub async fn shutdown(&self) -> Result<(), NodeError> {
         self.0.inbox.request_stop(StopMode::Drain);
         self.wait_until_stopped().await?;
@@ -183,7 +183,8 @@ impl Node {
         )
     }
 
-    /// Completes once every earlier ack is replicated. It fails if one was refused or lost since the previous call.
+    /// Completes once every earlier ack is replicated. It fails if one was refused or lost since the previous call, and
+    /// while an ack request that was refused as `unavailable` or `overloaded` has not been repeated.
     pub async fn flush_acks(&self) -> Result<(), OperationError> {
         let result = self.start_command(|callback| Command::FlushAcks(listcast_group::DEFAULT_TIMEOUT, callback));
         result.await.unwrap_or_else(|_| Err(create_interrupted_error())).map(drop)

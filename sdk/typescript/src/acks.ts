@@ -148,7 +148,8 @@ export class AckTable {
 
   #handleFlushAnswer(frame: AnswerFrame): boolean {
     this.#flushId = undefined;
-    if (frame.type === "error") {
+    // After `invalid_request`, only a refused call is unsaved, which has its own result.
+    if (frame.type === "error" && !(frame.code === "invalid_request" && frame.outcome === "unknown")) {
       this.isFlushDue = true;
       return false;
     }

@@ -4,6 +4,8 @@ import { RefusedError, UnknownOutcomeError } from "./errors.js";
 import type { AnswerFrame, ResultFrame } from "./frames.js";
 import type { Limits } from "./options.js";
 
+/** The delay before an admission probe or an ack that the node has refused is repeated. */
+export const RETRY_DELAY_MS = 50;
 export const MAX_TIMEOUT_MS = 3_600_000;
 /** The node's timeout ends this much before the client's, because the node knows more about the outcome. */
 const MAX_TIMEOUT_MARGIN_MS = 100;
@@ -53,7 +55,7 @@ export class CallTable {
   outageCause: string | undefined;
   clock = new NodeClock();
   readonly #limits: Limits;
-  readonly #handleExpiry: () => void;
+  readonly #scheduleFlush: () => void;
   readonly #calls = new Map<number, Call>();
   /** The calls that have not been written to the current connection, in call order. */
   #unsentCalls = new Set<Call>();
@@ -63,9 +65,9 @@ export class CallTable {
   #runFirstId = 0;
   #writtenByteCount = 0;
 
-  constructor(limits: Limits, handleExpiry: () => void) {
+  constructor(limits: Limits, scheduleFlush: () => void) {
     this.#limits = limits;
-    this.#handleExpiry = handleExpiry;
+    this.#scheduleFlush = scheduleFlush;
   }
 
   get isEmpty(): boolean {
@@ -142,8 +144,12 @@ export class CallTable {
   resolveCall(frame: AnswerFrame): void {
     const call = this.#calls.get(frame.id);
     if (call === undefined) return;
-    // The node may be stopping. The next connection repeats the call, unless it times out first.
-    if (call.kind === "idempotent" && frame.type === "error" && frame.code === "unavailable") return;
+    if (call.kind === "idempotent" && frame.type === "error" && frame.code === "unavailable") {
+      // The node may be stopping, or checking the ack after a restore.
+      const { attemptCount } = call;
+      setTimeout(() => this.#retryCall(call, attemptCount), RETRY_DELAY_MS);
+      return;
+    }
     if (frame.type === "result") {
       call.resolve(frame);
     } else {
@@ -181,10 +187,24 @@ export class CallTable {
     }
   }
 
+  /** Writes the call again, unless a reconnect has repeated it since `attemptCount`. */
+  #retryCall(call: Call, attemptCount: number): void {
+    if (!this.#calls.has(call.id) || call.attemptCount !== attemptCount) return;
+    this.#releaseWrittenBytes(call);
+    this.#unsentCalls.add(call);
+    this.#scheduleFlush();
+  }
+
+  #releaseWrittenBytes(call: Call): void {
+    if (!this.#unsentCalls.has(call) && call.id >= this.#runFirstId) {
+      this.#writtenByteCount -= MIN_CALL_BYTES + call.fields.length;
+    }
+  }
+
   #expireCall(call: Call): void {
     if (!this.#calls.has(call.id)) return;
     this.#abandonCall(call, "unavailable", `the operation timed out: ${this.describeOutage()}`);
-    this.#handleExpiry();
+    this.#scheduleFlush();
   }
 
   #abandonCall(call: Call, code: string, message: string): void {
@@ -196,9 +216,8 @@ export class CallTable {
   #removeCall(call: Call): void {
     clearTimeout(call.timer);
     this.#calls.delete(call.id);
-    if (!this.#unsentCalls.delete(call) && call.id >= this.#runFirstId) {
-      this.#writtenByteCount -= MIN_CALL_BYTES + call.fields.length;
-    }
+    this.#releaseWrittenBytes(call);
+    this.#unsentCalls.delete(call);
     this.#byteCount -= call.fields.length;
   }
 }

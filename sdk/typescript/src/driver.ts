@@ -1,5 +1,5 @@
 import { AckTable } from "./acks.js";
-import { type CallRequest, CallTable } from "./calls.js";
+import { type CallRequest, CallTable, RETRY_DELAY_MS } from "./calls.js";
 import { CLOCK_ID } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
@@ -19,8 +19,6 @@ import type { ConnectionState } from "./types.js";
 
 const PROBE_ID = 1;
 const HISTORY_COMMAND_ID = CLOCK_ID + 1;
-/** The delay before an admission probe or an ack that the node has refused is repeated. */
-const RETRY_DELAY_MS = 50;
 /** A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered. */
 const ACK_WAIT_TIMEOUT_MS = 1000;
 /** The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers. */

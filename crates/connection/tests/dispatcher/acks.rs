@@ -223,3 +223,43 @@ fn flush_fails_after_an_ack_that_a_full_window_has_refused() {
     node.run_for(10 * SECOND);
     assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["outcome"], "unknown");
 }
+
+fn refuse_ack(node: &mut Node, client: &Client, sequence: u64) {
+    let ack = json!({"op": "ack", "group": "room", "sequence": sequence, "deadline_us": 1});
+    assert_eq!(node.call(client, ack)["code"], "unavailable");
+}
+
+#[test]
+fn each_flush_saves_the_other_acks_and_fails_until_any_connection_covers_a_refused_ack() {
+    let (mut node, client) = start_with_stalled_disk();
+    refuse_ack(&mut node, &client, 3);
+    client.write_command(create_ack("room", 2));
+    assert_eq!(node.call(&client, json!({"op": "flush_acks", "timeout_ms": 300}))["code"], "unavailable");
+    node.is_disk_stalled = false;
+    for _ in 0..2 {
+        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["code"], "invalid_request");
+        assert!(!node.peer.has_unsaved_acks());
+    }
+    node.call_ok(create_ack("room", 3));
+    assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], "result");
+}
+
+#[test]
+fn invalid_repetition_ends_only_the_refusal_of_that_ack() {
+    let (mut node, client) = start_with_stalled_disk();
+    node.is_disk_stalled = false;
+    [3, 9].into_iter().for_each(|sequence| refuse_ack(&mut node, &client, sequence));
+    for (sequence, expected_type) in [(9, "error"), (3, "result")] {
+        assert_eq!(node.call(&client, create_ack("room", sequence))["type"], expected_type);
+        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
+    }
+}
+
+#[test]
+fn close_code_at_a_stop_reports_a_refused_ack() {
+    let (mut node, client) = start_with_stalled_disk();
+    refuse_ack(&mut node, &client, 3);
+    node.dispatcher.handle_peer_stopped(&node.peer, node.now);
+    assert!(node.dispatcher.shut_down(node.now));
+    assert_eq!(client.take_fields("close", "code"), [1011]);
+}

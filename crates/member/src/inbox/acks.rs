@@ -251,6 +251,12 @@ impl Inbox {
         self.acks.group_count > 0 || self.absence.has_unsaved_acks()
     }
 
+    pub fn is_acknowledged(&self, group: &GroupName, sequence: Sequence, event_id: EventId) -> bool {
+        self.table
+            .find_key(group.as_str())
+            .is_some_and(|key| self.table.entries[key].is_acknowledged(sequence, event_id))
+    }
+
     pub fn has_sequence(&self, group: &GroupName, sequence: Sequence) -> bool {
         let membership = self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]);
         membership.is_some_and(|membership| sequence <= membership.head && membership.limit_ack(sequence) == sequence)

@@ -389,6 +389,15 @@ impl Membership {
         has_advanced
     }
 
+    /// Returns whether an ack of `sequence` and `event_id` is known to add nothing to `acknowledged`.
+    pub fn is_acknowledged(&self, sequence: Sequence, event_id: EventId) -> bool {
+        !self.lacks_status()
+            && !self.is_outdated()
+            && sequence <= self.head
+            && event_id <= self.status_index
+            && self.acknowledged.advance(&self.intervals, sequence, event_id) == self.acknowledged
+    }
+
     /// Returns whether an ack is not known to be saved whose message came with a status or a fetch, or was asked for.
     pub fn has_late_ack(&self) -> bool {
         self.saved.sequence < self.acknowledged.sequence

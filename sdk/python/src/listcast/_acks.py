@@ -119,14 +119,16 @@ class AckTable:
         """Returns False if the command has to be retried after a delay."""
         if command_id == self._flush_id:
             self._flush_id = None
-            self.is_flush_due |= error is not None
-            if error is None:
+            # After `invalid_request`, only a refused call is unsaved, which has its own result.
+            is_saved = error is None or (error.code, error.outcome) == ("invalid_request", "unknown")
+            self.is_flush_due |= not is_saved
+            if is_saved:
                 self._acks = {
                     group: ack
                     for group, ack in self._acks.items()
                     if ack.flush_count == self._flush_count or group in self._unsent_groups
                 }
-            return error is None
+            return is_saved
         group, sequence = self._requests.pop(command_id)
         if error is not None and error.code in RETRYABLE_CODES:
             self.record_request(group, sequence)

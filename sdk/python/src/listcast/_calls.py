@@ -13,6 +13,8 @@ from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._frames import ErrorFrame, encode_command
 from ._options import Limits
 
+# The delay before an admission probe or an ack that the node has refused is repeated.
+RETRY_DELAY = 0.05
 MIN_TIMEOUT = 0.001
 MAX_TIMEOUT = 3600.0
 # The node's timeout ends this much before the client's, because the node knows more about the outcome.
@@ -53,12 +55,12 @@ class Call:
 class CallTable:
     """The calls by ID. IDs grow in call order, and are also the session's counters."""
 
-    def __init__(self, limits: Limits, handle_expiry: Callable[[], None]) -> None:
+    def __init__(self, limits: Limits, schedule_flush: Callable[[], None]) -> None:
         # Why calls are not answered, for the message of a timeout.
         self.outage_cause: str | None = None
         self.clock = NodeClock()
         self._limits = limits
-        self._handle_expiry = handle_expiry
+        self._schedule_flush = schedule_flush
         self._loop = asyncio.get_running_loop()
         self._calls: OrderedDict[int, Call] = OrderedDict()
         # The calls that have not been written to the current connection.
@@ -147,7 +149,8 @@ class CallTable:
         if (call := self._calls.get(call_id)) is None:
             return
         if call.kind == "idempotent" and frame.code == "unavailable":
-            # The node may be stopping. The next connection repeats the call, unless it times out first.
+            # The node may be stopping, or checking the ack after a restore.
+            self._loop.call_later(RETRY_DELAY, self._retry_call, call_id, call.attempt_count)
             return
         has_earlier_effect = call.attempt_count > 1 and call.has_effect and frame.code in ATTEMPT_ERROR_CODES
         error_type = RefusedError if frame.outcome == "refused" and not has_earlier_effect else UnknownOutcomeError
@@ -174,9 +177,21 @@ class CallTable:
             message = f"the client has {len(self._calls)} unresolved operations of {self._byte_count} bytes"
             raise RefusedError("overloaded", message)
 
+    def _retry_call(self, call_id: int, attempt_count: int) -> None:
+        """Writes the call again, unless a reconnect has repeated it since `attempt_count`."""
+        call = self._calls.get(call_id)
+        if call is not None and call.attempt_count == attempt_count:
+            self._release_written_bytes(call_id, call)
+            self._unsent_calls[call_id] = call
+            self._schedule_flush()
+
+    def _release_written_bytes(self, call_id: int, call: Call) -> None:
+        if call_id not in self._unsent_calls and call_id >= self._run_first_id:
+            self._written_byte_count -= MIN_CALL_BYTES + len(call.fields)
+
     def _expire_call(self, call_id: int) -> None:
         self._abandon_call(call_id, "unavailable", f"the operation timed out: {self.describe_outage()}")
-        self._handle_expiry()
+        self._schedule_flush()
 
     def _abandon_call(self, call_id: int, code: str, message: str) -> None:
         call = self._calls[call_id]
@@ -191,8 +206,8 @@ class CallTable:
     def _remove_call(self, call_id: int) -> Call:
         call = self._calls.pop(call_id)
         call.timer.cancel()
-        if self._unsent_calls.pop(call_id, None) is None and call_id >= self._run_first_id:
-            self._written_byte_count -= MIN_CALL_BYTES + len(call.fields)
+        self._release_written_bytes(call_id, call)
+        self._unsent_calls.pop(call_id, None)
         self._byte_count -= len(call.fields)
         return call
 

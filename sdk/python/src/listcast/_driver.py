@@ -10,7 +10,7 @@ from functools import partial
 from msgspec import json
 
 from ._acks import LOGGER, AckTable
-from ._calls import Call, CallKind, CallTable
+from ._calls import RETRY_DELAY, Call, CallKind, CallTable
 from ._clock import CLOCK_ID
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
@@ -24,8 +24,6 @@ from ._types import ConnectionState, StateListener
 
 PROBE_ID = 1
 HISTORY_COMMAND_ID = CLOCK_ID + 1
-# The delay before an admission probe or an ack that the node has refused is repeated.
-RETRY_DELAY = 0.05
 # A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
 ACK_WAIT_TIMEOUT = 1.0
 # The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
