@@ -88,6 +88,9 @@ impl Inbox {
             self.forks.unresolved_keys.insert(key);
             self.mark_changed(key);
         }
+        if self.forks.unchecked_count == 0 {
+            self.history.mark_checked();
+        }
         version
     }
 
@@ -235,6 +238,9 @@ impl Inbox {
             if was_member && is_undone && self.history.may_have_lost(0) {
                 (self.history.record.owes_notice, self.history.has_record_changed) = (true, true);
                 self.absence.raise_notice(context.now);
+            }
+            if self.forks.unchecked_count == 0 {
+                self.history.mark_checked();
             }
         } else if fields.named_version.is_some() {
             self.resolve_named_claims(key, fork_point, status.acknowledged.sequence);

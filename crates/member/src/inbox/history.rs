@@ -28,6 +28,8 @@ pub struct DeliveryRecord {
     pub(super) memberships: Vec<GroupName>,
     /// Whether the application has yet to acknowledge the `long_absence` of an undone membership.
     pub(super) owes_notice: bool,
+    /// The last generations that the peer has followed since that history, if it has checked them and found no loss.
+    followed_ids: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -67,10 +69,18 @@ impl History {
     /// If `directory` lacks the generation that was last followed, the restore is known to have forked from that history.
     /// The earlier generations are then no longer suspected, unless they have had a loss of their own.
     pub fn locate_restore(&mut self, directory: &Directory) {
-        let is_last_undone = self.generation_ids.last().is_some_and(|&id| !directory.has_generation(id));
-        if is_last_undone && !self.is_undone && !self.is_restored {
-            (self.record.generation_ids, self.has_record_changed) = (self.generation_ids.clone(), true);
+        if self.record.followed_ids.last().is_some_and(|&id| !directory.has_generation(id)) {
+            (self.record.generation_ids, self.has_record_changed) =
+                (std::mem::take(&mut self.record.followed_ids), true);
         }
+    }
+
+    /// Records that every position has been checked in the directory's generation.
+    pub fn mark_checked(&mut self) {
+        let is_intact = self.fork_version.is_some() && !self.is_undone && !self.is_restored;
+        let followed_ids = if is_intact { self.generation_ids.clone() } else { Vec::new() };
+        self.has_record_changed |= followed_ids != self.record.followed_ids;
+        self.record.followed_ids = followed_ids;
     }
 
     /// Returns the first version of the generations that this process has yet to follow.
@@ -96,6 +106,7 @@ impl History {
 
     pub fn mark_undone(&mut self) {
         self.is_undone = true;
+        self.record.followed_ids.clear();
         self.record.is_undone |= self.is_record_outdated;
         self.has_record_changed = true;
     }

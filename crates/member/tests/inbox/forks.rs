@@ -298,6 +298,15 @@ fn ack_call_of_an_earlier_generation_names_its_fork_point() {
 
 #[test]
 fn peer_that_has_followed_an_undone_generation_suspects_no_earlier_one() {
+    check_restore_is_located(Harness::publish_directory);
+}
+
+#[test]
+fn next_process_of_a_peer_that_has_followed_an_undone_generation_suspects_no_earlier_one() {
+    check_restore_is_located(|harness| restart_process(harness, true));
+}
+
+fn check_restore_is_located(follow_restore: fn(&mut Harness)) {
     let mut harness = create_reader(0);
     restart_shard(&mut harness, 0, 4);
     restart_process(&mut harness, false);
@@ -308,7 +317,7 @@ fn peer_that_has_followed_an_undone_generation_suspects_no_earlier_one() {
     restart_shard(&mut harness, 4, 4);
     let expected_version = harness.directory.version();
     accept_loss(&mut harness);
-    harness.publish_directory();
+    follow_restore(&mut harness);
     for _ in 0..2 {
         assert_eq!(submit_ack(&mut harness, 4), Some(ErrorCode::Unavailable));
         assert_eq!(harness.fetches.last().unwrap().fork_version, Some(expected_version));
