@@ -87,6 +87,29 @@ def test_ack_message_continues_after_an_ignored_acknowledged_gap(environment):
     assert environment.get_cursor() == 3
 
 
+def test_ack_message_continues_after_an_earlier_handler_has_marked_a_replaced_message(environment):
+    client, group = environment.connect_client(), environment.group
+    client.call("create", group=group, members=[environment.node.peer_id], compact=True)
+
+    def send_values(*keys):
+        for key in keys:
+            get_result(client.start_send(group, "value", key=key))
+
+    send_values("a", "b")
+    client.call("subscribe")
+    assert receive_sequences(client, 2) == [1, 2]
+    client.call("unsubscribe")
+    send_values("b", "b")
+    client.call("subscribe")
+    events = []
+    while not events or events[-1].get("sequence") != 4:
+        events += client.call("receive", count=1)
+    assert [event["sequence"] for event in events if event["type"] == "message"] == [1, 4]
+    ack_messages(client, *range(2, 3 + len(events)))
+    client.call("close")
+    assert environment.get_cursor() == 4
+
+
 def test_ack_durably_lets_a_shared_group_move(environment):
     first, second = environment.connect_client(), environment.connect_client()
     groups = [environment.group, f"{environment.group}-other"]

@@ -1,4 +1,5 @@
 import type { ForkPoint } from "./frames.js";
+import { RangeHeap } from "./range-heap.js";
 
 /** How far the application has read and processed one group. */
 export class GroupProgress {
@@ -21,8 +22,8 @@ export class GroupProgress {
   isInherited = false;
   /** When a release or an `unsubscribe` stops waiting for the handlers. Later subscriptions inherit it. */
   handoverDeadline: number | undefined;
-  /** The processed ranges behind an unprocessed message: the last sequence by the first. */
-  #ranges: Map<number, number> | undefined;
+  /** The processed ranges behind an unprocessed message. */
+  #ranges: RangeHeap | undefined;
 
   /** @param cursor The last message or gap that the application has read, or the cursor that it gave. */
   constructor(public cursor?: number) {}
@@ -41,8 +42,7 @@ export class GroupProgress {
         this.undoneHistoryId = history_id;
       }
       this.cursor = this.verifiedSequence = sequence;
-      const ranges = [...(this.#ranges ?? [])].filter(([first]) => first <= sequence);
-      this.#ranges = new Map(ranges.map(([first, last]) => [first, Math.min(last, sequence)]));
+      this.#ranges?.truncateRanges(sequence);
     }
     this.processedSequence = Math.min(this.processedSequence, sequence);
     this.hasUnprocessedEvent &&= this.eventId <= event_id;
@@ -61,19 +61,15 @@ export class GroupProgress {
   /** Returns whether `processedSequence` now covers the range. A cumulative ack has `firstSequence` 0. */
   markProcessed(firstSequence: number, lastSequence: number): boolean {
     if (firstSequence > this.processedSequence + 1) {
-      this.#ranges ??= new Map();
-      this.#ranges.set(firstSequence, lastSequence);
+      this.#ranges ??= new RangeHeap();
+      this.#ranges.pushRange([firstSequence, lastSequence]);
       return false;
     }
     this.processedSequence = Math.max(this.processedSequence, lastSequence);
-    const ranges = this.#ranges;
-    if (ranges === undefined) return true;
-    const mergeRange = (start: number) => {
-      this.processedSequence = Math.max(this.processedSequence, ranges.get(start) ?? 0);
-      ranges.delete(start);
-    };
-    if (firstSequence === 0) for (const start of ranges.keys()) if (start <= lastSequence) mergeRange(start);
-    while (ranges.has(this.processedSequence + 1)) mergeRange(this.processedSequence + 1);
-    return true;
+    for (;;) {
+      const range = this.#ranges?.popRange(this.processedSequence + 1);
+      if (range === undefined) return true;
+      this.processedSequence = Math.max(this.processedSequence, range[1]);
+    }
   }
 }
