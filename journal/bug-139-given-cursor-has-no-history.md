@@ -6,7 +6,12 @@
 
 **Cause.** That cursor is a bare number, so this is a case of [109](bug-109-crashed-peer-accepts-fork.md).
 
-**Fix.** None was built. A library cannot name the history of its subscription for such a cursor, because the node does not say when it has accepted one. A wrong cursor would then prove a loss, which is
-[bug 635](bug-635-shared-cursor-turns-messages-into-gaps.md). What is left to try: the node confirms each cursor.
+**Fix.** A library gives such a cursor the history of the connection on which it first subscribes, and later names that in a `position` with `"cursor": true`.
+The node checks it together with the `subscribe`. Up to the group's last sequence, the messages between the fork point and the cursor become a gap, where the bare cursor would have skipped them.
+Beyond it, the subscription ends with `invalid_request` as before, so a wrong cursor proves no loss ([bug 635](bug-635-shared-cursor-turns-messages-into-gaps.md)).
 
-**Test.** Only the script of 109.
+**Rejected.** A confirmation of each cursor by the node: 4,000,000 of them exceed a connection's output limit, and a cursor stays unprotected until its shard has answered.
+
+**Cost.** After each start of a generation, one more command and fetch for each such group. Not measured.
+
+**Test.** `cursor_with_a_history_gives_a_gap_only_for_existing_messages` in crates/member; `test_cursor_of_an_idle_group_gives_a_gap_after_a_restore_and_none_after_a_restart` in sdk/conformance.

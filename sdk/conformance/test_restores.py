@@ -119,6 +119,22 @@ def test_ack_of_a_lost_history_covers_no_later_event(environment, is_shared):
     assert environment.get_cursor() == 2, "an unprocessed gap was acknowledged"
 
 
+def test_cursor_of_an_idle_group_gives_a_gap_after_a_restore_and_none_after_a_restart(environment):
+    client = start_reader(environment, False)
+    client.call("unsubscribe")
+    client.call("subscribe", cursors={environment.group: 5})
+    restart_nodes([*environment.cluster.nodes, environment.node])
+    client.call("show", group=environment.group)
+    restore_cluster(environment)
+    send_messages(environment, 5)
+    environment.proxy.is_accepting = True
+    events = receive_events(client, 6)
+    assert describe_sequences(events) == [*["lost"] * 4, 6]
+    for index in range(len(events)):
+        client.call("ack_message", index=6 + index)
+    wait_until(lambda: environment.get_cursor() == 6, "the acks")
+
+
 def test_durable_ack_that_is_in_flight_through_a_restore_is_refused(environment):
     client = start_reader(environment, False)
     # An open subscription could be given the gap first, after which the ack is valid.

@@ -350,16 +350,19 @@ impl Inbox {
     fn write_positions(&mut self, acks: &AckTable, frames: &mut VecDeque<Vec<u8>>) {
         self.history_id.clone_from(&acks.history_id);
         let positions = self.groups.iter().flat_map(|(group, progress)| {
-            let read = progress.history_id.clone().map(|id| (progress.verified_sequence, progress.event_id, id));
+            let (sequence, is_cursor) =
+                (progress.get_read_sequence(), progress.get_read_sequence() > progress.verified_sequence);
+            let read = progress.history_id.clone().map(|id| (sequence, progress.event_id, id, is_cursor));
             let undone = progress.undone_position.clone().filter(|position| position.0 > progress.verified_sequence);
-            let positions = read.into_iter().chain(undone.map(|(sequence, id)| (sequence, 0, id)));
+            let positions = read.into_iter().chain(undone.map(|(sequence, id)| (sequence, 0, id, false)));
             positions.filter(|position| acks.is_earlier_history(&position.2)).map(move |position| (group, position))
         });
-        for (index, (group, (sequence, event_id, history_id))) in positions.enumerate() {
+        for (index, (group, (sequence, event_id, history_id, is_cursor))) in positions.enumerate() {
             if index % PAGE_CURSOR_COUNT == 0 {
                 frames.push_back(Vec::new());
             }
-            let command = Command::Position(HistoryPosition { group: group.clone(), sequence, event_id, history_id });
+            let create_command = if is_cursor { Command::CursorPosition } else { Command::Position };
+            let command = create_command(HistoryPosition { group: group.clone(), sequence, event_id, history_id });
             binary::encode_command(binary::NO_ID, &command, frames.back_mut().expect("index 0 has added a frame"));
         }
     }

@@ -14,7 +14,7 @@ pub(crate) struct GroupProgress {
     pub acked_event_id: u64,
     /// The highest sequence that an event has shown to exist.
     pub verified_sequence: Sequence,
-    /// The history of the events that it has read.
+    /// The history of the events that it has read, or in which it gave its cursor.
     pub history_id: Option<HistoryId>,
     /// The last sequence that it has read in a history which a restore has undone, and that history.
     pub undone_position: Option<(Sequence, HistoryId)>,
@@ -39,6 +39,11 @@ impl GroupProgress {
         self.processed_sequence >= self.verified_sequence && !self.has_unprocessed_event
     }
 
+    /// Exceeds `verified_sequence` only for a cursor that the application gave.
+    pub fn get_read_sequence(&self) -> Sequence {
+        self.cursor.unwrap_or(0)
+    }
+
     pub fn get_undone_sequence(&self) -> Sequence {
         self.undone_position.as_ref().map_or(0, |position| position.0)
     }
@@ -48,9 +53,13 @@ impl GroupProgress {
         let Some(old_id) = self.history_id.take_if(|id| *id == fork_point.history_id) else { return };
         let HistoryPosition { sequence, event_id, .. } = *fork_point;
         self.history_id = history_id;
-        if self.verified_sequence > sequence {
-            if self.verified_sequence > self.get_undone_sequence() {
-                self.undone_position = Some((self.verified_sequence, old_id));
+        if self.get_read_sequence() > sequence {
+            if self.get_read_sequence() > self.get_undone_sequence() {
+                self.undone_position = Some((self.get_read_sequence(), old_id));
+            }
+            if self.verified_sequence < sequence {
+                // The application's cursor has skipped these sequences, so no handler marks them.
+                self.mark_processed(self.verified_sequence + 1, sequence);
             }
             (self.cursor, self.verified_sequence) = (Some(sequence), sequence);
             let ranges = self.ranges.drain().filter(|Reverse((first, _))| *first <= sequence);

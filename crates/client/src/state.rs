@@ -164,7 +164,7 @@ impl State {
             && sequence > progress.processed_sequence
         {
             progress.mark_processed(0, sequence);
-            if sequence >= progress.verified_sequence {
+            if sequence >= progress.get_read_sequence() {
                 progress.history_id.clone_from(&self.acks.history_id);
             }
             let last_sequence = sequence.min(progress.verified_sequence);

@@ -9,7 +9,8 @@ use crate::{ConnectionId, Dispatcher, Stream, reject_request};
 use listcast_auth::Role;
 use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout};
 use listcast_group::{
-    ABSENCE_ACK_GROUP, ErrorCode, GroupName, HistoryPosition, Operation, OperationError, Request, Sequence,
+    ABSENCE_ACK_GROUP, ErrorCode, GroupName, HistoryPosition, Operation, OperationError, PositionKind, Request,
+    Sequence,
 };
 use listcast_peer::Peer;
 use listcast_wire::Time;
@@ -80,10 +81,14 @@ impl<S: Stream> Dispatcher<S> {
                 peer.record_ack(now, id, &group, sequence, event_id);
                 return Ok(Progress::Applied);
             }
-            Command::Position(position) => return self.claim_position(peer, now, id, position, false),
+            Command::Position(position) => return self.claim_position(peer, now, id, position, PositionKind::Read),
+            Command::CursorPosition(position) => {
+                connection.cursor_positions.push(position);
+                return Ok(Progress::Applied);
+            }
             Command::AckPosition(position) => {
                 connection.has_unflushed_acks = true;
-                return self.claim_position(peer, now, id, position, true);
+                return self.claim_position(peer, now, id, position, PositionKind::Ack);
             }
             Command::History => {
                 let history_id = peer.get_history_id()?;
@@ -124,6 +129,7 @@ impl<S: Stream> Dispatcher<S> {
                 return Ok(Progress::Waiting);
             }
             Command::Subscribe { mut options, subscriber_id, credit, cluster_id, is_shared } => {
+                let cursor_positions = mem::take(&mut connection.cursor_positions);
                 options.cursors =
                     append_cursors(mem::replace(&mut connection.cursors, Ok(Vec::new()))?, options.cursors)?;
                 // A connection that has ended must not displace the one that its client has opened since.
@@ -133,6 +139,9 @@ impl<S: Stream> Dispatcher<S> {
                 check_cluster_id(peer, cluster_id)?;
                 if is_shared && subscriber_id.is_none() && !options.cursors.is_empty() {
                     return Err(refuse_invalid("a shared subscription takes no cursors: it resumes after the acks"));
+                }
+                for position in cursor_positions {
+                    self.claim_position(peer, now, id, position, PositionKind::Cursor)?;
                 }
                 let subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);
                 self.subscribe(peer, now, subscriber, options, is_shared)?;
@@ -166,11 +175,11 @@ impl<S: Stream> Dispatcher<S> {
         now: Time,
         id: ConnectionId,
         position: HistoryPosition,
-        is_ack: bool,
+        kind: PositionKind,
     ) -> Result<Progress, OperationError> {
-        let result = peer.claim_named_position(now, id, position, is_ack);
+        let result = peer.claim_named_position(now, id, position, kind);
         if let (Err(error), Some(connection)) = (&result, self.modify_connection(id)) {
-            connection.has_lost_acks |= is_ack;
+            connection.has_lost_acks |= kind == PositionKind::Ack;
             if error.code != ErrorCode::InvalidRequest {
                 connection.end_history(error.clone());
             }

@@ -9,7 +9,7 @@ use crate::writer::{CommandId, Writer};
 use crate::{Protocol, Stream};
 use listcast_auth::Role;
 use listcast_frames::Command;
-use listcast_group::{EventId, GroupName, HistoryId, OperationError, Sequence};
+use listcast_group::{EventId, GroupName, HistoryId, HistoryPosition, OperationError, Sequence};
 use listcast_wire::{PeerId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{io::ErrorKind, time::Duration};
@@ -67,6 +67,8 @@ pub(crate) struct Connection<S> {
     pub ping_count: u64,
     /// The pages for the next subscription, or why one is missing.
     pub cursors: Result<Vec<(GroupName, Sequence)>, OperationError>,
+    /// The histories of those cursors.
+    pub cursor_positions: Vec<HistoryPosition>,
     /// Whether requests are left unanswered, because the client retries them on its next connection.
     pub is_interrupted: bool,
     /// Whether the client has asked for a session, and so repeats its unanswered reads too.
@@ -106,6 +108,7 @@ impl<S: Stream> Connection<S> {
             unconfirmed_leaves: FxHashMap::default(),
             ping_count: 0,
             cursors: Ok(Vec::new()),
+            cursor_positions: Vec::new(),
             is_interrupted: false,
             has_session: false,
             history: None,

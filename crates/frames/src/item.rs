@@ -82,6 +82,8 @@ pub enum Command {
     Position(HistoryPosition),
     /// A [`Command::Position`] that is also an ack, up to its fork point.
     AckPosition(HistoryPosition),
+    /// A [`Command::Position`] that only a cursor of the next [`Command::Subscribe`] shows, and no event.
+    CursorPosition(HistoryPosition),
 }
 
 impl Command {

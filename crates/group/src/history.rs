@@ -59,6 +59,17 @@ pub struct HistoryPosition {
     pub history_id: HistoryId,
 }
 
+/// What a client says with a [`HistoryPosition`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PositionKind {
+    /// It has received the events up to there.
+    Read,
+    /// It has also processed them.
+    Ack,
+    /// Its application has given it as the subscription's cursor, so the message may never have existed.
+    Cursor,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,8 +10,8 @@ use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{
-    ErrorCode, EventId, EventSink, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Request, Response,
-    Sequence, SessionId, SubscribeOptions, SubscriberId,
+    ErrorCode, EventId, EventSink, GroupName, HistoryId, HistoryPosition, Operation, OperationError, PositionKind,
+    Request, Response, Sequence, SessionId, SubscribeOptions, SubscriberId,
 };
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, Time};
 use serde::{Deserialize, Serialize};
@@ -116,7 +116,7 @@ impl Member {
         self.inbox.get_history_id()
     }
 
-    /// Takes a `position` that `subscriber` has read, or processed if `is_ack`. If that was in an earlier history, the
+    /// Takes a `position` that `subscriber` has reached as `kind` says. If that was in an earlier history, the
     /// group waits for its fork point, which the sink gets. An ack counts only up to there, and the messages that now have
     /// the sequences from there to `position` become a gap.
     pub fn claim_named_position(
@@ -124,9 +124,9 @@ impl Member {
         context: &Context,
         subscriber: SubscriberId,
         position: HistoryPosition,
-        is_ack: bool,
+        kind: PositionKind,
     ) -> Result<(), OperationError> {
-        self.inbox.claim_named_position(context, subscriber, position, is_ack)
+        self.inbox.claim_named_position(context, subscriber, position, kind)
     }
 
     /// Starts from the `record` of an earlier process. Must precede the first directory update.

@@ -215,7 +215,7 @@ export class Driver {
     const progress = inbox?.hasStarted ? inbox.getOrCreateProgress(group) : inbox?.ackedGroups.get(group);
     if (progress !== undefined && sequence > progress.processedSequence) {
       progress.markProcessed(0, sequence);
-      if (sequence >= progress.verifiedSequence) progress.historyId = this.#acks.historyId;
+      if (sequence >= progress.readSequence) progress.historyId = this.#acks.historyId;
       this.#markDelivered(group, 0, Math.min(sequence, progress.verifiedSequence));
     }
   }

@@ -235,13 +235,16 @@ export class Inbox {
   /** Has the positions of earlier histories checked. A fork point answers each, before its group's events. */
   #writePositions(connection: Connection): void {
     this.#historyId = this.#acks.historyId;
-    const writePosition = (group: string, sequence: number, event_id: number, history_id: string | undefined) => {
+    const writePosition = (history_id: string | undefined, fields: object) => {
       if (!this.#acks.isEarlierHistory(history_id)) return;
-      connection.writeFrame(JSON.stringify({ op: "position", group, sequence, event_id, history_id }));
+      connection.writeFrame(JSON.stringify({ op: "position", history_id, ...fields }));
     };
-    for (const [group, { verifiedSequence, eventId, historyId, undoneSequence, undoneHistoryId }] of this.groups) {
-      writePosition(group, verifiedSequence, eventId, historyId);
-      if (undoneSequence > verifiedSequence) writePosition(group, undoneSequence, 0, undoneHistoryId);
+    for (const [group, progress] of this.groups) {
+      const { readSequence, verifiedSequence, eventId, undoneSequence, undoneHistoryId } = progress;
+      const isCursor = readSequence > verifiedSequence;
+      if (isCursor) progress.historyId ??= this.#historyId;
+      writePosition(progress.historyId, { group, sequence: readSequence, event_id: eventId, cursor: isCursor });
+      if (undoneSequence > verifiedSequence) writePosition(undoneHistoryId, { group, sequence: undoneSequence });
     }
   }
 

@@ -9,7 +9,7 @@ export class GroupProgress {
   ackedEventId = 0;
   /** The highest sequence that an event has shown to exist. */
   verifiedSequence = 0;
-  /** The history of the events that the application has read. */
+  /** The history of the events that the application has read, or in which it gave its cursor. */
   historyId: string | undefined;
   /** The last sequence that it has read in a history which a restore has undone, and that history. */
   undoneSequence = 0;
@@ -32,15 +32,22 @@ export class GroupProgress {
     return this.processedSequence >= this.verifiedSequence && !this.hasUnprocessedEvent;
   }
 
+  /** Exceeds `verifiedSequence` only for a cursor that the application gave. */
+  get readSequence(): number {
+    return this.cursor ?? 0;
+  }
+
   /** Moves from the history of the fork point to `historyId`, and forgets the events that followed that point. */
   applyForkPoint({ sequence, event_id, history_id }: ForkPoint, historyId: string | undefined): void {
     if (this.historyId !== history_id) return;
     this.historyId = historyId;
-    if (this.verifiedSequence > sequence) {
-      if (this.verifiedSequence > this.undoneSequence) {
-        this.undoneSequence = this.verifiedSequence;
+    if (this.readSequence > sequence) {
+      if (this.readSequence > this.undoneSequence) {
+        this.undoneSequence = this.readSequence;
         this.undoneHistoryId = history_id;
       }
+      // The application's cursor has skipped these sequences, so no handler marks them.
+      if (this.verifiedSequence < sequence) this.markProcessed(this.verifiedSequence + 1, sequence);
       this.cursor = this.verifiedSequence = sequence;
       this.#ranges?.truncateRanges(sequence);
     }

@@ -111,7 +111,11 @@ impl Fields<'_> {
             OperationName::Session => return Ok(Command::Session),
             OperationName::Clock => return Ok(Command::Clock),
             OperationName::History => return Ok(Command::History),
-            OperationName::Position => return Ok(Command::Position(self.take_position()?)),
+            OperationName::Position => {
+                let create_command =
+                    if self.cursor.take() == Some(true) { Command::CursorPosition } else { Command::Position };
+                return Ok(create_command(self.take_position()?));
+            }
             OperationName::Ack if self.id.is_none() && self.history_id.is_some() => {
                 return Ok(Command::AckPosition(self.take_position()?));
             }

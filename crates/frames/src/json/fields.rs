@@ -102,6 +102,7 @@ declare_fields! {
     credit: u64,
     deadline_us: u64,
     history_id: HistoryId,
+    cursor: bool,
 }
 
 #[derive(Deserialize)]

@@ -156,6 +156,16 @@ impl Inbox {
         self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
     }
 
+    /// Ends the subscription, whose cursor of the group `key` is beyond `head`.
+    pub(super) fn refuse_cursor(&mut self, key: Key, head: Sequence) {
+        if let Some(subscriber) = self.subscriber {
+            let membership = &self.table.entries[key];
+            let error = refuse_sequence("cursor", &membership.name, membership.delivered.sequence, head);
+            self.notices.push_back(Notice::SubscriptionFailed { subscriber: subscriber.id, error });
+            self.replace_subscriber(None);
+        }
+    }
+
     /// Keeps an ack for [`Self::verify_acks`].
     pub(super) fn defer_ack(&mut self, subscriber: SubscriberId, key: Key, (sequence, event_id): (Sequence, EventId)) {
         let acks = self.acks.unverified.entry(key).or_default();

@@ -243,7 +243,7 @@ impl Inbox {
                 self.history.mark_checked();
             }
         } else if fields.named_version.is_some() {
-            self.resolve_named_claims(key, fork_point, status.acknowledged.sequence);
+            self.resolve_named_claims(key, fork_point, status.acknowledged.sequence, last_sequence);
         } else if let Some((sequence, worker)) = fields.claim {
             let after = fork_point.sequence.max(membership.get_delivered_sequence()).max(status.acknowledged.sequence);
             let exists = sequence <= last_sequence;

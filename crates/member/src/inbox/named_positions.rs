@@ -2,10 +2,12 @@
 //! record of this peer: it is undone if and only if it is beyond the fork point of that history.
 
 use super::Inbox;
+use super::membership::CursorState;
 use super::table::Key;
 use listcast_directory::Context;
 use listcast_group::{
-    ErrorCode, EventId, EventSink, HistoryId, HistoryPosition, OperationError, Position, Sequence, SubscriberId,
+    ErrorCode, EventId, EventSink, HistoryId, HistoryPosition, OperationError, Position, PositionKind, Sequence,
+    SubscriberId,
 };
 use listcast_wire::DirectoryVersion;
 use rustc_hash::FxHashMap;
@@ -16,7 +18,7 @@ const MAX_CLAIM_COUNT: usize = 1 << 23;
 struct NamedClaim {
     subscriber: SubscriberId,
     position: HistoryPosition,
-    is_ack: bool,
+    kind: PositionKind,
     fork_version: DirectoryVersion,
 }
 
@@ -54,7 +56,7 @@ impl Inbox {
         context: &Context,
         subscriber: SubscriberId,
         position: HistoryPosition,
-        is_ack: bool,
+        kind: PositionKind,
     ) -> Result<(), OperationError> {
         let generation_ids = position.history_id.get_generation_ids();
         if generation_ids.first().copied() != context.directory.first_generation_id() {
@@ -62,7 +64,7 @@ impl Inbox {
             return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
         }
         let Some(fork_version) = context.directory.find_fork_version(generation_ids) else {
-            if is_ack {
+            if kind == PositionKind::Ack {
                 self.ack(context, subscriber, position.group.as_str(), (position.sequence, position.event_id));
             }
             return Ok(());
@@ -72,7 +74,7 @@ impl Inbox {
             return Err(OperationError::refused(ErrorCode::Overloaded, message));
         }
         let key = self.table.find_or_insert_key(&position.group);
-        if is_ack {
+        if kind == PositionKind::Ack {
             // A flush must wait for the check.
             self.defer_ack(subscriber, key, (0, 0));
         }
@@ -81,24 +83,35 @@ impl Inbox {
             self.fetches.cancel_fetch(key);
             Vec::with_capacity(2)
         });
-        claims.push(NamedClaim { subscriber, position, is_ack, fork_version });
+        claims.push(NamedClaim { subscriber, position, kind, fork_version });
         self.named.claim_count += 1;
         self.mark_changed(key);
         Ok(())
     }
 
-    /// Takes the `fork_point` of the group's `named_version`. Its shard has the acks up to `saved_sequence`.
-    pub(super) fn resolve_named_claims(&mut self, key: Key, fork_point: Position, saved_sequence: Sequence) {
+    /// Takes the `fork_point` of the group's `named_version`. Its shard has the acks up to `saved_sequence`, and
+    /// the messages up to `last_sequence`.
+    pub(super) fn resolve_named_claims(
+        &mut self,
+        key: Key,
+        fork_point: Position,
+        saved_sequence: Sequence,
+        last_sequence: Sequence,
+    ) {
         let mut claims = self.named.claims.remove(&key).unwrap_or_default();
         let version = self.table.entries[key].get_rare_fields().named_version;
         for claim in claims.extract_if(.., |claim| Some(claim.fork_version) == version) {
-            let (NamedClaim { subscriber, position, is_ack, .. }, Position { sequence, event_id }) =
-                (claim, fork_point);
+            let (NamedClaim { subscriber, position, kind, .. }, Position { sequence, event_id }) = (claim, fork_point);
             self.named.claim_count -= 1;
+            if kind == PositionKind::Cursor
+                && !self.check_named_cursor(key, subscriber, position.sequence, last_sequence)
+            {
+                continue;
+            }
             if position.sequence > sequence.max(saved_sequence) {
                 self.table.entries[key].add_undone_range(sequence.max(saved_sequence), position.sequence);
             }
-            if is_ack {
+            if kind == PositionKind::Ack {
                 self.defer_ack(subscriber, key, (position.sequence.min(sequence), position.event_id.min(event_id)));
             }
             self.named.fork_points.push((subscriber, HistoryPosition { sequence, event_id, ..position }));
@@ -110,6 +123,26 @@ impl Inbox {
         } else if self.named.claims.is_empty() {
             self.named.claims = FxHashMap::default();
         }
+    }
+
+    /// Returns whether `cursor` is that of the current subscription, and hides no future message. Beyond `last_sequence` and
+    /// the reused range it may be a wrong one, which proves no loss, so it ends the subscription.
+    fn check_named_cursor(
+        &mut self,
+        key: Key,
+        subscriber: SubscriberId,
+        cursor: Sequence,
+        last_sequence: Sequence,
+    ) -> bool {
+        let membership = &self.table.entries[key];
+        let is_current = self.subscriber.is_some_and(|current| current.id == subscriber)
+            && membership.cursor_state == CursorState::Unverified
+            && membership.delivered.sequence == cursor;
+        let is_known = cursor <= last_sequence || membership.find_reused_end(cursor).is_some();
+        if is_current && !is_known {
+            self.refuse_cursor(key, last_sequence);
+        }
+        is_current && is_known
     }
 
     #[cold]

@@ -1,12 +1,12 @@
 //! The shard starts again in a new generation of the controllers, from its own disks or from images.
 
-use crate::harness::{Harness, SECOND, get_group};
+use crate::harness::{Harness, SECOND, SUBSCRIBER, get_group};
 use listcast_directory::{Change, Delta};
 use listcast_group::credit::Credit;
 use listcast_group::delivery::BehindMask;
 use listcast_group::protocol::{Interval, ToMember};
 use listcast_group::{
-    ErrorCode, MessageInfo, MessagePage, Operation, Position, Request, Response, Sequence, SubscriberId,
+    ErrorCode, MessageInfo, MessagePage, Operation, Position, PositionKind, Request, Response, Sequence, SubscriberId,
 };
 use listcast_member::{Member, Notice};
 
@@ -333,6 +333,28 @@ fn ack_call_after_a_recovery_waits_for_the_check_of_a_named_position() {
     accept_loss(&mut harness);
     restart_process(&mut harness, false);
     let position = listcast_group::HistoryPosition { group: get_group(0), sequence: 5, event_id: 0, history_id };
-    harness.call_member(|member, context, _| member.claim_named_position(context, WORKER, position, false).unwrap());
+    harness.call_member(|member, context, _| {
+        member.claim_named_position(context, WORKER, position, PositionKind::Read).unwrap()
+    });
     assert_eq!(submit_ack(&mut harness, 5), Some(ErrorCode::Unavailable));
+}
+
+#[test]
+fn cursor_with_a_history_gives_a_gap_only_for_existing_messages() {
+    for (cursor, expected) in [(1, ["2", "3", "4"].as_slice()), (3, &["Lost 2..=3", "4"]), (1000, &[])] {
+        let mut harness = create_reader(0);
+        let history_id = harness.member.get_history_id().unwrap();
+        restart_shard(&mut harness, 1, 4);
+        restart_process(&mut harness, false);
+        let position =
+            listcast_group::HistoryPosition { group: get_group(0), sequence: cursor, event_id: 0, history_id };
+        harness.call_member(|member, context, _| {
+            member.claim_named_position(context, SUBSCRIBER, position, PositionKind::Cursor).unwrap()
+        });
+        assert_eq!(read_from_cursor(&mut harness, Some(cursor)), expected);
+        if expected.is_empty() {
+            assert!(harness.take_error_message().contains("beyond its last sequence 4"));
+            assert_eq!(read_from_cursor(&mut harness, None), ["1", "2", "3", "4"]);
+        }
+    }
 }

@@ -3,7 +3,8 @@
 use super::Peer;
 use super::application::get_serving_context;
 use listcast_group::{
-    ErrorCode, EventId, GroupName, HistoryId, HistoryPosition, OperationError, Sequence, SubscribeOptions, SubscriberId,
+    ErrorCode, EventId, GroupName, HistoryId, HistoryPosition, OperationError, PositionKind, Sequence,
+    SubscribeOptions, SubscriberId,
 };
 use listcast_member::{AbsenceState, DeliveryRecord, Notice};
 use listcast_wire::Time;
@@ -46,10 +47,10 @@ impl Peer {
         now: Time,
         subscriber: SubscriberId,
         position: HistoryPosition,
-        is_ack: bool,
+        kind: PositionKind,
     ) -> Result<(), OperationError> {
         let context = self.cluster.get_context(now).ok_or_else(create_admission_error)?;
-        self.member.claim_named_position(&context, subscriber, position, is_ack)
+        self.member.claim_named_position(&context, subscriber, position, kind)
     }
 
     /// Starts from the `record` of an earlier run. Must precede the first input.

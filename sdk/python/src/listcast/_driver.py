@@ -251,7 +251,7 @@ class Driver:
         progress = inbox.groups[group] if inbox.has_started else inbox.acked_groups.get(group)
         if progress is not None and sequence > progress.processed_sequence:
             progress.mark_processed(0, sequence)
-            if sequence >= progress.verified_sequence:
+            if sequence >= progress.read_sequence:
                 progress.history_id = self._acks.history_id
             self._mark_delivered(group, 0, min(sequence, progress.verified_sequence))
 

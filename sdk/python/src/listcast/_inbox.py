@@ -247,13 +247,15 @@ class Inbox:
         """Has the positions of earlier histories checked. A fork point answers each, before its group's events."""
         self._history_id = self._acks.history_id
         for group, progress in self.groups.items():
-            positions = [(progress.verified_sequence, progress.event_id, progress.history_id)]
+            if is_cursor := progress.read_sequence > progress.verified_sequence:
+                progress.history_id = progress.history_id or self._history_id
+            positions = [(progress.read_sequence, progress.event_id, progress.history_id, is_cursor)]
             if progress.undone_sequence > progress.verified_sequence:
-                positions.append((progress.undone_sequence, 0, progress.undone_history_id))
-            for sequence, event_id, history_id in positions:
+                positions.append((progress.undone_sequence, 0, progress.undone_history_id, False))
+            for sequence, event_id, history_id, is_cursor in positions:
                 if self._acks.is_earlier_history(history_id):
                     fields = {"group": group, "sequence": sequence, "event_id": event_id, "history_id": history_id}
-                    connection.write_frame(encode_command({"op": "position", **fields}))
+                    connection.write_frame(encode_command({"op": "position", "cursor": is_cursor, **fields}))
 
     def _write_subscribe(self, connection: Connection) -> None:
         # The node repeats the buffered events of groups: the cursors cover only what the application has received.

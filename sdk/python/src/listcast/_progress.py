@@ -16,7 +16,7 @@ class GroupProgress:
     acked_event_id: int = 0
     # The highest sequence that an event has shown to exist.
     verified_sequence: int = 0
-    # The history of the events that it has read.
+    # The history of the events that it has read, or in which it gave its cursor.
     history_id: str | None = None
     # The last sequence that it has read in a history which a restore has undone, and that history.
     undone_sequence: int = 0
@@ -36,14 +36,22 @@ class GroupProgress:
     def is_processed(self) -> bool:
         return self.processed_sequence >= self.verified_sequence and not self.has_unprocessed_event
 
+    @property
+    def read_sequence(self) -> int:
+        """Exceeds `verified_sequence` only for a cursor that the application gave."""
+        return self.cursor or 0
+
     def apply_fork_point(self, fork_point: ForkPoint, history_id: str | None) -> None:
         """Moves from the history of `fork_point` to `history_id`, and forgets the events that followed that point."""
         if self.history_id != fork_point.history_id:
             return
         self.history_id, sequence = history_id, fork_point.sequence
-        if self.verified_sequence > sequence:
-            if self.verified_sequence > self.undone_sequence:
-                self.undone_sequence, self.undone_history_id = self.verified_sequence, fork_point.history_id
+        if self.read_sequence > sequence:
+            if self.read_sequence > self.undone_sequence:
+                self.undone_sequence, self.undone_history_id = self.read_sequence, fork_point.history_id
+            if self.verified_sequence < sequence:
+                # The application's cursor has skipped these sequences, so no handler marks them.
+                self.mark_processed(self.verified_sequence + 1, sequence)
             self.cursor = self.verified_sequence = sequence
             self._ranges = sorted(
                 (first, min(last, sequence)) for first, last in self._ranges or () if first <= sequence
