@@ -8,7 +8,12 @@
 
 **Fix.** No subscription subscribes again after an error of the node.
 
-**Open.** A client that is disconnected during the takeover gets no error, so it can still win the race after a restart, as an open subscription can.
-A fix needs a durable record of the displaced `subscriber_id`s, and was not attempted. tests/known_bugs/retries/disconnected_subscriber_ends_successor.py shows it.
+A client that is disconnected during the takeover gets no error, so it could still win the race after a restart, with an open subscription too. Session IDs grow across restarts, so a library now takes one just before its first `subscribe`,
+and names it in `resume` at each reconnect. A subscription that began with `takeover` replaces resumed ones with a lower ID, and never a new one.
 
-**Test.** `test_closed_subscription_that_was_taken_over_does_not_subscribe_again` in sdk/conformance.
+**Rejected.** A durable record of the displaced `subscriber_id`s: the node does not know a subscriber that is disconnected, and the record needs a sync per takeover.
+
+**Cost.** One small command per `subscribe`, without a round trip. The earlier subscriber gets events until its successor is back.
+
+**Test.** `test_closed_subscription_that_was_taken_over_does_not_subscribe_again` and `test_subscriber_that_has_missed_a_takeover_does_not_end_its_successor` in sdk/conformance;
+`resumed_takeover_replaces_only_subscriptions_that_have_started_earlier` in crates/connection.

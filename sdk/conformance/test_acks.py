@@ -2,13 +2,14 @@
 
 import signal
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 
 from cluster import TIMEOUT, Cluster, wait_until
 from conftest import Environment
 from driver import DRIVER_COMMANDS, get_error, get_result
+from proxy import Proxy
 from test_consumers import start_consumer
 from test_scenarios import receive_sequences, send_messages
 
@@ -360,6 +361,29 @@ def test_closed_subscription_that_was_taken_over_does_not_subscribe_again(enviro
     environment.proxy.is_accepting = True
     first.call("show", group=environment.group)
     environment.connect_client().call("subscribe")
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_subscriber_that_has_missed_a_takeover_does_not_end_its_successor(environment, is_closed):
+    first, successor = environment.connect_member(), environment.start_driver()
+    send_messages(first, environment.group, 1)
+    first.call("subscribe", shared=is_closed, takeover=True)
+    assert receive_sequences(first, 1) == [1]
+    if is_closed:
+        first.call("unsubscribe")
+    disconnect_clients(environment, first)
+    with closing(Proxy(environment.node)) as successor_proxy:
+        get_result(successor.start_connect(address=successor_proxy.address, token=environment.node.token))
+        successor.call("subscribe", takeover=True)
+        assert receive_sequences(successor, 1) == [1]
+        successor_proxy.is_accepting = False
+        environment.node.stop()
+        environment.node.start()
+        environment.proxy.is_accepting = True
+        wait_until(lambda: environment.node.get_metric("stream_subscribers") == 1, "the first subscriber's return")
+        successor_proxy.is_accepting = True
+        send_messages(successor, environment.group, 1)
+        assert receive_sequences(successor, 1) == [2]
 
 
 def test_ack_of_a_left_behind_a_running_handler_outlasts_a_restart(environment):

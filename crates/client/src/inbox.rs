@@ -1,9 +1,9 @@
 //! The state of a subscription: buffered events, credit, and the progress of the application in each group.
 
-use crate::{acks::AckTable, progress::GroupProgress};
+use crate::{acks::AckTable, clock::CLOCK_ID, progress::GroupProgress};
 use listcast_frames::{Command, binary, get_event_cost};
 use listcast_group::{
-    ErrorCode, Event, GapReason, GroupName, HistoryId, HistoryPosition, OperationError, SubscribeOptions,
+    ErrorCode, Event, GapReason, GroupName, HistoryId, HistoryPosition, OperationError, SessionId, SubscribeOptions,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{
@@ -14,6 +14,7 @@ use std::{
 use tokio::time::Instant;
 
 const PAGE_CURSOR_COUNT: usize = 512;
+pub(crate) const START_COMMAND_ID: u64 = CLOCK_ID + 1;
 
 pub(crate) struct InboxItem {
     pub event: Event,
@@ -29,6 +30,8 @@ pub(crate) struct Inbox {
     pub has_started: bool,
     pub has_requested_takeover: bool,
     takeover: bool,
+    /// Lets the node order its start and those of other subscriptions, which may reconnect first.
+    start_id: Option<SessionId>,
     is_shared: bool,
     /// The groups that another shared subscriber gets once the application has processed what it has read.
     releasing_groups: BTreeSet<GroupName>,
@@ -67,6 +70,7 @@ impl Inbox {
     pub fn new(id: u64, options: SubscribeOptions, is_shared: bool, window_bytes: u64, previous: Option<Self>) -> Self {
         let create_progress = |(group, cursor)| (group, GroupProgress::with_cursor(cursor));
         let mut groups: FxHashMap<_, _> = options.cursors.into_iter().map(create_progress).collect();
+        let start_id = previous.as_ref().and_then(|inbox| inbox.start_id);
         let previous_id = previous.as_ref().map(|inbox| inbox.subscriber_id);
         let (draining_groups, mut previous_groups) = previous
             .map(|inbox| {
@@ -92,6 +96,7 @@ impl Inbox {
             has_started: false,
             has_requested_takeover: false,
             takeover: options.takeover,
+            start_id,
             is_shared,
             releasing_groups: BTreeSet::new(),
             unsent_releases: Vec::new(),
@@ -259,6 +264,7 @@ impl Inbox {
         self.drop_discarded_events();
         if matches!(self.phase, Phase::Unsent) || std::mem::take(&mut self.is_resubscribe_due) {
             self.write_positions(acks, queued_frames);
+            self.write_start(acks, frame);
             return self.write_subscribe(queued_frames);
         }
         let credit =
@@ -270,6 +276,12 @@ impl Inbox {
 
     pub fn is_credit_due(&self) -> bool {
         matches!(self.phase, Phase::Active) && self.consumed_bytes >= self.window_bytes / 2
+    }
+
+    pub fn handle_start_id(&mut self, start_id: SessionId) {
+        if !self.has_started {
+            self.start_id = Some(start_id);
+        }
     }
 
     pub fn handle_started(&mut self) {
@@ -364,6 +376,19 @@ impl Inbox {
             let create_command = if is_cursor { Command::CursorPosition } else { Command::Position };
             let command = create_command(HistoryPosition { group: group.clone(), sequence, event_id, history_id });
             binary::encode_command(binary::NO_ID, &command, frames.back_mut().expect("index 0 has added a frame"));
+        }
+    }
+
+    /// Requests the `start_id` of a new subscription, or names that of a resumed one. A node without histories has no `resume`.
+    fn write_start(&self, acks: &AckTable, frame: &mut Vec<u8>) {
+        if acks.history_id.is_none() {
+            return;
+        }
+        if !self.has_started && !self.has_ended() {
+            binary::encode_command(START_COMMAND_ID, &Command::Session, frame);
+        } else if let Some(start_id) = self.start_id {
+            let takeover = self.has_requested_takeover && !self.has_ended();
+            binary::encode_command(binary::NO_ID, &Command::Resume { start_id, takeover }, frame);
         }
     }
 

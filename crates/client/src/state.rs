@@ -5,7 +5,7 @@ use crate::{
     acks::AckTable,
     calls::{CallResult, CallTable, RETRY_DELAY, get_ack_position},
     clock::CLOCK_ID,
-    inbox::{Inbox, InboxItem},
+    inbox::{Inbox, InboxItem, START_COMMAND_ID},
 };
 use bytes::Buf;
 use listcast_frames::{Command, Reply, ServerItem, binary};
@@ -23,7 +23,7 @@ const ACK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_ID: u64 = 1;
-const HISTORY_COMMAND_ID: u64 = CLOCK_ID + 1;
+const HISTORY_COMMAND_ID: u64 = START_COMMAND_ID + 1;
 
 /// Whether a client's operations reach an admitted node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -462,6 +462,10 @@ impl State {
                 // The history has ended. The next connection has the positions checked.
                 Err(error) if self.acks.history_id.is_some() => return Err(error),
                 result => self.history_error = result.err().filter(|error| error.code == ErrorCode::Unavailable),
+            }
+        } else if id == START_COMMAND_ID {
+            if let (Some(inbox), Ok(Reply::Session { id, .. })) = (&mut self.inbox, result) {
+                inbox.handle_start_id(id);
             }
         } else if id == CLOCK_ID {
             self.calls

@@ -113,6 +113,10 @@ impl<S: Stream> Dispatcher<S> {
                 self.subscribers.add_credit(id, byte_count);
                 return Ok(Progress::Applied);
             }
+            Command::Resume { start_id, takeover } => {
+                connection.resumption = Some((start_id, takeover));
+                return Ok(Progress::Applied);
+            }
             Command::Cursors(page) => {
                 let cursors = mem::replace(&mut connection.cursors, Ok(Vec::new()));
                 connection.cursors = cursors.and_then(|cursors| append_cursors(cursors, page));
@@ -130,6 +134,7 @@ impl<S: Stream> Dispatcher<S> {
             }
             Command::Subscribe { mut options, subscriber_id, credit, cluster_id, is_shared } => {
                 let cursor_positions = mem::take(&mut connection.cursor_positions);
+                let resumption = connection.resumption.take();
                 options.cursors =
                     append_cursors(mem::replace(&mut connection.cursors, Ok(Vec::new()))?, options.cursors)?;
                 // A connection that has ended must not displace the one that its client has opened since.
@@ -143,7 +148,12 @@ impl<S: Stream> Dispatcher<S> {
                 for position in cursor_positions {
                     self.claim_position(peer, now, id, position, PositionKind::Cursor)?;
                 }
-                let subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);
+                let mut subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);
+                if let Some((start_id, takeover)) = resumption {
+                    subscriber.start_id = Some(start_id);
+                    // They were disconnected during its takeover, or they would have ended.
+                    options.takeover |= takeover && self.subscribers.have_all_started_before(start_id);
+                }
                 self.subscribe(peer, now, subscriber, options, is_shared)?;
                 return Ok(Progress::Applied);
             }

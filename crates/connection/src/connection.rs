@@ -9,7 +9,7 @@ use crate::writer::{CommandId, Writer};
 use crate::{Protocol, Stream};
 use listcast_auth::Role;
 use listcast_frames::Command;
-use listcast_group::{EventId, GroupName, HistoryId, HistoryPosition, OperationError, Sequence};
+use listcast_group::{EventId, GroupName, HistoryId, HistoryPosition, OperationError, Sequence, SessionId};
 use listcast_wire::{PeerId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{io::ErrorKind, time::Duration};
@@ -69,6 +69,8 @@ pub(crate) struct Connection<S> {
     pub cursors: Result<Vec<(GroupName, Sequence)>, OperationError>,
     /// The histories of those cursors.
     pub cursor_positions: Vec<HistoryPosition>,
+    /// The `start_id` and the `takeover` of the subscription that the next one continues.
+    pub resumption: Option<(SessionId, bool)>,
     /// Whether requests are left unanswered, because the client retries them on its next connection.
     pub is_interrupted: bool,
     /// Whether the client has asked for a session, and so repeats its unanswered reads too.
@@ -108,6 +110,7 @@ impl<S: Stream> Connection<S> {
             unconfirmed_leaves: FxHashMap::default(),
             ping_count: 0,
             cursors: Ok(Vec::new()),
+            resumption: None,
             cursor_positions: Vec::new(),
             is_interrupted: false,
             has_session: false,

@@ -7,7 +7,8 @@ use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, HandoverRecord, Protocol, Stream};
 use listcast_frames::{MessageItem, Reply, ServerItem, compute_event_cost, get_event_cost};
 use listcast_group::{
-    ErrorCode, Event, EventRef, EventSink, GroupName, HistoryId, HistoryPosition, OperationError, SubscribeOptions,
+    ErrorCode, Event, EventRef, EventSink, GroupName, HistoryId, HistoryPosition, OperationError, SessionId,
+    SubscribeOptions,
 };
 use listcast_peer::Peer;
 use listcast_wire::Time;
@@ -38,6 +39,8 @@ pub(crate) struct Subscriber {
     command_id: CommandId,
     /// The `subscriber_id` with which a client replaces its own dead connection.
     client_id: Option<u64>,
+    /// Orders the starts of resumed subscriptions. A new one has none.
+    pub start_id: Option<SessionId>,
 }
 
 impl Subscriber {
@@ -48,7 +51,7 @@ impl Subscriber {
         credit: Option<u64>,
     ) -> Self {
         let credit = credit.and_then(|credit| credit.try_into().ok()).unwrap_or(i64::MAX);
-        Self { id, credit, is_blocked: false, queue: None, command_id, client_id }
+        Self { id, credit, is_blocked: false, queue: None, command_id, client_id, start_id: None }
     }
 
     /// One without a `subscriber_id` continues no earlier subscription, so it has no reason to wait for its credit.
@@ -89,6 +92,10 @@ impl Subscribers {
         if let Some((client_id, sharing)) = self.list[index].client_id.zip(self.sharing.as_ref()) {
             self.reservations.reserve_groups(now, client_id, sharing.list_groups(self.list[index].id));
         }
+    }
+
+    pub fn have_all_started_before(&self, start_id: SessionId) -> bool {
+        self.list.iter().all(|subscriber| subscriber.start_id.is_some_and(|other_id| other_id < start_id))
     }
 
     pub fn has_other_than(&self, id: ConnectionId) -> bool {

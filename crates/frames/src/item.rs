@@ -84,6 +84,13 @@ pub enum Command {
     AckPosition(HistoryPosition),
     /// A [`Command::Position`] that only a cursor of the next [`Command::Subscribe`] shows, and no event.
     CursorPosition(HistoryPosition),
+    /// Says that the next [`Command::Subscribe`] continues a subscription of an earlier connection. It is not answered.
+    Resume {
+        /// The result of a [`Command::Session`] that directly preceded the subscription's start.
+        start_id: SessionId,
+        /// Whether it started with a takeover. It then replaces the resumed subscriptions with a lower `start_id`.
+        takeover: bool,
+    },
 }
 
 impl Command {

@@ -12,13 +12,13 @@ import {
   type ResultFrame,
 } from "./frames.js";
 import { openNextConnection } from "./handshake.js";
-import { Inbox } from "./inbox.js";
+import { Inbox, START_COMMAND_ID } from "./inbox.js";
 import type { ClientOptions, Limits } from "./options.js";
 import type { GroupProgress } from "./progress.js";
 import type { ConnectionState } from "./types.js";
 
 const PROBE_ID = 1;
-const HISTORY_COMMAND_ID = CLOCK_ID + 1;
+const HISTORY_COMMAND_ID = START_COMMAND_ID + 1;
 /** A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered. */
 const ACK_WAIT_TIMEOUT_MS = 1000;
 /** The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers. */
@@ -362,6 +362,8 @@ export class Driver {
       this.#acks.handleRefusal(frame.group, frame);
     } else if (frame.id === HISTORY_COMMAND_ID) {
       this.#handleHistoryAnswer(frame);
+    } else if (frame.id === START_COMMAND_ID) {
+      if (frame.type === "result") this.#inbox?.handleStartId(frame.session as string);
     } else if (frame.id === CLOCK_ID) {
       const clockUs = frame.type === "result" ? (frame.clock_us as number) : undefined;
       this.#calls.clock.handleAnswer(performance.now(), clockUs);

@@ -1,5 +1,6 @@
 import { randomInt } from "node:crypto";
 import type { AckTable } from "./acks.js";
+import { CLOCK_ID } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { RefusedError } from "./errors.js";
 import { getEventCost, type LeftConfirmed } from "./frames.js";
@@ -8,6 +9,7 @@ import { GroupProgress } from "./progress.js";
 import type { GroupEvent } from "./types.js";
 
 const PAGE_CURSOR_COUNT = 512;
+export const START_COMMAND_ID = CLOCK_ID + 1;
 
 /** One subscription across any number of connections: its buffered events, its credit and its groups' progress. */
 export class Inbox {
@@ -32,6 +34,8 @@ export class Inbox {
   #isResubscribeDue = false;
   /** Whether it is closed, and the node has not ended it since. Otherwise it could displace its successor. */
   #canResubscribe = false;
+  /** Lets the node order its start and those of other subscriptions, which may reconnect first. */
+  #startId: string | undefined;
   readonly #fields: Record<string, unknown>;
   readonly #acks: AckTable;
   /** A queue of two stacks, bounded by the window plus one batch of the node. */
@@ -58,6 +62,7 @@ export class Inbox {
     // `subscriber_id` lets the node tell this client's own dead connection from another subscriber.
     // All of a client's subscriptions have the same one, so that a shared one gets the groups of the previous one.
     this.#fields = { ...fields, subscriber_id: previous ? previous.#fields.subscriber_id : randomInt(2 ** 48 - 1) };
+    this.#startId = previous ? previous.#startId : undefined;
     this.#acks = acks;
     for (const group of previous && this.#fields.shared ? previous.drainingGroups : []) {
       const progress = this.ackedGroups.get(group) ?? new GroupProgress();
@@ -129,6 +134,10 @@ export class Inbox {
       if (this.releasingGroups.has(group)) this.groups.delete(group);
     }
     return nextDeadline;
+  }
+
+  handleStartId(startId: string): void {
+    if (!this.hasStarted) this.#startId = startId;
   }
 
   handleStarted(): void {
@@ -248,11 +257,24 @@ export class Inbox {
     }
   }
 
+  /** Requests the `start_id` of a new subscription, or names that of a resumed one. */
+  #writeStart(connection: Connection): void {
+    // A node without histories has no `resume`.
+    if (this.#acks.historyId === undefined) return;
+    if (!this.hasStarted && !this.isClosed) {
+      connection.writeFrame(`{"op":"session","id":${START_COMMAND_ID}}`);
+    } else if (this.#startId !== undefined) {
+      const takeover = this.hasRequestedTakeover && !this.isClosed;
+      connection.writeFrame(JSON.stringify({ op: "resume", start_id: this.#startId, takeover }));
+    }
+  }
+
   #writeSubscribe(connection: Connection): void {
     // The node repeats the buffered events of groups: the cursors cover only what the application has received.
     this.#discardEvents(({ group }) => group !== undefined);
     this.#consumedBytes = 0;
     this.#writePositions(connection);
+    this.#writeStart(connection);
     this.#phase = "requested";
     this.#isResubscribeDue = false;
     this.hasRequestedTakeover ||= Boolean(this.#fields.takeover);

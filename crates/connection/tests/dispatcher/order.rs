@@ -135,3 +135,23 @@ fn client_that_has_acknowledged_an_answer_since_the_last_change_gets_no_probe() 
     node.run_for(SECOND);
     assert_eq!((client.take_frames().len(), get_last_sequence(&mut node)), (1, 1));
 }
+
+#[test]
+fn resumed_takeover_replaces_only_subscriptions_that_have_started_earlier() {
+    let cases = [
+        (Some("1-9"), true, "result"),
+        (Some("1-9"), false, "error"),
+        (Some("2-2"), true, "error"),
+        (None, true, "error"),
+    ];
+    for (holder_start_id, takeover, expected_type) in cases {
+        let mut node = Node::start();
+        let (holder, client) = (node.connect(), node.connect());
+        if let Some(start_id) = holder_start_id {
+            holder.write_command(json!({"op": "resume", "start_id": start_id}));
+        }
+        assert_eq!(node.call(&holder, json!({"op": "subscribe"}))["type"], "result");
+        client.write_command(json!({"op": "resume", "start_id": "2-1", "takeover": takeover}));
+        assert_eq!(node.call(&client, json!({"op": "subscribe"}))["type"], expected_type);
+    }
+}

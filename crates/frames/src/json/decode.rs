@@ -103,6 +103,10 @@ impl Fields<'_> {
     fn take_command(&mut self, local_id: PeerId) -> Result<Command, OperationError> {
         let operation = match self.op {
             OperationName::Subscribe => return Ok(self.take_subscribe()),
+            OperationName::Resume => {
+                let start_id = parse_session_id(&take_field(&mut self.start_id, "start_id")?, "start_id")?;
+                return Ok(Command::Resume { start_id, takeover: self.takeover.take().unwrap_or(false) });
+            }
             OperationName::Unsubscribe => return Ok(Command::Unsubscribe),
             OperationName::Credit => {
                 return Ok(Command::Credit { byte_count: take_field(&mut self.credit, "credit")? });
@@ -262,11 +266,15 @@ fn take_field<T>(field: &mut Option<T>, name: &str) -> Result<T, OperationError>
     field.take().ok_or_else(|| refuse_invalid(format!("the field {name:?} is missing")))
 }
 
-fn parse_session(fields: &SessionFields) -> Result<SessionTag, OperationError> {
+fn parse_session_id(text: &str, field_name: &str) -> Result<SessionId, OperationError> {
     let parse_id = || {
-        let (incarnation, number) = fields.id.split_once('-')?;
+        let (incarnation, number) = text.split_once('-')?;
         Some(SessionId { incarnation: incarnation.parse().ok()?, number: number.parse().ok()? })
     };
-    let id = parse_id().ok_or_else(|| refuse_invalid("\"session.id\" must be the result of a \"session\" command"))?;
+    parse_id().ok_or_else(|| refuse_invalid(format!("{field_name:?} must be the result of a \"session\" command")))
+}
+
+fn parse_session(fields: &SessionFields) -> Result<SessionTag, OperationError> {
+    let id = parse_session_id(&fields.id, "session.id")?;
     Ok(SessionTag { id, counter: fields.counter, floor: fields.floor, is_retry: fields.retry })
 }

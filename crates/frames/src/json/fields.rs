@@ -28,6 +28,7 @@ pub(super) enum OperationName {
     Receipts,
     Groups,
     Cursors,
+    Resume,
     Subscribe,
     Unsubscribe,
     Credit,
@@ -103,6 +104,7 @@ declare_fields! {
     deadline_us: u64,
     history_id: HistoryId,
     cursor: bool,
+    start_id: String,
 }
 
 #[derive(Deserialize)]

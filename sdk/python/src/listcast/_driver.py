@@ -17,13 +17,13 @@ from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._frames import ErrorFrame, ForkPoint, Release, ResultFrame, decode_frame, decode_scalar_result, encode_command
 from ._future import OperationFuture, Result
 from ._handshake import open_next_connection
-from ._inbox import Inbox
+from ._inbox import START_COMMAND_ID, Inbox
 from ._options import Limits, Target
 from ._progress import GroupProgress
 from ._types import ConnectionState, StateListener
 
 PROBE_ID = 1
-HISTORY_COMMAND_ID = CLOCK_ID + 1
+HISTORY_COMMAND_ID = START_COMMAND_ID + 1
 # A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
 ACK_WAIT_TIMEOUT = 1.0
 # The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
@@ -433,6 +433,9 @@ class Driver:
             self._handle_probe_answer(text, error)
         elif frame.id == HISTORY_COMMAND_ID:
             self._handle_history_answer(text, error)
+        elif frame.id == START_COMMAND_ID:
+            if self._inbox is not None and error is None:
+                self._inbox.handle_start_id(decode_scalar_result(text).session)
         elif frame.id == CLOCK_ID:
             self._calls.clock.handle_answer(self.loop.time(), None if error else decode_scalar_result(text).clock_us)
         elif self._inbox is not None and frame.id == self._inbox.command_id:

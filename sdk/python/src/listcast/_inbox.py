@@ -10,6 +10,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from ._acks import AckTable
+from ._clock import CLOCK_ID
 from ._connection import Connection
 from ._errors import RefusedError
 from ._frames import LeftConfirmed, encode_command
@@ -20,6 +21,7 @@ from ._types import Event, Gap, LongAbsence, Message
 # The credit that an event consumes in addition to its payload and group name.
 EVENT_OVERHEAD_BYTES = 64
 PAGE_CURSOR_COUNT = 512
+START_COMMAND_ID = CLOCK_ID + 1
 
 
 class Inbox:
@@ -62,6 +64,8 @@ class Inbox:
         # All of a client's subscriptions have the same one, so that a shared one gets the groups of the previous one.
         self._subscriber_id: int = previous._subscriber_id if previous else secrets.randbits(63)
         self._options = options | {"subscriber_id": self._subscriber_id}
+        # Lets the node order its start and those of other subscriptions, which may reconnect first.
+        self._start_id: str | None = previous._start_id if previous else None
         # Whether a closed subscription has to subscribe without credit, so that the node asks it for all its groups.
         self._is_resubscribe_due = False
         # Whether it is closed, and the node has not ended it since. Otherwise it could displace its successor.
@@ -129,6 +133,10 @@ class Inbox:
         self.draining_groups -= groups
         for group in self.releasing_groups & groups:
             self.groups.pop(group, None)
+
+    def handle_start_id(self, start_id: str) -> None:
+        if not self.has_started:
+            self._start_id = start_id
 
     def handle_started(self) -> None:
         self._phase = "active"
@@ -257,10 +265,22 @@ class Inbox:
                     fields = {"group": group, "sequence": sequence, "event_id": event_id, "history_id": history_id}
                     connection.write_frame(encode_command({"op": "position", "cursor": is_cursor, **fields}))
 
+    def _write_start(self, connection: Connection) -> None:
+        """Requests the `start_id` of a new subscription, or names that of a resumed one."""
+        # A node without histories has no `resume`.
+        if self._acks.history_id is None:
+            return
+        if not self.has_started and not self.is_closed:
+            connection.write_frame(encode_command({"op": "session", "id": START_COMMAND_ID}))
+        elif self._start_id is not None:
+            takeover = self.has_requested_takeover and not self.is_closed
+            connection.write_frame(encode_command({"op": "resume", "start_id": self._start_id, "takeover": takeover}))
+
     def _write_subscribe(self, connection: Connection) -> None:
         # The node repeats the buffered events of groups: the cursors cover only what the application has received.
         self._discard_group_events()
         self._write_positions(connection)
+        self._write_start(connection)
         self._phase = "requested"
         self.has_requested_takeover |= bool(self._options.get("takeover"))
         # Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
