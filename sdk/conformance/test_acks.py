@@ -90,7 +90,7 @@ def test_ack_message_continues_after_an_ignored_acknowledged_gap(environment):
 
 def test_ack_message_continues_after_an_earlier_handler_has_marked_a_replaced_message(environment):
     client, group = environment.connect_client(), environment.group
-    client.call("create", group=group, members=[environment.node.peer_id], compact=True)
+    client.call("create", group=group, members=[environment.node.peer_id], open=False, compact=True)
 
     def send_values(*keys):
         for key in keys:

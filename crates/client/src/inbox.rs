@@ -361,9 +361,12 @@ impl Inbox {
     /// Has the positions of earlier histories checked. The node answers each with a fork point, before its group's events.
     fn write_positions(&mut self, acks: &AckTable, frames: &mut VecDeque<Vec<u8>>) {
         self.history_id.clone_from(&acks.history_id);
-        let positions = self.groups.iter().flat_map(|(group, progress)| {
+        let positions = self.groups.iter_mut().flat_map(|(group, progress)| {
             let (sequence, is_cursor) =
                 (progress.get_read_sequence(), progress.get_read_sequence() > progress.verified_sequence);
+            if is_cursor && progress.history_id.is_none() {
+                progress.history_id.clone_from(&acks.history_id);
+            }
             let read = progress.history_id.clone().map(|id| (sequence, progress.event_id, id, is_cursor));
             let undone = progress.undone_position.clone().filter(|position| position.0 > progress.verified_sequence);
             let positions = read.into_iter().chain(undone.map(|(sequence, id)| (sequence, 0, id, false)));
