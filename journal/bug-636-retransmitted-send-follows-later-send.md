@@ -13,7 +13,9 @@ Both probes are two segments, because Linux delays the acknowledgment of one by 
 **Cost.** One round trip and up to 1 ms of polling for such a change, or 40 ms if the client is not reading. Measured on loopback after 130 ms of silence, medians of 20: 2.6 to 3.8 ms with a debug build, against 1.2 to 2.4 ms with the previous release build.
 Unix sockets pay nothing.
 
-**Open.** Behind a proxy, the node sees only the proxy. A request that it forwards late has the same bytes as a new one, so only a deadline of the client can tell them apart.
+**No fix.** Behind a proxy, the node sees only the proxy. A request that it forwards late has the same bytes as a new one, so only a deadline of the client can tell them apart.
+In a second run, another client posts "first" through that proxy after "second" is saved, and waits for the answer. The node gets the same bytes at the same times, the proxy acknowledges every probe, and that send must be saved.
+Requiring a deadline would refuse every existing HTTP client.
 tests/known_bugs/retries/proxied_send_follows_later_send.py shows it.
 
 **Rejected.** `SO_LINGER` 0 in the libraries: it protects no other client. A ping: its pong would end the wait sooner, but readers that skip only the documented pongs failed. `100 Continue`: not every HTTP client accepts one that it has not asked for.

@@ -2,7 +2,7 @@
 
 It reads 1..10 before the restore and 11..20 after it. The trigger is an earlier restart of all storage nodes, which
 `--control` omits. `--upgrade` replaces that restart with an upgrade from 0.1.0.
-The reader's node is stopped during the restore, unless `--keep-running` is given.
+The reader's node is stopped from before the backup until after the restore, unless `--keep-running` is given.
 """
 
 import sys
@@ -55,9 +55,9 @@ def main():
             cluster.wait_until_settled()
         sender.send_messages(["room"], 20)
         read_page(member, 0)
-        back_up_nodes(cluster, cluster.storage_nodes)
         if "--keep-running" not in sys.argv:
             member.stop_process()
+        back_up_nodes(cluster, cluster.storage_nodes)
         restore_nodes(cluster, cluster.storage_nodes)
         force_recovery(sender)
         if not member.is_running():
