@@ -241,6 +241,7 @@ impl<M: StateMachine> ReplicaHost<M> {
         // A checkpoint that starts below must store the record of its own copies.
         storage.set_unstaged_bytes(unstaged_bytes);
         host.disk_watch.record_live_bytes(*storage, live_bytes, copy_count, host.has_refused_share);
+        host.scheduler.is_refusing_data = host.has_refused_share;
         let is_started = host.scheduler.run(context.now, seed, *storage, unstaged_bytes, table.iter_copies_mut());
         host.statistics.checkpoint_count += u64::from(is_started);
         let progress =

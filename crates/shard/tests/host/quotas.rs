@@ -1,7 +1,7 @@
 //! The shares of the disk, `max_bytes` and purging.
 
 use crate::harness::{DAY, Harness, OFFLINE_PEER, create_send};
-use crate::operations::{SECOND, create_absent_peer, create_ack, create_text_send};
+use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
 use listcast_group::{
     CreateOptions, ErrorCode, GroupOrder, GroupSettings, MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, Operation, Response,
     SendOptions,
@@ -310,6 +310,34 @@ fn history_gives_way_to_groups_with_long_names() {
         }
     }
     panic!("the history has not given way");
+}
+
+#[test]
+fn deleted_groups_make_room_for_a_refused_backlog() {
+    for members in [Vec::new(), vec![CALLER_ID]] {
+        let mut harness = Harness::new(DAY);
+        harness.disk.set_quota(Some(QUOTA_BYTES));
+        let names: Vec<_> = (0..200).map(|number| format!("group-{number}")).collect();
+        let admins: Vec<_> = (1..1000).map(create_absent_peer).collect();
+        for name in &names {
+            let options = CreateOptions { admins: admins.clone(), ..CreateOptions::default() }.into();
+            harness.call_group(name, Operation::CreateWithOptions { members: members.clone(), options }).unwrap();
+            // The records count once a checkpoint has staged them, which takes time.
+            harness.advance_time(SECOND / 100);
+        }
+        harness.create_group("backlog", &[OFFLINE_PEER], GroupSettings::default());
+        while fill_group(&mut harness, "backlog") > 0 {
+            harness.advance_time(30 * SECOND);
+        }
+        for operation in [Operation::Delete].into_iter().chain(members.iter().map(|_| create_ack(0))) {
+            for name in &names {
+                harness.call_group(name, operation.clone()).unwrap();
+            }
+            harness.advance_time(30 * SECOND);
+        }
+        let saved_count = fill_group(&mut harness, "backlog");
+        assert!(saved_count > 550, "{saved_count} sends were saved with {} members", members.len());
+    }
 }
 
 #[test]

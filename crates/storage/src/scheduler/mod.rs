@@ -22,6 +22,8 @@ const COMPACTION_DELAY: Duration = Duration::from_secs(1);
 /// The growth for each GiB while space is scarce, when sends may be refused until the compaction. Sampling a GiB takes
 /// about 0.2 ms of the caller's thread.
 const SCARCE_DELAY_PER_GIBIBYTE: Duration = Duration::from_millis(10);
+/// While data is refused, a checkpoint is due once the live data has shrunk by this fraction of the capacity.
+const SHRINKAGE_DIVISOR: u64 = 128;
 
 /// A replicated state machine that owns a range of a storage's keys.
 pub trait Partition {
@@ -46,6 +48,8 @@ pub trait Partition {
 /// Call [`Scheduler::run`] after each batch of inputs, at [`Scheduler::poll_timeout`] and on storage progress.
 #[derive(Default)]
 pub struct Scheduler {
+    /// Whether the user refuses some data for space, although the storage may not be full.
+    pub is_refusing_data: bool,
     started_count: u64,
     is_checkpoint_requested: bool,
     /// Chosen anew for each checkpoint.
@@ -56,6 +60,8 @@ pub struct Scheduler {
     /// The log's size, the used space and the completed count when `compaction_time` was last considered.
     observed_progress: Option<(u64, u64, u64)>,
     compaction_time: Option<Time>,
+    /// The size of the live data at the start of this run's last checkpoint.
+    checkpoint_live_bytes: Option<u64>,
 }
 
 impl Scheduler {
@@ -87,7 +93,9 @@ impl Scheduler {
         partitions: impl Iterator<Item = &'a mut P>,
     ) -> bool {
         storage.set_unstaged_bytes(unstaged_bytes);
-        let needs_space = self.schedule_compaction(now, storage);
+        let needs_space = self.schedule_compaction(now, storage)
+            && (storage.get_health() == StorageHealth::Full
+                || (self.is_refusing_data && self.has_storage_shrunk(storage, unstaged_bytes)));
         let request = storage.poll_maintenance();
         let is_staging_due = self.poll_staging_due(now, seed, storage, unstaged_bytes);
         if request.is_none() && self.classifier.deadline.is_none() && !is_staging_due && !needs_space {
@@ -107,12 +115,13 @@ impl Scheduler {
         storage.set_unstaged_bytes(0);
         storage.start_checkpoint();
         self.started_count += 1;
+        self.checkpoint_live_bytes = storage.get_live_record().map(|record| record.live_bytes);
         (self.is_checkpoint_requested, self.jitter_percent, self.deferral_end, self.staging) =
             (false, None, None, None);
         true
     }
 
-    /// Returns whether a compaction has started on a full storage.
+    /// Returns whether a compaction has started.
     fn schedule_compaction(&mut self, now: Time, storage: &mut dyn Storage) -> bool {
         let is_due = self.compaction_time.take_if(|time| *time <= now).is_some();
         if is_due {
@@ -122,7 +131,16 @@ impl Scheduler {
         if self.observed_progress.replace(progress) != Some(progress) {
             self.request_compaction(now, storage);
         }
-        is_due && storage.get_health() == StorageHealth::Full
+        is_due
+    }
+
+    /// Returns whether much of the last checkpoint's data is dead. Before this run's first checkpoint,
+    /// the replayed log may have deleted any amount.
+    fn has_storage_shrunk(&self, storage: &dyn Storage, unstaged_bytes: u64) -> bool {
+        let Some(record) = storage.get_live_record() else { return false };
+        let remaining_bytes = record.live_bytes.saturating_sub(unstaged_bytes);
+        let shrinkage_bytes = self.checkpoint_live_bytes.unwrap_or(u64::MAX).saturating_sub(remaining_bytes);
+        shrinkage_bytes > storage.get_space().capacity_bytes / SHRINKAGE_DIVISOR
     }
 
     fn request_compaction(&mut self, now: Time, storage: &dyn Storage) {

@@ -168,12 +168,17 @@ impl Group {
             && self.iter_former_members().all(|former| former.get_open_interval().is_none())
     }
 
+    /// Returns the size of the further admins of the group and of its predecessor.
+    fn estimate_admin_bytes(&self) -> u64 {
+        let earlier_count = self.get_predecessor().map_or(0, |predecessor| predecessor.admins.len());
+        ((self.admins.len().saturating_sub(1) + earlier_count.saturating_sub(1)) * size_of::<PeerId>()) as u64
+    }
+
     pub fn get_sizes(&self) -> Sizes {
         let compaction = self.get_compaction();
         let retained_bytes = self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count));
-        let admin_count = if self.lifecycle == Lifecycle::Live { self.admins.len().saturating_sub(1) } else { 0 };
         let compact_key_bytes = compaction.map_or(0, Compaction::estimate_key_bytes) as u64;
-        Sizes {
+        let mut sizes = Sizes {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
             retained_bytes,
@@ -181,9 +186,14 @@ impl Group {
                 .get_history_start()
                 .map_or(0, |_| retained_bytes.saturating_add(compact_key_bytes)),
             key_bytes: self.keys.get_byte_count(),
-            list_bytes: (admin_count * size_of::<PeerId>()) as u64 + compact_key_bytes,
+            list_bytes: compact_key_bytes,
             unstored_bytes: self.unstored_bytes,
+        };
+        // The admins of a deleted group stay only while it has something else.
+        if self.lifecycle == Lifecycle::Live || sizes != Sizes::default() {
+            sizes.list_bytes += self.estimate_admin_bytes();
         }
+        sizes
     }
 
     /// Returns the last sequence of the earlier groups of the name.
