@@ -11,6 +11,7 @@ left out. testing/model and sdk/conformance only gained lines. Mutants and brows
 | shard: `dormant_member_retains…` | Counts a third of a period after the send, not at once | A returning member must get the next send | Weaker by that behavior |
 | sim: soak | Allows one notice and 64 more bytes per departed peer | Shards record owed notices | Weaker by that behavior; the count is exact |
 | sim: soak | 100 periods instead of 50, with the same 10% between the last two quarters | The segment bytes vary by 7% per period, and settle only after 42. The fix of bug 126 moved two means of 12 periods 12% apart; over 200 periods they are flat | Not reviewed yet |
+| sim: `growth_on_a_disk_that_no_commit_needed…` | Expects its send to be saved and retained, not refused | That refusal was [bug 356](bug-356-absent-host-keeps-history.md). `full_disk_that_the_floor_needs…` now checks that a refusal drops nothing | Not reviewed yet |
 | known bug 109's script | The member's directory is an image too | The original case is fixed, and is now `killed_member_follows_images.py` | Not reviewed yet |
 | sim: absences | Four shards; one test waits a period longer | The shard, not the member, decides on the notice | As strict |
 | sim: workload | No operator's purge while a keyed retry is open | A purge frees keys | Narrower: that race is not simulated |

@@ -182,6 +182,8 @@ pub enum ShardReport {
         epoch: Epoch,
         /// The replica with the best log or the preferred one. If it is absent or not live, the controllers choose.
         successor: Option<Endpoint>,
+        /// Whether the sender only follows a target that prefers `successor`. That target may have changed since.
+        is_requested: bool,
     },
     /// Recovery is not safe yet. Repeated while that lasts, and shown by `status`.
     Blocked {

@@ -19,6 +19,8 @@ const MAX_QUEUED_BYTES: u64 = 2 << 20;
 const MAX_SUFFIX_BYTES: u64 = 256 << 10;
 /// No copy has to leave more than this fraction of the disk free. Space is then not scarce.
 const MAX_MARGIN_DIVISOR: u64 = 3;
+/// A move from a scarce disk must leave the receiver this fraction of its capacity more free space than the source has.
+const MIN_GAIN_DIVISOR: u64 = 16;
 
 /// A replica's relation to the primary of one epoch.
 pub(crate) struct Backup<M> {
@@ -281,9 +283,14 @@ impl<M: StateMachine> Backup<M> {
 fn try_reserve_space(environment: &mut Environment, shard: ShardId, required: RequiredSpace) -> bool {
     let (space, reservations) = (environment.storage.get_space(), &mut environment.host.reserved_bytes);
     reservations.remove(&shard);
-    let margin_bytes = required.margin_bytes.min(space.capacity_bytes / MAX_MARGIN_DIVISOR);
-    let taken_bytes = reservations.values().copied().chain([space.used_bytes, margin_bytes]);
-    let has_space = required.bytes <= taken_bytes.fold(space.capacity_bytes, u64::saturating_sub);
+    let reserved_bytes = reservations.values().copied().fold(0, u64::saturating_add);
+    // The running copies may free as much on the same source.
+    let gain_bytes = reserved_bytes.saturating_add(space.capacity_bytes / MIN_GAIN_DIVISOR);
+    let margin_bytes =
+        required.source_free_bytes.map_or(required.margin_bytes, |bytes| bytes.saturating_add(gain_bytes));
+    let margin_bytes = margin_bytes.min(space.capacity_bytes / MAX_MARGIN_DIVISOR);
+    let has_space =
+        required.bytes <= space.get_free_bytes().saturating_sub(reserved_bytes.saturating_add(margin_bytes));
     reservations.extend(has_space.then_some((shard, required.bytes)));
     has_space
 }

@@ -114,7 +114,7 @@ pub(crate) struct DropConditions {
 }
 
 /// Returns the live bytes and the capacity by which a shard with these `replicas` drops data: those of the replica with
-/// the most to drop among the write quorum with the least.
+/// the most to drop among the write quorum with the least. That quorum avoids replicas that cannot hold their live data.
 ///
 /// A replica's capacity is its lasting one, raised until its base is not droppable. The bases do not count once live data,
 /// without recent copies, takes seven eighths of most replicas, because new data would be refused before it could displace anything.
@@ -138,11 +138,13 @@ pub(crate) fn compute_lasting_space(
             live.base_bytes
         };
         let capacity_bytes = space.capacity_bytes.max(kept_bytes.div_ceil(2).saturating_mul(3));
-        Space { used_bytes: live.bytes, capacity_bytes, unavailable_bytes: 0 }
+        (live.bytes > space.capacity_bytes, Space { used_bytes: live.bytes, capacity_bytes, unavailable_bytes: 0 })
     };
-    let mut spaces: smallvec::SmallVec<[Space; 8]> = replicas.map(get_live_space).collect();
-    spaces.sort_by_key(|space| (space.get_droppable_bytes(), std::cmp::Reverse(space.get_free_bytes())));
-    spaces[write_quorum.clamp(1, spaces.len()) - 1]
+    let mut spaces: smallvec::SmallVec<[(bool, Space); 8]> = replicas.map(get_live_space).collect();
+    let get_rank = |space: &Space| (space.get_droppable_bytes(), std::cmp::Reverse(space.get_free_bytes()));
+    spaces.sort_by_key(|(is_too_small, space)| (*is_too_small, get_rank(space)));
+    let quorum_spaces = spaces.into_iter().take(write_quorum.max(1)).map(|(_, space)| space);
+    quorum_spaces.max_by_key(get_rank).expect("`replicas` includes the primary")
 }
 
 #[cfg(test)]

@@ -125,6 +125,8 @@ pub(crate) struct RequiredSpace {
     pub bytes: u64,
     /// The copy must leave this much free, or a third of the disk if that is less.
     pub margin_bytes: u64,
+    /// The free space of the scarce disk from which the copy moves. The copy then only has to leave clearly more.
+    pub source_free_bytes: Option<u64>,
 }
 
 /// A log that is neither absent nor damaged.

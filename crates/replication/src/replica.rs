@@ -64,8 +64,8 @@ impl<M: StateMachine> Replica<M> {
         self.iter_other_holders(environment.context.local.index).filter_map(find_process).collect()
     }
 
-    /// Returns whether a holder on another host is down, and a write quorum of the others remains. For each further
-    /// holder that is down, one live holder counts as its substitute.
+    /// Returns whether a holder on another host is down, and a write quorum of the others remains, or all others if
+    /// they are two or more. For each further holder that is down, one live holder counts as its substitute.
     pub fn is_spare_substitute(&self, environment: &Environment) -> bool {
         let (directory, local) = (environment.context.directory, environment.context.local.index);
         let local_host = directory.get_peer(local).map(|record| record.host);
@@ -73,7 +73,8 @@ impl<M: StateMachine> Replica<M> {
         let (live, down): (Vec<_>, Vec<_>) = records
             .filter(|record| record.is_storage && Some(record.host) != local_host)
             .partition(|record| record.is_live());
-        !down.is_empty() && live.len() + 1 >= down.len() + usize::from(directory.settings().write_quorum)
+        let min_count = directory.settings().write_quorum.min(directory.settings().replica_count.max(3) - 1);
+        !down.is_empty() && live.len() + 1 >= down.len() + usize::from(min_count)
     }
 
     /// A log implies a promise to the epoch of its last entry, also after a restart.

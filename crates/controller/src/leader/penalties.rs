@@ -32,6 +32,14 @@ impl Penalties {
         !std::mem::replace(is_running, true)
     }
 
+    /// Replaces the peer's running penalty with a first one, unless it is the first.
+    pub fn reset_backoff(&mut self, now: Time, index: PeerIndex) {
+        if self.peers.get(&index).is_some_and(|(is_running, backoff)| *is_running && backoff.attempt_count() > 1) {
+            self.forget_peer(index);
+            self.start_penalty(now, index);
+        }
+    }
+
     pub fn pop_expired(&mut self, now: Time) -> Option<PeerIndex> {
         let index = self.deadlines.pop_due(now)?;
         self.peers.entry(index).or_default().0 = false;

@@ -98,9 +98,7 @@ impl ShardTable {
         }
         self.add_unhealthy_peers(directory, assignment, replica_count, &mut target);
         for position in (0..target.len()).rev() {
-            if !placement.is_healthy(&target[position])
-                && (placement.slow_hosts.contains(&target[position].host)
-                    || !self.keeps_copy(assignment, target[position].endpoint.index))
+            if !self.keeps_role(placement, assignment, &target[position])
                 && let Some((substitute, remaining)) = placement.choose_substitute(&target, position)
             {
                 target = remaining;
@@ -112,9 +110,17 @@ impl ShardTable {
         target
     }
 
-    /// Returns whether the peer keeps its copy although it has a penalty.
+    /// Returns whether the peer keeps its copy, or goes on receiving it, although it has a penalty.
     fn keeps_copy(&self, assignment: &Assignment, index: PeerIndex) -> bool {
-        self.refusing_peers.contains(&index) && !self.full_peers.contains(&index) && has_copy(assignment, index)
+        let Some(refused_shards) = self.refusing_peers.get(&index) else { return false };
+        !self.full_peers.contains(&index)
+            && (has_copy(assignment, index) || !refused_shards.contains(&assignment.shard))
+    }
+
+    /// Returns whether `location` is healthy, apart from its refusal of other shards.
+    fn keeps_role(&self, placement: &Placement, assignment: &Assignment, location: &Location) -> bool {
+        placement.is_healthy(location)
+            || (!placement.slow_hosts.contains(&location.host) && self.keeps_copy(assignment, location.endpoint.index))
     }
 
     /// Completes `target` with full or stalled peers. A holder needs the log to learn which of its rows it can delete.
@@ -202,8 +208,8 @@ impl ShardTable {
                 assignment.get_members().contains(&endpoint) && has_complete_copy(assignment, endpoint.index);
             let primary_cost = self.loads.primaries.get_addition_cost(&target[position]);
             (
-                self.stalled_peers.contains(endpoint.index),
-                !placement.is_healthy(&target[position]),
+                self.stalled_peers.contains(endpoint.index) && !self.keeps_copy(assignment, endpoint.index),
+                !self.keeps_role(placement, assignment, &target[position]),
                 self.loads.is_remote(site),
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,

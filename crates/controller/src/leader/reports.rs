@@ -52,7 +52,9 @@ impl ShardTable {
                     self.activate_configuration(draft, assignment, configuration);
                 }
             }
-            ShardReport::Resign { successor, .. } => self.replace_primary(draft, assignment, successor),
+            ShardReport::Resign { successor, is_requested, .. } => {
+                self.replace_primary(draft, assignment, successor, is_requested)
+            }
             ShardReport::Superseded { promised_epoch, .. } if (epoch..MAX_PROMISED_EPOCH).contains(&promised_epoch) => {
                 tracing::warn!(%shard, epoch, promised_epoch, "a replica has a log of another history, which is replaced");
                 let epoch = assignment.get_epoch_after(&draft.directory, promised_epoch);
@@ -79,7 +81,7 @@ impl ShardTable {
                 if has_copy(&assignment, replica.index) {
                     self.mark_stalled(draft, replica.index);
                 } else {
-                    self.mark_refusing(draft, replica.index);
+                    self.mark_refusing(draft, replica.index, shard);
                 }
                 self.dirty_shards.insert(shard);
             }
@@ -123,9 +125,16 @@ impl ShardTable {
         self.store_assignment(draft.now, assignment, false);
     }
 
-    fn replace_primary(&mut self, draft: &Draft, mut assignment: Assignment, successor: Option<Endpoint>) {
+    fn replace_primary(
+        &mut self,
+        draft: &Draft,
+        mut assignment: Assignment,
+        successor: Option<Endpoint>,
+        is_requested: bool,
+    ) {
         // Nobody has asked this primary to resign, so its disk has stalled. It would otherwise regain the role at once.
-        let is_stalled = assignment.is_activated() && assignment.target.first() == Some(&assignment.primary);
+        let is_stalled =
+            !is_requested && assignment.is_activated() && assignment.target.first() == Some(&assignment.primary);
         if is_stalled {
             self.penalize_outlier(draft, assignment.primary, STALLED_DISK_LATENCY);
         }

@@ -42,8 +42,9 @@ pub(super) struct ShardTable {
     pub full_peers: BTreeSet<PeerIndex>,
     /// These receive no replica.
     pub stalled_peers: Penalties,
-    /// The stalled peers that have only failed to take a new copy, as for a lack of room. They keep their other replicas.
-    pub refusing_peers: BTreeSet<PeerIndex>,
+    /// The stalled peers that have only failed to take new copies of these shards, as for a lack of room. They keep their
+    /// other replicas and roles, and the copies that they have accepted.
+    pub refusing_peers: BTreeMap<PeerIndex, BTreeSet<ShardId>>,
     /// The hosts of these keep only the roles that no other host can take, because their peers share a link, a CPU and a disk.
     slow_peers: Penalties,
     pub slowness_reports: SlownessReports,
@@ -153,12 +154,19 @@ impl ShardTable {
             draft.batch.storage_changes.push((index, is_full));
             self.handle_peer_change(draft, index);
         }
+        // A peer that has refused to balance the load may have room for the replicas of a full one.
+        for &refusing_index in self.refusing_peers.keys().filter(|_| is_changed && is_full) {
+            self.stalled_peers.reset_backoff(draft.now, refusing_index);
+        }
     }
 
-    pub fn mark_refusing(&mut self, draft: &Draft, index: PeerIndex) {
+    pub fn mark_refusing(&mut self, draft: &Draft, index: PeerIndex, shard: ShardId) {
         if !self.stalled_peers.contains(index) {
             self.mark_stalled(draft, index);
-            self.refusing_peers.insert(index);
+            self.refusing_peers.insert(index, BTreeSet::new());
+        }
+        if let Some(shards) = self.refusing_peers.get_mut(&index) {
+            shards.insert(shard);
         }
     }
 

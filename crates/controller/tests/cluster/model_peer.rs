@@ -69,6 +69,11 @@ impl Process {
                 Configuration { members, start: LogPosition { epoch, index: 0 }, ..Configuration::default() };
             return Some(ShardReport::Activate { shard, epoch, activation_count, configuration });
         }
-        (target[0] != primary).then_some(ShardReport::Resign { shard, epoch, successor: Some(target[0]) })
+        (target[0] != primary).then_some(ShardReport::Resign {
+            shard,
+            epoch,
+            successor: Some(target[0]),
+            is_requested: true,
+        })
     }
 }

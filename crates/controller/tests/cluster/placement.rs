@@ -2,7 +2,8 @@
 
 use crate::harness::Cluster;
 use listcast_directory::control::{OperatorCommand, ToController};
-use listcast_directory::{Assignment, ClusterSettings, ShardReport};
+use listcast_directory::{Assignment, ClusterSettings, ShardId, ShardReport};
+use listcast_wire::Endpoint;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -207,7 +208,12 @@ fn a_primary_that_does_not_activate_is_rotated_unless_it_is_blocked() {
     cluster.get_process(successor).is_shard_role_stuck = true;
     cluster.send_request(
         primary,
-        ToController::Shards(vec![ShardReport::Resign { shard, epoch, successor: Some(target[1]) }]),
+        ToController::Shards(vec![ShardReport::Resign {
+            shard,
+            epoch,
+            successor: Some(target[1]),
+            is_requested: false,
+        }]),
     );
     let epoch = cluster.assignments[&shard].get_epoch_after(&cluster.directory, epoch);
     for _ in 0..10 {
@@ -234,7 +240,7 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
         cluster.run_for(Duration::from_millis(200));
         cluster.assignments[&shard].clone()
     };
-    let report = ShardReport::Resign { shard, epoch, successor: Some(target[1]) };
+    let report = ShardReport::Resign { shard, epoch, successor: Some(target[1]), is_requested: false };
     let blocked = send_request(primary, ToController::Shards(vec![report]));
     let epoch = blocked.epoch;
     let create_report = |best_holder| {
@@ -314,6 +320,59 @@ fn peer_that_refuses_a_new_copy_keeps_its_other_replicas() {
     assert_eq!(expected_replicas.iter().find(|replica| !replicas.contains(replica)), None);
 }
 
+fn report_storage_full(cluster: &mut Cluster, peer: Endpoint) {
+    let node = cluster.find_nodes(|process| process.endpoint == Some(peer))[0];
+    cluster.get_process(node).is_storage_full = true;
+    cluster.send_request(node, ToController::Alive { is_draining: false, is_storage_full: true });
+    cluster.run_for(Duration::from_secs(1));
+}
+
+fn report_refusal(cluster: &mut Cluster, shard: ShardId, replica: Endpoint) {
+    let Assignment { epoch, primary, .. } = cluster.assignments[&shard];
+    let node = cluster.find_nodes(|process| process.endpoint == Some(primary))[0];
+    cluster.send_request(node, ToController::Shards(vec![ShardReport::Stalled { shard, epoch, replica }]));
+    cluster.run_for(Duration::from_secs(1));
+}
+
+/// Returns a cluster with a full peer in which no move ends, a receiver, and the shards that are moving to it.
+fn start_endless_moves() -> (Cluster, Endpoint, Vec<ShardId>) {
+    let mut cluster = Cluster::new(6, 1, ClusterSettings { initial_shard_count: 16, ..Default::default() });
+    cluster.add_nodes(6);
+    cluster.wait_until_settled();
+    (0..6).for_each(|node| cluster.get_process(node).is_shard_role_stuck = true);
+    let [full_peer, receiver] = [4, 5].map(|node| cluster.get_endpoint(node).unwrap());
+    report_storage_full(&mut cluster, full_peer);
+    let is_moving = |next: &&Assignment| next.target.contains(&receiver) && !next.get_members().contains(&receiver);
+    let shards = cluster.iter_assignments().filter(is_moving).map(|next| next.shard).collect();
+    (cluster, receiver, shards)
+}
+
+#[test]
+fn refusal_of_one_copy_cancels_no_other_move_and_no_primary_role() {
+    let (mut cluster, receiver, shards) = start_endless_moves();
+    let count_roles = |cluster: &Cluster| cluster.iter_assignments().filter(|next| next.target[0] == receiver).count();
+    let expected_count = count_roles(&cluster);
+    report_refusal(&mut cluster, shards[0], receiver);
+    // The controllers repair every shard of a full peer.
+    let other_peer = cluster.get_endpoint(3).unwrap();
+    report_storage_full(&mut cluster, other_peer);
+    assert_eq!([0, 1].map(|index| cluster.assignments[&shards[index]].target.contains(&receiver)), [false, true]);
+    assert!(expected_count > 0 && count_roles(&cluster) >= expected_count);
+}
+
+#[test]
+fn peer_that_has_often_refused_a_copy_is_tried_again_soon_after_another_fills() {
+    let (mut cluster, receiver, shards) = start_endless_moves();
+    let is_moving = |cluster: &Cluster| cluster.assignments[&shards[0]].target.contains(&receiver);
+    for _ in 0..3 {
+        assert!(cluster.run_until(Duration::from_secs(90), is_moving));
+        report_refusal(&mut cluster, shards[0], receiver);
+    }
+    let other_peer = cluster.get_endpoint(3).unwrap();
+    report_storage_full(&mut cluster, other_peer);
+    assert!(cluster.run_until(Duration::from_secs(40), is_moving));
+}
+
 #[test]
 fn peer_with_a_running_penalty_is_added_below_the_replica_floor() {
     let settings = listcast_directory::ClusterSettings { replica_count: 3, write_quorum: 2, ..Default::default() };
@@ -361,13 +420,23 @@ fn a_slow_host_loses_its_roles_unless_another_was_about_as_slow() {
 }
 
 #[test]
+fn resignation_for_an_earlier_target_marks_no_host_as_slow() {
+    let mut cluster = Cluster::start_settled(6, 7, 1);
+    let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);
+    let report = ShardReport::Resign { shard, epoch, successor: Some(target[1]), is_requested: true };
+    cluster.send_request(primary, ToController::Shards(vec![report]));
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.assignments[&shard].target, target);
+}
+
+#[test]
 fn disks_that_stall_on_many_hosts_move_the_replicas_of_only_one() {
     let mut cluster = Cluster::new(3, 1, ClusterSettings::default());
     (0..400).for_each(|node| cluster.add_node(node % 20));
     cluster.wait_until_settled();
     for Assignment { shard, epoch, primary, target, .. } in cluster.iter_assignments().cloned().collect::<Vec<_>>() {
         let node = cluster.find_nodes(|process| process.endpoint == Some(primary))[0];
-        let report = ShardReport::Resign { shard, epoch, successor: Some(target[1]) };
+        let report = ShardReport::Resign { shard, epoch, successor: Some(target[1]), is_requested: false };
         cluster.send_request(node, ToController::Shards(vec![report]));
     }
     cluster.run_for(Duration::from_secs(5));

@@ -32,6 +32,8 @@ const NO_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// A primary that has stopped taking calls, so that another can take over.
 struct Resignation {
     successor: Option<Endpoint>,
+    /// Whether the target is the only reason.
+    is_requested: bool,
     /// When to resign even if the successor lacks entries.
     deadline: Time,
 }

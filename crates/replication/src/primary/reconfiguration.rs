@@ -83,13 +83,14 @@ impl Primary {
     }
 
     pub(super) fn continue_resignation(&mut self, environment: &mut Environment) {
-        let Some(Resignation { successor, deadline }) = self.resignation else { return };
+        let Some(Resignation { successor, is_requested, deadline }) = self.resignation else { return };
         let successor_index = successor.and_then(|next| self.find_follower(next)).map(|next| next.durable_index);
         let is_caught_up = self.batcher.is_release_committed && successor_index == Some(self.batcher.released_index);
         if environment.context.now < deadline && !is_caught_up {
             return self.schedule_review(deadline);
         }
-        let report = ShardReport::Resign { shard: self.assignment.shard, epoch: self.assignment.epoch, successor };
+        let report =
+            ShardReport::Resign { shard: self.assignment.shard, epoch: self.assignment.epoch, successor, is_requested };
         self.repeat_report(environment, REPORT_INTERVAL, report);
     }
 
@@ -128,7 +129,7 @@ impl Primary {
             self.repeat_report(environment, REPORT_INTERVAL, report);
         } else if let Some(successor) = self.choose_successor(environment, &ready, must_leave) {
             let deadline = context.now + self.get_answer_timeout(MIN_CATCH_UP_TIMEOUT);
-            self.resignation = Some(Resignation { successor: Some(successor), deadline });
+            self.resignation = Some(Resignation { successor: Some(successor), is_requested: !must_leave, deadline });
             self.next_report_time = context.now;
             self.release_entries(environment, copy);
             self.schedule_review(context.now);
@@ -177,8 +178,18 @@ impl Primary {
         self.find_follower(endpoint).map_or(self.is_local_complete, |follower| follower.is_complete)
     }
 
-    /// Leaves the suspended followers out if they would delay the commits, unless only they are complete.
+    /// Leaves the excluded followers out if the others meet the floor and one of them is complete.
     fn choose_members(&mut self, context: &Context, ready: &[Endpoint]) -> Vec<Endpoint> {
+        let others: Vec<_> =
+            ready.iter().copied().filter(|next| !self.space.excluded_followers.contains(next)).collect();
+        let members = self.choose_healthy_members(context, &others);
+        let is_sufficient = members.len() >= context.directory.get_replica_floor()
+            && members.iter().any(|&next| self.is_complete(next));
+        if is_sufficient { members } else { self.choose_healthy_members(context, ready) }
+    }
+
+    /// Leaves the suspended followers out if they would delay the commits, unless only they are complete.
+    fn choose_healthy_members(&mut self, context: &Context, ready: &[Endpoint]) -> Vec<Endpoint> {
         let members = self.select_members(context, ready, |_| true);
         if !self.must_exclude_suspended(context, &members) {
             return members;
@@ -188,7 +199,7 @@ impl Primary {
     }
 
     /// Takes the `ready` followers for which `is_eligible` holds, and the others only up to the floor.
-    fn select_members(
+    pub(super) fn select_members(
         &self,
         &Context { directory, local, .. }: &Context,
         ready: &[Endpoint],

@@ -113,7 +113,8 @@ impl Primary {
         if best.holder == context.local || (can_append && !best.suffix.is_empty()) {
             self.adopt_log(environment, copy, best.suffix.to_vec());
         } else {
-            self.resignation = Some(Resignation { successor: Some(best.holder), deadline: context.now });
+            self.resignation =
+                Some(Resignation { successor: Some(best.holder), is_requested: false, deadline: context.now });
         }
     }
 
@@ -190,7 +191,7 @@ impl Primary {
         tracing::error!(shard = %copy.shard, shared_index, "uncommitted rows are lost: the copy needs a snapshot");
         (copy.is_damaged, copy.is_truncated, copy.is_header_dirty) = (true, true, true);
         (self.start_index, self.proposal, self.batcher, self.spares, self.heartbeats) = Default::default();
-        self.resignation = Some(Resignation { successor: Some(successor), deadline: context.now });
+        self.resignation = Some(Resignation { successor: Some(successor), is_requested: false, deadline: context.now });
     }
 
     /// Starts the epoch on the local log, extended by `suffix`. The log is created if the shard has never served.
@@ -214,7 +215,7 @@ impl Primary {
                 copy.append_batch(environment.storage, batch);
             }
             if !is_valid || copy.is_damaged {
-                self.resignation = Some(Resignation { successor: None, deadline: now });
+                self.resignation = Some(Resignation { successor: None, is_requested: false, deadline: now });
                 return;
             }
         }

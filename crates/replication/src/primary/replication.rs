@@ -124,9 +124,10 @@ impl Primary {
         let bytes = if copy_count < directory.get_replica_floor() { 0 } else { stored_bytes };
         let is_drain =
             active.members.iter().any(|member| directory.get_state(member.index) == Some(PeerState::Draining));
+        let is_move = !is_drain && copy_count >= directory.get_replica_target();
         let margin_bytes = if is_drain {
             0
-        } else if copy_count >= directory.get_replica_target() {
+        } else if is_move {
             // The receiver of a move would otherwise soon pass the copy on.
             u64::MAX
         } else if directory.settings().get_write_quorum(copy_count + 1) > copy_count {
@@ -135,7 +136,18 @@ impl Primary {
         } else {
             0
         };
-        Some(RequiredSpace { bytes, margin_bytes })
+        let source_free_bytes = self.find_scarce_source_bytes(environment).filter(|_| is_move);
+        Some(RequiredSpace { bytes, margin_bytes, source_free_bytes })
+    }
+
+    /// Returns the least free space of a scarce member that is not in the target.
+    fn find_scarce_source_bytes(&self, environment: &Environment) -> Option<u64> {
+        let find_space = |&member: &Endpoint| match self.find_follower(member) {
+            Some(follower) => follower.disk.map(|disk| disk.space),
+            None => (member == environment.context.local).then(|| environment.storage.get_space()),
+        };
+        let sources = self.assignment.get_members().iter().filter(|member| !self.assignment.target.contains(member));
+        sources.filter_map(find_space).filter(|space| space.is_scarce()).map(|space| space.get_free_bytes()).min()
     }
 
     fn advance_commit<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {

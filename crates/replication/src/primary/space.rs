@@ -2,6 +2,9 @@
 //!
 //! A full follower that the quorum does not need is *paused*: it receives no log, so it keeps its reserve. From time to
 //! time it receives a snapshot, which has no committed rows and shows it which of its own are dead.
+//!
+//! While replicas are absent, a full follower that the complete shard would not need is *excluded* from the
+//! configuration, as far as the floor allows, and is then paused. See `journal/bug-356-absent-host-keeps-history.md`.
 
 use super::Primary;
 use super::follower::Follower;
@@ -10,8 +13,9 @@ use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::live_size::{DropConditions, LiveSize, compute_lasting_space};
 use crate::message::{DiskReport, ToBackup};
+use listcast_directory::Context;
 use listcast_storage::Space;
-use listcast_wire::{Backoff, Lane, Time};
+use listcast_wire::{Backoff, Endpoint, Lane, Time};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -33,6 +37,8 @@ const SPARE_HOST_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) struct QuorumSpace {
     /// The space of the fullest follower that a write quorum needs.
     limit: Option<Space>,
+    /// The full followers that are members only if the floor needs them.
+    pub excluded_followers: Vec<Endpoint>,
     /// The space and the live size of each follower that the shard has when no host is absent.
     lasting_spaces: SmallVec<[(Space, LiveSize); 8]>,
     drop_conditions: DropConditions,
@@ -100,8 +106,16 @@ fn get_excess_bytes(space: &Space) -> i128 {
     i128::from(space.used_bytes) - i128::from(space.capacity_bytes)
 }
 
+fn get_slack_bytes(space: Space) -> u64 {
+    MAX_SLACK_BYTES.min(space.capacity_bytes / SLACK_DIVISOR)
+}
+
 pub(super) fn is_over_capacity(space: Space) -> bool {
-    space.used_bytes > space.capacity_bytes.saturating_add(MAX_SLACK_BYTES.min(space.capacity_bytes / SLACK_DIVISOR))
+    space.used_bytes > space.capacity_bytes.saturating_add(get_slack_bytes(space))
+}
+
+fn is_near_capacity(space: Space) -> bool {
+    space.get_free_bytes() <= get_slack_bytes(space)
 }
 
 fn has_spare_host(environment: &mut Environment) -> bool {
@@ -145,6 +159,34 @@ impl Primary {
         }
     }
 
+    /// Excludes the full followers that a write quorum of `quorum` needs and one of `min_quorum` does not. A member stays
+    /// unless the latter has room. Returns the quorum by which data is admitted. `spaces` has the emptiest first.
+    fn exclude_full_followers(
+        &mut self,
+        context: &Context,
+        spaces: &[(Space, usize)],
+        min_quorum: usize,
+        quorum: usize,
+    ) -> usize {
+        let get_endpoint = |&(_, rank): &(Space, usize)| self.followers[rank].endpoint;
+        let spaces = &spaces[..spaces.len().min(quorum.saturating_sub(1))];
+        let (needed, optional) = spaces.split_at(spaces.len().min(min_quorum.saturating_sub(1)));
+        let can_shrink = !optional.is_empty()
+            && self.select_members(context, &Vec::from_iter(needed.iter().map(get_endpoint)), |_| true).len()
+                >= min_quorum;
+        let members = self.assignment.active.iter().chain(&self.proposal).flat_map(|next| &next.members);
+        let is_member = |next: &(Space, usize)| members.clone().any(|member| member.index == get_endpoint(next).index);
+        let has_room = !needed.iter().any(|(space, _)| is_near_capacity(*space));
+        let is_excluded =
+            |next: &&(Space, usize)| can_shrink && is_near_capacity(next.0) && (has_room || !is_member(next));
+        let excluded_followers = Vec::from_iter(optional.iter().filter(is_excluded).map(get_endpoint));
+        // Commits wait for a member until its exclusion is activated, so it may only use up its slack.
+        let is_overdue = optional.iter().any(|next| is_over_capacity(next.0) && is_member(next));
+        self.is_settled &= self.space.excluded_followers == excluded_followers;
+        self.space.excluded_followers = excluded_followers;
+        if can_shrink && !is_overdue { min_quorum } else { quorum }
+    }
+
     /// Updates the quorum's space, and pauses and resumes full followers. It must precede the sending of the log.
     pub(super) fn review_space<M: StateMachine>(&mut self, environment: &mut Environment, copy: &ShardCopy<M>) {
         let (now, directory) = (environment.context.now, environment.context.directory);
@@ -160,6 +202,12 @@ impl Primary {
         let working_count = spaces.partition_point(|(_, rank)| !is_failing(*rank));
         let replica_count = self.assignment.get_replica_count(directory.settings()).min(1 + working_count);
         let quorum = directory.settings().get_write_quorum(replica_count).max(directory.get_replica_floor());
+        let host_count = directory.storage_host_count().max(1 + spaces.len());
+        let target_count = self.assignment.get_replica_count(directory.settings()).min(host_count);
+        let target_quorum = directory.settings().get_write_quorum(target_count).max(quorum);
+        // An absent replica counts as empty for dropping data, so it does for admitting data too, down to the floor.
+        let min_quorum = target_quorum.saturating_sub(target_count - replica_count).max(directory.get_replica_floor());
+        let quorum = self.exclude_full_followers(environment.context, &spaces, min_quorum, quorum);
         let (needed, unneeded) = spaces.split_at(spaces.len().min(quorum.saturating_sub(1)));
         // While too few followers receive the log, new data waits for those that receive a snapshot.
         let joining_followers = self.followers.iter().filter(|follower| !is_counted(follower) && !follower.is_stalled);
@@ -167,9 +215,7 @@ impl Primary {
         awaited.sort_by_key(get_excess_bytes);
         awaited.truncate(quorum.saturating_sub(1 + needed.len()));
         self.space.limit = needed.iter().map(|(space, _)| *space).chain(awaited).max_by_key(get_excess_bytes);
-        let host_count = directory.storage_host_count().max(1 + spaces.len());
-        let target_count = self.assignment.get_replica_count(directory.settings()).min(host_count);
-        self.space.drop_conditions.write_quorum = directory.settings().get_write_quorum(target_count).max(quorum);
+        self.space.drop_conditions.write_quorum = target_quorum;
         self.space.lasting_spaces =
             spaces.iter().filter_map(|&(space, rank)| Some((space, self.followers[rank].disk?.live))).collect();
         self.space
@@ -194,6 +240,7 @@ impl Primary {
         let is_quorum_active = needed.iter().all(|&(_, rank)| !self.followers[rank].pause.is_active());
         for (position, &(space, rank)) in needed.iter().chain(unneeded).enumerate() {
             let (follower, is_needed) = (&mut self.followers[rank], position < needed.len());
+            follower.pause.is_refusal_reported &= space.is_scarce();
             if let Some(DiskReport { live, .. }) = follower.disk
                 && !is_needed
                 && live.has_outgrown(space)

@@ -100,13 +100,44 @@ fn full_peer_substitutes_for_a_crashed_one_below_the_replica_floor() -> TestResu
 
 #[test]
 fn substitute_without_room_for_the_backlog_leaves_space_for_sends() -> TestResult {
-    let mut simulation = start_without_receiver(|configuration| {
+    check_substitute_margin(|configuration| {
         shrink_thresholds(configuration);
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
-    })?;
-    assert_eq!(fill_backlog(&mut simulation, 2500)?, 2500);
-    let is_replica = |peer: &PeerNumber| simulation.get_segment_bytes(*peer) > SMALL_QUOTA_BYTES;
-    let (replicas, substitutes): (Vec<_>, Vec<_>) = list_replicas(&simulation).into_iter().partition(is_replica);
+    })
+}
+
+fn require_three_replicas(configuration: &mut RunConfiguration) {
+    shrink_thresholds(configuration);
+    (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 3)
+}
+
+#[test]
+fn substitute_leaves_space_for_sends_also_if_every_commit_needs_it() -> TestResult {
+    check_substitute_margin(require_three_replicas)
+}
+
+/// Stores a backlog of 10 MiB, and returns the storage peers with and without it.
+fn store_large_backlog(simulation: &mut Simulation) -> Result<(Vec<PeerNumber>, Vec<PeerNumber>), Violation> {
+    assert_eq!(fill_backlog(simulation, 2500)?, 2500);
+    Ok(list_replicas(simulation).into_iter().partition(|&peer| simulation.get_segment_bytes(peer) > SMALL_QUOTA_BYTES))
+}
+
+#[test]
+fn full_replica_moves_to_a_disk_that_it_fills_to_over_two_thirds() -> TestResult {
+    for rank in 0..2 {
+        let mut simulation = start_without_receiver(require_three_replicas)?;
+        let (replicas, substitutes) = store_large_backlog(&mut simulation)?;
+        apply_faults(&mut simulation, substitutes.iter().map(|peer| Fault::SetQuota(*peer, 13 << 20)))?;
+        simulation.apply_fault(Fault::SetQuota(replicas[rank], 9 << 20))?;
+        simulation.advance_time(SECOND * 20)?;
+        assert_eq!(fill_backlog(&mut simulation, 10)?, 10, "rank {rank}");
+    }
+    Ok(())
+}
+
+fn check_substitute_margin(configure: fn(&mut RunConfiguration)) -> TestResult {
+    let mut simulation = start_without_receiver(configure)?;
+    let (replicas, substitutes) = store_large_backlog(&mut simulation)?;
     apply_faults(&mut simulation, substitutes.iter().map(|peer| Fault::SetQuota(*peer, 4 * SMALL_QUOTA_BYTES)))?;
     simulation.apply_fault(Fault::Kill(replicas[1]))?;
     simulation.advance_time(SECOND * 30)?;
@@ -290,23 +321,92 @@ fn check_lowered_quota(
     Ok(())
 }
 
-#[test]
-fn growth_on_a_disk_that_no_commit_needed_drops_no_history_when_another_host_is_lost() -> TestResult {
+/// Returns a cluster with a history of 1,005 messages, and its replicas. The last one has room for half of them.
+fn start_with_outgrown_disk() -> Result<(Simulation, Vec<PeerNumber>), Violation> {
     let mut simulation = start_without_receiver(shrink_thresholds)?;
     create_history(&mut simulation)?;
     let replicas = list_replicas(&simulation);
     simulation.apply_fault(Fault::SetQuota(replicas[4], SMALL_QUOTA_BYTES))?;
     grow_history(&mut simulation, 1000, MILLISECOND * 5)?;
     simulation.advance_time(SECOND * 30)?;
+    Ok((simulation, replicas))
+}
+
+#[test]
+fn growth_on_a_disk_that_no_commit_needed_drops_no_history_when_another_host_is_lost() -> TestResult {
+    let (mut simulation, replicas) = start_with_outgrown_disk()?;
     simulation.apply_fault(Fault::Kill(replicas[3]))?;
+    simulation.advance_time(SECOND * 10)?;
+    assert_eq!(fill_backlog(&mut simulation, 1)?, 1);
+    simulation.advance_time(SECOND * 90)?;
+    simulation.decommission_peer(replicas[3])?;
+    simulation.advance_time(SECOND * 30)?;
+    assert_eq!(simulation.find_newest_directory().unwrap().storage_host_count(), 4);
+    assert_eq!(count_retained_messages(&simulation), 1006);
+    Ok(())
+}
+
+#[test]
+fn history_gives_way_on_the_second_smallest_disk_after_it_has_outgrown_the_smallest() -> TestResult {
+    for absent_count in 0..2 {
+        let (mut simulation, replicas) = start_with_outgrown_disk()?;
+        simulation.apply_fault(Fault::SetQuota(replicas[1], 4 * SMALL_QUOTA_BYTES))?;
+        apply_faults(&mut simulation, replicas[2..][..absent_count].iter().copied().map(Fault::Kill))?;
+        for round in 0..16 {
+            grow_history(&mut simulation, 100, MILLISECOND * 20)?;
+            simulation.advance_time(SECOND * 2)?;
+            assert_eq!(fill_backlog(&mut simulation, 1)?, 1, "round {round} with {absent_count} absent hosts");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn paused_replica_receives_no_log_when_the_remaining_ones_fill() -> TestResult {
+    let (mut simulation, replicas) = start_with_outgrown_disk()?;
+    simulation.apply_fault(Fault::Kill(replicas[3]))?;
+    simulation.advance_time(SECOND * 10)?;
+    assert_eq!(fill_backlog(&mut simulation, 10)?, 10);
+    let expected_bytes = get_stored_bytes(&simulation, replicas[4]);
+    assert!(expected_bytes < get_stored_bytes(&simulation, replicas[0]));
+    simulation.apply_fault(Fault::SetDiskCondition(replicas[1], DiskCondition::AtQuota))?;
+    simulation.advance_time(SECOND * 3)?;
+    assert_eq!(get_stored_bytes(&simulation, replicas[4]), expected_bytes);
+    Ok(())
+}
+
+#[test]
+fn full_disk_that_the_floor_needs_refuses_sends_and_drops_no_history() -> TestResult {
+    let (mut simulation, replicas) = start_with_outgrown_disk()?;
+    apply_faults(&mut simulation, [replicas[2], replicas[3]].map(Fault::Kill))?;
     simulation.advance_time(SECOND * 10)?;
     assert_eq!(fill_backlog(&mut simulation, 1)?, 0);
     simulation.advance_time(SECOND * 90)?;
+    simulation.apply_fault(Fault::Start(replicas[2]))?;
+    simulation.advance_time(SECOND * 10)?;
     simulation.decommission_peer(replicas[3])?;
     simulation.advance_time(SECOND * 30)?;
     assert_eq!(simulation.find_newest_directory().unwrap().storage_host_count(), 4);
     assert_eq!(count_retained_messages(&simulation), 1005);
     Ok(())
+}
+
+#[test]
+fn disk_that_fills_while_another_host_is_down_causes_no_refusal() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    let replicas = list_replicas(&simulation);
+    apply_faults(&mut simulation, [Fault::SetQuota(replicas[4], SMALL_QUOTA_BYTES), Fault::Kill(replicas[3])])?;
+    for _ in 0..4 {
+        simulation.advance_time(SECOND * 20)?;
+        assert_eq!(fill_backlog(&mut simulation, 300)?, 300);
+    }
+    let segment_bytes = simulation.get_segment_bytes(replicas[4]);
+    // Responses with rows may exceed the quota, but the log adds nothing.
+    assert!(segment_bytes < SMALL_QUOTA_BYTES + (600 << 10), "{segment_bytes} bytes are stored");
+    simulation.apply_fault(Fault::Kill(replicas[0]))?;
+    simulation.advance_time(SECOND * 10)?;
+    acknowledge_call(&mut simulation, SENDER, Action::Describe)?;
+    simulation.check_convergence()
 }
 
 #[test]

@@ -1,14 +1,13 @@
-"""While one of five hosts is down, history on a smaller disk never gives way, and all sends are refused.
+"""While two of five hosts are down, history on a smaller disk never gives way, and all sends are refused.
 
-One host has a quota of 24 MiB, and four have 256 MiB. The groups have a history and no members. One large host is
-killed, and sends continue. With --control, no host is killed. With --both, the small host is killed too.
+One host has a quota of 24 MiB, and four have 256 MiB. The groups have a history and no members. Two large hosts are
+killed, and sends continue. With --control, only one is killed.
 """
 
 import base64
 import collections
 import os
 import signal
-import sys
 import time
 
 from support import IS_CONTROL, Cluster, Stream, get_segment_mib, print_line, run_script
@@ -24,10 +23,9 @@ def main() -> tuple[str, dict, bool]:
         for group in GROUPS:
             member.create_group(group, [], history_ms=86_400_000)
         member.send_messages(GROUPS, 64, 4000)
-        if not IS_CONTROL:
-            cluster.stop_nodes([cluster.storage_nodes[3]] + [small_node] * ("--both" in sys.argv), signal.SIGKILL)
+        cluster.stop_nodes(cluster.storage_nodes[3 if IS_CONTROL else 2 :], signal.SIGKILL)
         stream, payload = Stream(member, 15), base64.b64encode(os.urandom(4000)).decode()
-        for _ in range(9):
+        for _ in range(7):
             outcomes, deadline = collections.Counter(), time.monotonic() + 15
             while time.monotonic() < deadline:
                 stream.send_requests(*({"op": "send", "id": 1, "group": group, "payload": payload} for group in GROUPS))
