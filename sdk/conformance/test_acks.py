@@ -11,6 +11,7 @@ from conftest import Environment
 from driver import DRIVER_COMMANDS, get_error, get_result
 from proxy import Proxy
 from test_consumers import start_consumer
+from test_restores import has_masked_text
 from test_scenarios import receive_sequences, send_messages
 
 
@@ -346,6 +347,16 @@ def test_close_saves_the_other_acks_after_the_node_has_refused_a_durable_ack(tmp
             client.call("ack", group=group, sequence=1)
             client.call("close")
             assert environment.get_cursor() == 1
+
+
+def test_unanswered_ack_requests_do_not_hold_back_later_ones(environment):
+    client = environment.connect_member()
+    environment.proxy.drop_silently()
+    environment.proxy.is_accepting = False
+    for call in [client.start_call("ack", group=f"silent-{index}", sequence=1) for index in range(1100)]:
+        get_result(call)
+    client.call("ack", group="the-group-of-a-healthy-shard", sequence=1)
+    wait_until(lambda: has_masked_text(bytes(environment.proxy.request_bytes), b"of-a-healthy-shard"), "the last ack")
 
 
 def test_closed_subscription_that_was_taken_over_does_not_subscribe_again(environment):

@@ -5,8 +5,8 @@ use listcast_group::{
     DEFAULT_TIMEOUT, ErrorCode, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Outcome, Request,
     Sequence,
 };
-use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::{BTreeMap, VecDeque};
 
 const MAX_ACK_REQUESTS: usize = 1024;
 
@@ -24,7 +24,11 @@ pub(crate) struct AckTable {
     acks: FxHashMap<GroupName, Ack>,
     unsent_groups: Vec<GroupName>,
     unsent_requests: BTreeMap<GroupName, Sequence>,
+    /// The keys of `unsent_requests`, oldest first.
+    request_queue: VecDeque<GroupName>,
     requests: BTreeMap<u64, (GroupName, Sequence)>,
+    /// The requests that count toward `MAX_ACK_REQUESTS`. A refused one stays, which limits the rate of retries.
+    window_ids: FxHashSet<u64>,
     flush_id: Option<u64>,
     flush_count: u64,
 }
@@ -50,6 +54,14 @@ impl AckTable {
 
     pub fn is_empty(&self) -> bool {
         self.acks.is_empty() && !self.has_requests()
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        self.window_ids.len() >= MAX_ACK_REQUESTS
+    }
+
+    pub fn clear_window(&mut self) {
+        self.window_ids.clear();
     }
 
     pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64, history_id: Option<&HistoryId>) {
@@ -81,8 +93,10 @@ impl AckTable {
     }
 
     pub fn record_request(&mut self, group: GroupName, sequence: Sequence) {
-        if sequence > self.unsent_requests.get(&group).copied().unwrap_or(0) {
-            self.unsent_requests.insert(group, sequence);
+        if sequence > self.unsent_requests.get(&group).copied().unwrap_or(0)
+            && self.unsent_requests.insert(group.clone(), sequence).is_none()
+        {
+            self.request_queue.push_back(group);
         }
     }
 
@@ -92,6 +106,7 @@ impl AckTable {
 
     pub fn handle_disconnect(&mut self) {
         self.history_id = None;
+        self.clear_window();
         self.acks.values_mut().for_each(|ack| ack.is_unsent = true);
         self.unsent_groups = self.acks.keys().cloned().collect();
         for (group, sequence) in std::mem::take(&mut self.requests).into_values() {
@@ -119,13 +134,15 @@ impl AckTable {
                 return false;
             }
         }
-        while self.requests.len() < MAX_ACK_REQUESTS
-            && let Some((group, sequence)) = self.unsent_requests.pop_first()
+        while !self.is_window_full()
+            && let Some(group) = self.request_queue.pop_front()
+            && let Some(sequence) = self.unsent_requests.remove(&group)
         {
             *last_id += 1;
             let request = Request::new(group.clone(), Operation::Ack { sequence, event_id: 0 });
             binary::encode_command(*last_id, &Command::Request(request), frame);
             self.requests.insert(*last_id, (group, sequence));
+            self.window_ids.insert(*last_id);
         }
         if self.flush_id.is_none() && std::mem::take(&mut self.is_flush_due) && !self.acks.is_empty() {
             *last_id += 1;
@@ -163,6 +180,7 @@ impl AckTable {
             // After any other refusal, the peer has no membership and so nothing to acknowledge.
             _ => {}
         }
+        self.window_ids.remove(&id);
         true
     }
 

@@ -20,6 +20,8 @@ use tokio::{
 const TARGET_FRAME_BYTES: usize = 64 << 10;
 /// A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
 const ACK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A full window of ack requests is emptied after this time, because they may all be for a silent shard.
+const ACK_WINDOW_TIMEOUT: Duration = Duration::from_millis(250);
 /// The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_ID: u64 = 1;
@@ -63,6 +65,7 @@ pub struct State {
     is_unsubscribe_due: bool,
     handover_deadline: Option<Instant>,
     ack_wait_deadline: Option<Instant>,
+    ack_window_deadline: Option<Instant>,
     last_id: u64,
     /// The first session that the node issued. It outlives connections and restarts of the node.
     session: Option<SessionId>,
@@ -92,6 +95,7 @@ impl State {
             is_unsubscribe_due: false,
             handover_deadline: None,
             ack_wait_deadline: None,
+            ack_window_deadline: None,
             last_id: HISTORY_COMMAND_ID,
             session: None,
             admission: Admission::ProbeAt(now),
@@ -287,6 +291,7 @@ impl State {
             self.close_deadline,
             self.handover_deadline,
             self.ack_wait_deadline,
+            self.ack_window_deadline,
             write_deadline,
         ];
         deadlines.into_iter().flatten().filter(|deadline| *deadline > now).min()
@@ -419,6 +424,10 @@ impl State {
         {
             self.handover_deadline = inbox.expire_handovers(now, HANDOVER_TIMEOUT);
         }
+        if self.ack_window_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.acks.clear_window();
+            self.ack_deadline = Some(now);
+        }
         let can_unsubscribe =
             self.is_unsubscribe_due && self.inbox.as_ref().is_none_or(|inbox| inbox.draining_groups.is_empty());
         // The acks go first: the next subscription resumes after them.
@@ -437,6 +446,9 @@ impl State {
             self.acks.is_flush_due |= self.refusal.is_some();
             let is_complete = self.acks.write_commands(&mut self.last_id, frame, TARGET_FRAME_BYTES);
             self.ack_deadline = (!is_complete).then_some(now);
+            if self.acks.is_window_full() {
+                self.ack_window_deadline.get_or_insert(now + ACK_WINDOW_TIMEOUT);
+            }
             if !is_complete {
                 return;
             }

@@ -30,6 +30,8 @@ export class AckTable {
   #unsentAcks = new Map<string, Ack>();
   readonly #unsentRequests = new Map<string, number>();
   readonly #requests = new Map<number, [group: string, sequence: number]>();
+  /** The requests that count toward `MAX_ACK_REQUESTS`. A refused one stays, which limits the rate of retries. */
+  readonly #windowIds = new Set<number>();
   #flushId: number | undefined;
   #flushCount = 0;
 
@@ -47,6 +49,14 @@ export class AckTable {
 
   get isEmpty(): boolean {
     return this.#acks.size === 0 && !this.hasRequests;
+  }
+
+  get isWindowFull(): boolean {
+    return this.#windowIds.size >= MAX_ACK_REQUESTS;
+  }
+
+  clearWindow(): void {
+    this.#windowIds.clear();
   }
 
   recordAck(group: string, sequence: number, eventId = 0, historyId?: string): void {
@@ -87,6 +97,7 @@ export class AckTable {
     this.#unsentAcks = new Map(this.#acks);
     for (const request of this.#requests.values()) this.recordRequest(...request);
     this.#requests.clear();
+    this.clearWindow();
     this.isFlushDue ||= this.#flushId !== undefined;
     this.#flushId = undefined;
   }
@@ -102,10 +113,11 @@ export class AckTable {
     }
     this.#unsentAcks.clear();
     for (const [group, sequence] of this.#unsentRequests) {
-      if (this.#requests.size >= MAX_ACK_REQUESTS) break;
+      if (this.isWindowFull) break;
       const id = this.#allocateId();
       this.#unsentRequests.delete(group);
       this.#requests.set(id, [group, sequence]);
+      this.#windowIds.add(id);
       connection.writeFrame(JSON.stringify({ op: "ack", id, group, sequence }));
     }
     if (this.isFlushDue && this.#flushId === undefined) {
@@ -130,13 +142,13 @@ export class AckTable {
     const request = this.#requests.get(frame.id);
     if (request === undefined) return this.#handleFlushAnswer(frame);
     this.#requests.delete(frame.id);
-    if (frame.type === "result") return true;
-    if (RETRYABLE_CODES.has(frame.code)) {
+    if (frame.type === "error" && RETRYABLE_CODES.has(frame.code)) {
       this.recordRequest(...request);
       return false;
     }
+    this.#windowIds.delete(frame.id);
     // After any other refusal, the peer has no membership and so nothing to acknowledge.
-    if (frame.code === "invalid_request") this.#recordError(frame);
+    if (frame.type === "error" && frame.code === "invalid_request") this.#recordError(frame);
     return true;
   }
 

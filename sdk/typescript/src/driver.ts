@@ -21,6 +21,8 @@ const PROBE_ID = 1;
 const HISTORY_COMMAND_ID = START_COMMAND_ID + 1;
 /** A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered. */
 const ACK_WAIT_TIMEOUT_MS = 1000;
+/** A full window of ack requests is emptied after this time, because they may all be for a silent shard. */
+const ACK_WINDOW_TIMEOUT_MS = 250;
 /** The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers. */
 const HANDOVER_TIMEOUT_MS = 60_000;
 
@@ -54,6 +56,7 @@ export class Driver {
   #closeTimer: NodeJS.Timeout | undefined;
   #handoverTimer: NodeJS.Timeout | undefined;
   #ackWaitTimer: NodeJS.Timeout | undefined;
+  #ackWindowTimer: NodeJS.Timeout | undefined;
   #isAckWaitOver = false;
   #isFlushScheduled = false;
   #isUnsubscribeDue = false;
@@ -246,6 +249,14 @@ export class Driver {
     this.#ackWaitTimer ??= setTimeout(endWait, Math.min(ACK_WAIT_TIMEOUT_MS, this.limits.timeoutMs / 2)).unref();
   }
 
+  #startAckWindowTimer(): void {
+    this.#ackWindowTimer ??= setTimeout(() => {
+      this.#ackWindowTimer = undefined;
+      this.#acks.clearWindow();
+      this.scheduleFlush();
+    }, ACK_WINDOW_TIMEOUT_MS);
+  }
+
   #flush(): void {
     this.#isFlushScheduled = false;
     if (this.#finished.signal.aborted) return;
@@ -267,6 +278,7 @@ export class Driver {
     }
     // The acks go first: the next subscription resumes after them.
     this.#acks.writeCommands(connection);
+    if (this.#acks.isWindowFull) this.#startAckWindowTimer();
     const inbox = this.#inbox;
     if (this.#isUnsubscribeDue && !inbox?.drainingGroups.size) {
       this.#isUnsubscribeDue = false;

@@ -1,6 +1,7 @@
 """Coalesces acks, and remembers them until the node confirms that they are replicated."""
 
 import logging
+from collections import OrderedDict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -38,8 +39,10 @@ class AckTable:
         self._ids = ids
         self._acks: dict[str, Ack] = {}
         self._unsent_groups: set[str] = set()
-        self._unsent_requests: dict[str, int] = {}
+        self._unsent_requests: OrderedDict[str, int] = OrderedDict()
         self._requests: dict[int, tuple[str, int]] = {}
+        # The requests that count toward `MAX_ACK_REQUESTS`. A refused one stays, which limits the rate of retries.
+        self._window_ids: set[int] = set()
         self._flush_id: int | None = None
         self._flush_count = 0
 
@@ -50,6 +53,13 @@ class AckTable:
     @property
     def is_empty(self) -> bool:
         return not self._acks and not self.has_requests
+
+    @property
+    def is_window_full(self) -> bool:
+        return len(self._window_ids) >= MAX_ACK_REQUESTS
+
+    def clear_window(self) -> None:
+        self._window_ids.clear()
 
     def record_ack(self, group: str, sequence: int, event_id: int = 0, history_id: str | None = None) -> None:
         if (ack := self._acks.get(group)) is None:
@@ -81,6 +91,7 @@ class AckTable:
     def handle_disconnect(self) -> None:
         self.history_id = None
         self._unsent_groups = set(self._acks)
+        self.clear_window()
         while self._requests:
             self.record_request(*self._requests.popitem()[1])
         self.is_flush_due |= self._flush_id is not None
@@ -97,8 +108,9 @@ class AckTable:
             # The ack of `long_absence` is never repeated, because it could confirm a later notice.
             if ack.sequence == ack.event_id == 0:
                 del self._acks[group]
-        while self._unsent_requests and len(self._requests) < MAX_ACK_REQUESTS:
-            group, sequence = self._requests[request_id := next(self._ids)] = self._unsent_requests.popitem()
+        while self._unsent_requests and not self.is_window_full:
+            group, sequence = self._requests[request_id := next(self._ids)] = self._unsent_requests.popitem(last=False)
+            self._window_ids.add(request_id)
             connection.write_frame(
                 encode_command({"op": "ack", "id": request_id, "group": group, "sequence": sequence})
             )
@@ -133,6 +145,7 @@ class AckTable:
         if error is not None and error.code in RETRYABLE_CODES:
             self.record_request(group, sequence)
             return False
+        self._window_ids.discard(command_id)
         # After any other refusal, the peer has no membership and so nothing to acknowledge.
         if error is not None and error.code == "invalid_request":
             self._record_error(error)

@@ -26,6 +26,8 @@ PROBE_ID = 1
 HISTORY_COMMAND_ID = START_COMMAND_ID + 1
 # A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
 ACK_WAIT_TIMEOUT = 1.0
+# A full window of ack requests is emptied after this time, because they may all be for a silent shard.
+ACK_WINDOW_TIMEOUT = 0.25
 # The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
 HANDOVER_TIMEOUT = 60.0
 
@@ -58,6 +60,7 @@ class Driver:
         self._is_unsubscribe_due = False
         self._ack_wait_timer: asyncio.TimerHandle | None = None
         self._is_ack_wait_over = False
+        self._ack_window_timer: asyncio.TimerHandle | None = None
         self._handover_timer: asyncio.TimerHandle | None = None
         # Why new operations are refused: the client is closing, or has failed permanently.
         self._refusal: RefusedError | None = None
@@ -323,6 +326,11 @@ class Driver:
         self._is_ack_scheduled = False
         self.schedule_flush()
 
+    def _handle_ack_window_timer(self) -> None:
+        self._ack_window_timer = None
+        self._acks.clear_window()
+        self.schedule_flush()
+
     def _handle_probe_timer(self, connection: Connection | None) -> None:
         self._is_probe_due |= connection is self._connection
         self.schedule_flush()
@@ -354,6 +362,8 @@ class Driver:
             return
         # The acks go first: the next subscription resumes after them.
         self._acks.write_commands(connection)
+        if self._acks.is_window_full and self._ack_window_timer is None:
+            self._ack_window_timer = self.loop.call_later(ACK_WINDOW_TIMEOUT, self._handle_ack_window_timer)
         inbox = self._inbox
         if self._is_unsubscribe_due and not (inbox and inbox.draining_groups):
             self._is_unsubscribe_due = False
