@@ -112,6 +112,19 @@ def test_ack_message_continues_after_an_earlier_handler_has_marked_a_replaced_me
     assert environment.get_cursor() == 4
 
 
+def test_handlers_acknowledge_after_their_client_has_subscribed_again_with_a_cursor(environment):
+    client = environment.connect_member()
+    send_messages(client, environment.group, 4)
+    client.call("subscribe")
+    assert receive_sequences(client, 4) == [1, 2, 3, 4]
+    for _ in range(2):
+        client.call("unsubscribe")
+        client.call("subscribe", cursors={environment.group: 4})
+    ack_messages(client, 4, 2, 1)
+    client.call("close")
+    assert environment.get_cursor() == 2
+
+
 def test_ack_durably_lets_a_shared_group_move(environment):
     first, second = environment.connect_client(), environment.connect_client()
     groups = [environment.group, f"{environment.group}-other"]

@@ -120,8 +120,8 @@ def test_ack_of_a_lost_history_covers_no_later_event(environment, is_shared):
 
 
 def test_cursor_of_an_idle_group_gives_a_gap_after_a_restore_and_none_after_a_restart(environment):
-    client = start_reader(environment, False)
-    client.call("unsubscribe")
+    start_reader(environment, False).call("close")
+    client = environment.connect_client()
     client.call("subscribe", cursors={environment.group: 5})
     restart_nodes([*environment.cluster.nodes, environment.node])
     client.call("show", group=environment.group)
@@ -131,7 +131,7 @@ def test_cursor_of_an_idle_group_gives_a_gap_after_a_restore_and_none_after_a_re
     events = receive_events(client, 6)
     assert describe_sequences(events) == [*["lost"] * 4, 6]
     for index in range(len(events)):
-        client.call("ack_message", index=6 + index)
+        client.call("ack_message", index=index)
     wait_until(lambda: environment.get_cursor() == 6, "the acks")
 
 

@@ -46,6 +46,8 @@ pub(crate) struct Inbox {
     discarded_groups: FxHashSet<GroupName>,
     /// The progress of the previous subscription, which acks apply to until this one has started.
     previous_groups: FxHashMap<GroupName, GroupProgress>,
+    /// The progress of earlier subscriptions' running handlers, until this unshared one delivers in their group.
+    earlier_groups: FxHashMap<GroupName, GroupProgress>,
     /// Lets the node tell this client's own dead connection from another subscriber. All of a client's
     /// subscriptions have the same one, so that a shared one gets the groups of the previous one.
     subscriber_id: u64,
@@ -67,11 +69,22 @@ enum Phase {
 }
 
 impl Inbox {
-    pub fn new(id: u64, options: SubscribeOptions, is_shared: bool, window_bytes: u64, previous: Option<Self>) -> Self {
+    pub fn new(
+        id: u64,
+        options: SubscribeOptions,
+        is_shared: bool,
+        window_bytes: u64,
+        mut previous: Option<Self>,
+    ) -> Self {
         let create_progress = |(group, cursor)| (group, GroupProgress::with_cursor(cursor));
         let mut groups: FxHashMap<_, _> = options.cursors.into_iter().map(create_progress).collect();
         let start_id = previous.as_ref().and_then(|inbox| inbox.start_id);
         let previous_id = previous.as_ref().map(|inbox| inbox.subscriber_id);
+        let mut earlier_groups = previous
+            .as_mut()
+            .filter(|_| !is_shared)
+            .map(|inbox| std::mem::take(&mut inbox.earlier_groups))
+            .unwrap_or_default();
         let (draining_groups, mut previous_groups) = previous
             .map(|inbox| {
                 (
@@ -90,6 +103,7 @@ impl Inbox {
             progress.is_inherited = true;
             groups.insert(group, progress);
         }
+        earlier_groups.extend(previous_groups.extract_if(|_, progress| !is_shared && progress.has_handlers()));
         Self {
             id,
             phase: Phase::Unsent,
@@ -105,6 +119,7 @@ impl Inbox {
             can_resubscribe: false,
             discarded_groups: FxHashSet::default(),
             previous_groups,
+            earlier_groups,
             subscriber_id: previous_id.unwrap_or_else(rand::random),
             events: VecDeque::new(),
             history_id: None,
@@ -122,7 +137,16 @@ impl Inbox {
     /// Returns the progress that an ack of `group` applies to.
     pub fn get_progress(&mut self, group: &GroupName) -> Option<&mut GroupProgress> {
         let progress = self.groups.get_mut(group).filter(|progress| self.has_started || progress.is_inherited);
-        progress.or_else(|| self.previous_groups.get_mut(group))
+        progress.or_else(|| self.previous_groups.get_mut(group)).or_else(|| self.earlier_groups.get_mut(group))
+    }
+
+    /// Returns the progress that the ack of a message of `group` applies to.
+    pub fn get_message_progress(&mut self, group: &GroupName) -> Option<&mut GroupProgress> {
+        if self.earlier_groups.contains_key(group) {
+            self.earlier_groups.get_mut(group)
+        } else {
+            self.get_progress(group)
+        }
     }
 
     /// Like [`Self::get_progress`], but a subscription that has started may have only unread events of `group`.
@@ -162,7 +186,7 @@ impl Inbox {
     }
 
     pub fn apply_fork_point(&mut self, fork_point: &HistoryPosition, acks: &AckTable) {
-        for groups in [&mut self.groups, &mut self.previous_groups] {
+        for groups in [&mut self.groups, &mut self.previous_groups, &mut self.earlier_groups] {
             if let Some(progress) = groups.get_mut(&fork_point.group) {
                 progress.apply_fork_point(fork_point, acks.history_id.clone());
             }
@@ -345,6 +369,7 @@ impl Inbox {
                 && self.groups.get(&group).is_none_or(|progress| progress.event_id <= event_id)
             {
                 self.groups.remove(&group);
+                self.earlier_groups.remove(&group);
                 acks.remove_group(&group);
             }
         }
@@ -361,7 +386,7 @@ impl Inbox {
     /// Has the positions of earlier histories checked. The node answers each with a fork point, before its group's events.
     fn write_positions(&mut self, acks: &AckTable, frames: &mut VecDeque<Vec<u8>>) {
         self.history_id.clone_from(&acks.history_id);
-        let positions = self.groups.iter_mut().flat_map(|(group, progress)| {
+        let positions = self.groups.iter_mut().chain(&mut self.earlier_groups).flat_map(|(group, progress)| {
             let (sequence, is_cursor) =
                 (progress.get_read_sequence(), progress.get_read_sequence() > progress.verified_sequence);
             if is_cursor && progress.history_id.is_none() {
@@ -432,6 +457,9 @@ impl Inbox {
     /// Returns false for an event that the application has received already, and removes such sequences from a gap.
     fn record_event(&mut self, event: &mut Event) -> bool {
         let Some(group) = event.group() else { return true };
+        if !self.earlier_groups.is_empty() && matches!(*event, Event::Message { .. } | Event::Gap { .. }) {
+            self.earlier_groups.remove(group);
+        }
         let progress = match self.groups.get_mut(group) {
             Some(progress) => progress,
             None => self.groups.entry(group.clone()).or_default(),

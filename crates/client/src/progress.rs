@@ -35,8 +35,12 @@ impl GroupProgress {
         Self { cursor: Some(cursor), ..Self::default() }
     }
 
+    pub fn has_handlers(&self) -> bool {
+        self.processed_sequence < self.verified_sequence
+    }
+
     pub fn is_processed(&self) -> bool {
-        self.processed_sequence >= self.verified_sequence && !self.has_unprocessed_event
+        !self.has_handlers() && !self.has_unprocessed_event
     }
 
     /// Exceeds `verified_sequence` only for a cursor that the application gave.

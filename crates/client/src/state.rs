@@ -133,7 +133,7 @@ impl State {
     /// Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it.
     fn mark_delivered(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) -> bool {
         let Some(inbox) = &mut self.inbox else { return false };
-        let Some(progress) = inbox.get_progress(group).filter(|progress| {
+        let Some(progress) = inbox.get_message_progress(group).filter(|progress| {
             (1..=progress.verified_sequence.max(progress.get_undone_sequence())).contains(&last_sequence)
         }) else {
             return false;
@@ -188,7 +188,9 @@ impl State {
 
     pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
         let progress =
-            self.inbox.as_mut().filter(|_| (sequence, event_id) != (0, 0)).and_then(|inbox| inbox.get_progress(group));
+            self.inbox.as_mut().filter(|_| (sequence, event_id) != (0, 0)).and_then(|inbox| {
+                if sequence > 0 { inbox.get_message_progress(group) } else { inbox.get_progress(group) }
+            });
         self.acks.record_ack(group, sequence, event_id, progress.and_then(|progress| progress.history_id.as_ref()));
         if self.ack_deadline.is_none() {
             self.schedule_acks(compute_aligned_deadline(self.options.ack_delay));

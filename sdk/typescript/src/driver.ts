@@ -186,7 +186,7 @@ export class Driver {
   /** Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it. */
   #markDelivered(group: string, firstSequence: number, lastSequence: number): boolean {
     const inbox = this.#inbox;
-    const progress = inbox?.ackedGroups.get(group);
+    const progress = inbox?.earlierGroups.get(group) ?? inbox?.ackedGroups.get(group);
     if (!inbox || !progress || lastSequence <= 0) return false;
     if (lastSequence > Math.max(progress.verifiedSequence, progress.undoneSequence)) return false;
     // The message of a handler that has run through a restore may be undone.
@@ -398,6 +398,7 @@ export class Driver {
 
   #applyForkPoint(forkPoint: ForkPoint): void {
     this.#acks.applyForkPoint(forkPoint);
+    this.#inbox?.earlierGroups.get(forkPoint.group)?.applyForkPoint(forkPoint, this.#acks.historyId);
     const progress = this.#inbox?.ackedGroups.get(forkPoint.group);
     if (!this.#inbox || !progress) return;
     progress.applyForkPoint(forkPoint, this.#acks.historyId);

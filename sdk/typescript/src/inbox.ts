@@ -26,6 +26,8 @@ export class Inbox {
   readonly drainingGroups = new Set<string>();
   /** The progress that acks apply to. It is that of the previous subscription until this one has started. */
   ackedGroups: ReadonlyMap<string, GroupProgress>;
+  /** The progress of earlier subscriptions' running handlers, until this unshared one delivers in their group. */
+  readonly earlierGroups = new Map<string, GroupProgress>();
   /** The groups whose buffered events are still to be dropped, in one pass for many releases. */
   readonly #discardedGroups = new Set<string | undefined>();
   readonly #acksMembershipEvents: boolean;
@@ -64,6 +66,9 @@ export class Inbox {
     this.#fields = { ...fields, subscriber_id: previous ? previous.#fields.subscriber_id : randomInt(2 ** 48 - 1) };
     this.#startId = previous ? previous.#startId : undefined;
     this.#acks = acks;
+    for (const groups of previous && !this.#fields.shared ? [previous.ackedGroups, previous.earlierGroups] : []) {
+      for (const [group, progress] of groups) if (progress.hasHandlers) this.earlierGroups.set(group, progress);
+    }
     for (const group of previous && this.#fields.shared ? previous.drainingGroups : []) {
       const progress = this.ackedGroups.get(group) ?? new GroupProgress();
       progress.isInherited = true;
@@ -248,7 +253,7 @@ export class Inbox {
       if (!this.#acks.isEarlierHistory(history_id)) return;
       connection.writeFrame(JSON.stringify({ op: "position", history_id, ...fields }));
     };
-    for (const [group, progress] of this.groups) {
+    for (const [group, progress] of [...this.groups, ...this.earlierGroups]) {
       const { readSequence, verifiedSequence, eventId, undoneSequence, undoneHistoryId } = progress;
       const isCursor = readSequence > verifiedSequence;
       if (isCursor) progress.historyId ??= this.#historyId;
@@ -296,6 +301,7 @@ export class Inbox {
   #removeGroup({ group, event_id }: LeftConfirmed): void {
     if ((this.groups.get(group)?.eventId ?? 0) > event_id) return;
     this.groups.delete(group);
+    this.earlierGroups.delete(group);
     this.#acks.removeGroup(group);
   }
 
@@ -315,6 +321,7 @@ export class Inbox {
       if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return undefined;
       const firstSequence = progress.verifiedSequence + 1;
       const isPartlyRead = this.#fields.shared && event.type === "gap" && event.firstSequence < firstSequence;
+      this.earlierGroups.delete(event.group);
       progress.recordDelivery(event.type === "gap" ? event.firstSequence : lastSequence, lastSequence);
       if (event.type === "gap" && event.reason === "acknowledged") {
         progress.markProcessed(event.firstSequence, lastSequence);

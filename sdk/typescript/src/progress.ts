@@ -28,8 +28,12 @@ export class GroupProgress {
   /** @param cursor The last message or gap that the application has read, or the cursor that it gave. */
   constructor(public cursor?: number) {}
 
+  get hasHandlers(): boolean {
+    return this.processedSequence < this.verifiedSequence;
+  }
+
   get isProcessed(): boolean {
-    return this.processedSequence >= this.verifiedSequence && !this.hasUnprocessedEvent;
+    return !this.hasHandlers && !this.hasUnprocessedEvent;
   }
 
   /** Exceeds `verifiedSequence` only for a cursor that the application gave. */

@@ -217,7 +217,9 @@ class Driver:
 
     def _mark_delivered(self, group: str, first_sequence: int, last_sequence: int) -> bool:
         """Marks a range as processed. Returns False, without an effect, if the subscription has not delivered it."""
-        if (inbox := self._inbox) is None or (progress := inbox.acked_groups.get(group)) is None:
+        if (inbox := self._inbox) is None:
+            return False
+        if (progress := inbox.earlier_groups.get(group) or inbox.acked_groups.get(group)) is None:
             return False
         if not 0 < last_sequence <= progress.verified_sequence:
             if not 0 < last_sequence <= progress.undone_sequence:
@@ -465,9 +467,12 @@ class Driver:
 
     def _apply_fork_point(self, fork_point: ForkPoint) -> None:
         self._acks.apply_fork_point(fork_point)
-        if (inbox := self._inbox) is not None and (progress := inbox.acked_groups.get(fork_point.group)) is not None:
-            progress.apply_fork_point(fork_point, self._acks.history_id)
-            self._advance_handover(inbox, fork_point.group, progress)
+        if (inbox := self._inbox) is None:
+            return
+        for groups in (inbox.earlier_groups, inbox.acked_groups):
+            if (progress := groups.get(fork_point.group)) is not None:
+                progress.apply_fork_point(fork_point, self._acks.history_id)
+                self._advance_handover(inbox, fork_point.group, progress)
 
     def _handle_history_answer(self, text: bytes, error: ErrorFrame | None) -> None:
         if error is None:

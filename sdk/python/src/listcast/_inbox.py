@@ -76,6 +76,11 @@ class Inbox:
         self._history_id: str | None = None
         self._consumed_bytes = 0
         self._changed = asyncio.Event()
+        # The progress of earlier subscriptions' running handlers, until this unshared one delivers in their group.
+        self.earlier_groups: dict[str, GroupProgress] = {}
+        if previous and not self._is_shared:
+            earlier_items = itertools.chain(previous.acked_groups.items(), previous.earlier_groups.items())
+            self.earlier_groups = {group: progress for group, progress in earlier_items if progress.has_handlers}
         for group in previous.draining_groups if previous and self._is_shared else ():
             self.groups[group] = self.acked_groups.get(group, GroupProgress())
             self.groups[group].is_inherited = True
@@ -218,6 +223,7 @@ class Inbox:
                 return None
             if self._is_shared and isinstance(event, Gap) and first_sequence <= progress.verified_sequence:
                 event = replace(event, first_sequence=progress.verified_sequence + 1)
+            self.earlier_groups.pop(event.group, None)
             progress.record_delivery(first_sequence, last_sequence)
             if isinstance(event, Gap) and event.reason == "acknowledged":
                 progress.mark_processed(first_sequence, last_sequence)
@@ -225,6 +231,7 @@ class Inbox:
         if isinstance(event, LeftConfirmed):
             if progress.event_id <= event.event_id:
                 del self.groups[event.group]
+                self.earlier_groups.pop(event.group, None)
                 self._acks.remove_group(event.group)
             return None
         if event.event_id <= progress.event_id:
@@ -254,7 +261,7 @@ class Inbox:
     def _write_positions(self, connection: Connection) -> None:
         """Has the positions of earlier histories checked. A fork point answers each, before its group's events."""
         self._history_id = self._acks.history_id
-        for group, progress in self.groups.items():
+        for group, progress in itertools.chain(self.groups.items(), self.earlier_groups.items()):
             if is_cursor := progress.read_sequence > progress.verified_sequence:
                 progress.history_id = progress.history_id or self._history_id
             positions = [(progress.read_sequence, progress.event_id, progress.history_id, is_cursor)]

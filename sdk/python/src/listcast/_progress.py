@@ -33,8 +33,12 @@ class GroupProgress:
     _ranges: list[tuple[int, int]] | None = None
 
     @property
+    def has_handlers(self) -> bool:
+        return self.processed_sequence < self.verified_sequence
+
+    @property
     def is_processed(self) -> bool:
-        return self.processed_sequence >= self.verified_sequence and not self.has_unprocessed_event
+        return not self.has_handlers and not self.has_unprocessed_event
 
     @property
     def read_sequence(self) -> int:
