@@ -106,6 +106,7 @@ impl Inbox {
         max_event_count: usize,
     ) {
         self.table.entries[key].record_resumption(context.now);
+        self.check_join(context.now, key);
         let was_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full);
         let (old_position, was_ignored) = (self.table.entries[key].delivered, self.is_ignored(key));
         let has_event = self.write_events(context, outbox, sink, key, max_event_count)

@@ -46,6 +46,47 @@ impl Inbox {
     /// Must follow each change of the directory. In a new generation, every membership waits for its fork point.
     /// Returns the version of that point.
     pub fn follow_history(&mut self, context: &Context) -> Option<DirectoryVersion> {
+        let version = self.follow_generation(context);
+        let loss_version = context.directory.restored_version();
+        if std::mem::replace(&mut self.history.record.loss_version, loss_version) < loss_version {
+            self.history.has_record_changed = true;
+            self.start_join_checks();
+        }
+        version
+    }
+
+    /// A loss can be accepted within one generation, and a shard tells nothing to a peer whose join it has lost.
+    fn start_join_checks(&mut self) {
+        let mut positions = FxHashMap::default();
+        for (group, sequence) in self.history.list_samples() {
+            positions.insert(self.table.find_or_insert_key(&group), Position::from_sequence(sequence));
+        }
+        for key in Vec::from_iter(self.table.entries.iter().map(|(key, _)| key)) {
+            let membership = &mut self.table.entries[key];
+            let position =
+                if membership.has_status() { membership.find_start_position() } else { positions.remove(&key) };
+            if position.is_some() && !membership.is_unchecked() {
+                membership
+                    .update_rare_fields(|fields| (fields.position_before_loss, fields.is_outdated) = (position, true));
+                self.fetches.cancel_fetch(key);
+                self.mark_changed(key);
+            }
+        }
+    }
+
+    /// Ends a check of [`Self::start_join_checks`] once its fetch is answered.
+    pub(super) fn check_join(&mut self, now: Time, key: Key) {
+        if self.table.entries[key].finish_join_check() == Some(false) {
+            self.report_undone_join(now);
+        }
+    }
+
+    fn report_undone_join(&mut self, now: Time) {
+        (self.history.record.owes_notice, self.history.has_record_changed) = (true, true);
+        self.absence.raise_notice(now);
+    }
+
+    fn follow_generation(&mut self, context: &Context) -> Option<DirectoryVersion> {
         if !self.history.is_changed_in(context.directory) {
             return None;
         }
@@ -213,10 +254,13 @@ impl Inbox {
         mut fork_point: Position,
         status: &GroupStatus,
     ) {
-        let last_sequence = status.last_sequence.max(fork_point.sequence);
+        let (last_sequence, exact_point) = (status.last_sequence.max(fork_point.sequence), fork_point);
         if self.history.may_have_lost(0) && may_fork_within_gap(fork_point, status) {
             fork_point.sequence = fork_point.sequence.min(status.acknowledged.sequence);
         }
+        // No interval reaches past the fork that a gap or a `left` could belong to.
+        let mut leaves = status.intervals.iter().map(|interval| interval.get_leave_position());
+        let is_undone = leaves.all(|leave| leave.is_some_and(|leave| leave.event_id <= fork_point.event_id));
         let membership = &mut self.table.entries[key];
         let fields = membership.get_rare_fields();
         if fields.unchecked_version.is_some() {
@@ -232,17 +276,21 @@ impl Inbox {
                 self.acks.lower_target(key, membership.acknowledged);
                 self.history.mark_undone();
             }
-            // No interval reaches past the fork that a gap or a `left` could belong to.
-            let mut leaves = status.intervals.iter().map(|interval| interval.get_leave_position());
-            let is_undone = leaves.all(|leave| leave.is_some_and(|leave| leave.event_id <= fork_point.event_id));
             if was_member && is_undone && self.history.may_have_lost(0) {
-                (self.history.record.owes_notice, self.history.has_record_changed) = (true, true);
-                self.absence.raise_notice(context.now);
+                self.report_undone_join(context.now);
             }
             if self.forks.unchecked_count == 0 {
                 self.history.mark_checked();
             }
-        } else if fields.named_version.is_some() {
+        } else if let Some(version) = fields.named_version {
+            // A restored peer has no record of its own. A reused range shows that this loss has been reported.
+            if is_undone
+                && membership.get_reused_range().is_none()
+                && !self.absence.is_due()
+                && self.named.has_event_after(key, version, exact_point)
+            {
+                self.report_undone_join(context.now);
+            }
             self.resolve_named_claims(key, fork_point, status.acknowledged.sequence, last_sequence);
         } else if let Some((sequence, worker)) = fields.claim {
             let after = fork_point.sequence.max(membership.get_delivered_sequence()).max(status.acknowledged.sequence);

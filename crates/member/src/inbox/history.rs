@@ -30,6 +30,8 @@ pub struct DeliveryRecord {
     pub(super) owes_notice: bool,
     /// The last generations that the peer has followed since that history, if it has checked them and found no loss.
     followed_ids: Vec<u64>,
+    /// The version of the last accepted loss for which the memberships have been marked.
+    pub(super) loss_version: DirectoryVersion,
 }
 
 #[derive(Default)]

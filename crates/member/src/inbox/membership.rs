@@ -44,6 +44,8 @@ pub(super) struct RareFields {
     pub unchecked_version: Option<DirectoryVersion>,
     /// Whether the previous process had this membership, until that check.
     pub was_member: bool,
+    /// A position within a membership whose join an accepted loss may have undone, until the next answer shows that.
+    pub position_before_loss: Option<Position>,
     /// The version whose fork point a position with a named history waits for.
     pub named_version: Option<DirectoryVersion>,
     /// The highest position of the application that waits for its fork point, and the shared subscriber that gave it.
@@ -146,6 +148,16 @@ impl Membership {
         self.intervals.last().is_some_and(Interval::is_open)
     }
 
+    /// Returns the position of the current membership's join, or of its first message if that was inferred.
+    pub fn find_start_position(&self) -> Option<Position> {
+        let interval = self.intervals.last().filter(|interval| interval.is_open())?;
+        Some(if self.status_index > 0 {
+            interval.get_join_position()
+        } else {
+            Position::from_sequence(interval.first_sequence)
+        })
+    }
+
     pub fn has_intervals(&self) -> bool {
         !self.intervals.is_empty()
     }
@@ -158,6 +170,13 @@ impl Membership {
     /// Returns whether deliveries and acks beyond `head` wait for the answer to a fetch.
     pub fn is_outdated(&self) -> bool {
         self.get_rare_fields().is_outdated || self.awaits_fork_point()
+    }
+
+    /// Takes `position_before_loss` once a later status is known. Returns whether an interval still includes it.
+    pub fn finish_join_check(&mut self) -> Option<bool> {
+        let position = self.rare_fields.as_ref().filter(|fields| !fields.is_outdated)?.position_before_loss?;
+        self.update_rare_fields(|fields| fields.position_before_loss = None);
+        Some(self.intervals.iter().any(|interval| interval.get_leave_position().is_none_or(|leave| leave > position)))
     }
 
     pub fn is_unchecked(&self) -> bool {

@@ -40,6 +40,15 @@ impl NamedPositions {
         claim.map(|claim| claim.fork_version)
     }
 
+    /// Returns whether a client has received an event after the `fork_point` of `version`.
+    pub fn has_event_after(&self, key: Key, version: DirectoryVersion, fork_point: Position) -> bool {
+        self.claims.get(&key).into_iter().flatten().any(|claim| {
+            claim.fork_version == version
+                && claim.kind == PositionKind::Read
+                && (claim.position.sequence > fork_point.sequence || claim.position.event_id > fork_point.event_id)
+        })
+    }
+
     pub fn has_output(&self) -> bool {
         self.is_history_changed || !self.fork_points.is_empty()
     }

@@ -358,3 +358,38 @@ fn cursor_with_a_history_gives_a_gap_only_for_existing_messages() {
         }
     }
 }
+
+#[test]
+fn loss_within_one_generation_gives_long_absence_only_for_an_undone_join() {
+    let closed_interval = crate::harness::create_closed_interval((1, JOIN_INDEX), (2, FORK_INDEX));
+    for intervals in [&[][..], &[Interval::open(1, JOIN_INDEX)], &[closed_interval]] {
+        for should_restart in [false, true] {
+            let mut harness = create_reader(2);
+            harness.set_status(0, 2, intervals);
+            accept_loss(&mut harness);
+            if should_restart {
+                restart_process(&mut harness, true);
+            }
+            harness.publish_directory();
+            harness.read_events();
+            assert_eq!(harness.member.is_absence_notice_due(), intervals.is_empty());
+        }
+    }
+}
+
+#[test]
+fn named_position_of_an_undone_join_gives_long_absence_on_a_restored_peer() {
+    for (sequence, event_id, is_undone) in [(2, JOIN_INDEX, false), (3, 0, true), (0, FORK_INDEX + 1, true)] {
+        let mut harness = create_reader(0);
+        let history_id = harness.member.get_history_id().unwrap();
+        restart_shard(&mut harness, 2, 2);
+        harness.set_status(0, 2, &[]);
+        restart_process(&mut harness, false);
+        let position = listcast_group::HistoryPosition { group: get_group(0), sequence, event_id, history_id };
+        harness.call_member(|member, context, _| {
+            member.claim_named_position(context, WORKER, position, PositionKind::Read).unwrap()
+        });
+        harness.read_events();
+        assert_eq!(harness.member.is_absence_notice_due(), is_undone);
+    }
+}
