@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// Further queries are refused as `overloaded`.
 const MAX_QUERY_COUNT: usize = 4096;
-/// The shards that one list asks at a time, and the waits for receipts of one group that ask at a time.
+/// The shards that one list asks at a time, and the requests for receipts of one group that ask at a time.
 const MAX_CALL_COUNT: usize = 64;
 /// The time between the two rounds of a list by rate, the first of which makes each shard take a sample.
 const RATE_DURATION: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ struct Round {
     result: Option<Result<Response, OperationError>>,
 }
 
-/// The waits for receipts of one group take turns, because its later calls queue behind theirs.
+/// The requests for receipts of one group take turns, because its later calls queue behind theirs.
 #[derive(Default)]
 struct Turns {
     active_tokens: Vec<u64>,
@@ -175,7 +175,9 @@ impl Queries {
 
     /// Returns whether the due round of `token` may start. A wait that ends without a turn gets its last result.
     fn acquire_turn(&mut self, now: Time, token: u64) -> bool {
-        let needs_turn = |query: &&Query| query.start_time < query.get_wait_end() && now < query.get_deadline();
+        let needs_turn = |query: &&Query| {
+            matches!(query.request.operation, Operation::GetReceipts { .. }) && now < query.get_deadline()
+        };
         let Some(query) = self.queries.get(&token).filter(needs_turn) else {
             self.end_turn(token);
             return true;

@@ -115,10 +115,18 @@ fn two_processes_with_one_incarnation_issue_different_sessions() {
 
 #[test]
 fn waits_for_receipts_take_turns_so_that_a_send_does_not_queue_behind_all() {
+    assert_receipts_take_turns(Duration::from_secs(60));
+}
+
+#[test]
+fn requests_for_receipts_without_a_wait_take_turns_too() {
+    assert_receipts_take_turns(Duration::ZERO);
+}
+
+fn assert_receipts_take_turns(wait: Duration) {
     let mut harness = Harness::new();
     for token in 1..=1000 {
-        let operation =
-            Operation::GetReceipts { sequence: token, after: None, limit: 1, wait: Duration::from_secs(60) };
+        let operation = Operation::GetReceipts { sequence: token, after: None, limit: 1, wait };
         let request = Request::new(get_group(0), operation);
         harness.call_member(|member, context| member.submit_request(context, token, request));
     }
