@@ -106,6 +106,13 @@ pub enum Change {
         /// The version up to which every shard has removed them.
         version: DirectoryVersion,
     },
+    /// Must directly precede `Remove`. Keeps the peer known for two hours. See [`Directory::is_peer_known`].
+    RememberPeer {
+        /// The peer.
+        index: PeerIndex,
+    },
+    /// Says that [`Directory::REMOVAL_AGE_STEP`] has passed, and forgets the removed peers that are old enough.
+    AgeRemovedPeers,
 }
 
 /// The changes that lead from one directory version to the next.
@@ -211,7 +218,9 @@ impl DirectoryUpdate {
                 | Change::TrustLogs { .. }
                 | Change::StopStorage { .. }
                 | Change::SetRetention { .. }
-                | Change::ForgetDecommissions { .. } => {}
+                | Change::ForgetDecommissions { .. }
+                | Change::RememberPeer { .. }
+                | Change::AgeRemovedPeers => {}
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use crate::lineage::Lineage;
 use crate::peer_table::{MAX_VERSION, PeerTable};
+use crate::removed_peers::{RemovedPeer, RemovedPeers};
 use crate::shard_table::ShardTable;
 use crate::storage_hosts::StorageHosts;
 use crate::{
@@ -37,6 +38,7 @@ pub(crate) struct Contents {
     pub(crate) lineage: Arc<Lineage>,
     pub(crate) storage_hosts: StorageHosts,
     pub(crate) peers: PeerTable,
+    pub(crate) removed_peers: RemovedPeers,
     pub(crate) shards: ShardTable,
 }
 
@@ -59,6 +61,7 @@ impl Directory {
             lineage: Arc::default(),
             storage_hosts: StorageHosts::default(),
             peers: PeerTable::default(),
+            removed_peers: RemovedPeers::default(),
             shards: ShardTable::new(settings.initial_shard_count),
             settings,
         };
@@ -229,7 +232,8 @@ impl Directory {
         self.contents.peers.find_index(peer_id)
     }
 
-    /// Returns a version since which the peer of the current process `endpoint` has been listed without interruption.
+    /// Returns a version since which the peer of the current process `endpoint` has been [known](Self::is_peer_known)
+    /// without interruption.
     pub fn find_listed_version(&self, endpoint: Endpoint) -> Option<DirectoryVersion> {
         self.get_peer(endpoint.index).filter(|record| record.incarnation == endpoint.incarnation)?;
         // The history that a restore has undone may have removed the peer.
@@ -345,7 +349,9 @@ impl Directory {
 
     /// Returns the heap bytes of the peer and shard tables, including those shared with clones.
     pub fn get_heap_bytes(&self) -> usize {
-        self.contents.peers.get_heap_bytes() + self.contents.shards.get_heap_bytes()
+        self.contents.peers.get_heap_bytes()
+            + self.contents.removed_peers.get_heap_bytes()
+            + self.contents.shards.get_heap_bytes()
     }
 
     /// Returns whether both directories are the same allocation.
@@ -361,10 +367,20 @@ impl Contents {
                 let (site, incarnation, state) = (self.intern_site(site_name), self.version, PeerState::Up);
                 let record = PeerRecord { peer_id, incarnation, address, site, host, exchange_key, is_storage, state };
                 self.peers.insert_record(index, &record);
+                if let Some(removed) = self.removed_peers.take_peer(&peer_id) {
+                    self.peers.set_first_incarnation(index, removed.first_incarnation);
+                }
                 self.storage_hosts.add_peer(&self.peers, &self.settings, index);
             }
             Change::Restart { index, exchange_key } => self.peers.restart_peer(index, self.version, exchange_key),
             Change::SetState { index, state } => self.peers.set_state(index, state),
+            Change::RememberPeer { index } => {
+                if let Some(PeerRecord { peer_id, .. }) = self.peers.get_record(index) {
+                    let first_incarnation = self.peers.get_first_incarnation(index);
+                    self.removed_peers.insert_peer(RemovedPeer { peer_id, first_incarnation, age_step_count: 0 });
+                }
+            }
+            Change::AgeRemovedPeers => self.removed_peers.advance_ages(),
             Change::Remove { index } => self.peers.remove_record(index),
             Change::Revoke { peer_id } => {
                 self.remove_peer(&peer_id);
@@ -406,6 +422,7 @@ impl Contents {
     }
 
     fn remove_peer(&mut self, peer_id: &PeerId) {
+        self.removed_peers.take_peer(peer_id);
         if let Some(index) = self.peers.find_index(peer_id) {
             self.peers.remove_record(index);
         }

@@ -19,6 +19,7 @@ mod lineage;
 mod loss;
 mod peer_table;
 mod record;
+mod removed_peers;
 mod retention_history;
 mod settings;
 mod shard_id;

@@ -150,6 +150,10 @@ impl PeerTable {
         }
     }
 
+    pub(crate) fn set_first_incarnation(&mut self, index: PeerIndex, incarnation: DirectoryVersion) {
+        self.first_incarnations.set(index.0 as usize, incarnation);
+    }
+
     pub(crate) fn iter_live_locations(
         &self,
         Range { start, end }: Range<u32>,

@@ -3,6 +3,7 @@
 use crate::directory::Contents;
 use crate::lineage::Lineage;
 use crate::peer_table::{MAX_VERSION, PeerTable, Row};
+use crate::removed_peers::{RemovedPeer, RemovedPeers};
 use crate::shard_table::ShardTable;
 use crate::storage_hosts::StorageHosts;
 use crate::{ClusterSettings, Directory, Location, ShardId};
@@ -16,6 +17,7 @@ use std::sync::Arc;
 const FORMAT_VERSION: u8 = 3;
 const PEER_INDEXES_PER_CHUNK: u32 = 512;
 const SHARD_IDS_PER_CHUNK: u32 = 1024;
+const REMOVED_PEERS_PER_CHUNK: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 struct Chunk {
@@ -24,6 +26,7 @@ struct Chunk {
     chunk_index: u32,
     /// Present in the first chunk only.
     header: Option<Header>,
+    /// The listed peers or, in the chunks after those, the removed ones.
     peer_rows: Bytes,
     shards: Vec<(ShardId, Option<PeerIndex>)>,
 }
@@ -72,7 +75,8 @@ impl Directory {
     /// Returns the number of chunks in this version's snapshot. A small cluster has one.
     pub fn get_snapshot_chunk_count(&self) -> u32 {
         let shard_chunk_count = self.contents.shards.id_limit.div_ceil(SHARD_IDS_PER_CHUNK);
-        self.index_limit().div_ceil(PEER_INDEXES_PER_CHUNK).max(shard_chunk_count).max(1)
+        let removed_chunk_count = self.contents.removed_peers.len().div_ceil(REMOVED_PEERS_PER_CHUNK) as u32;
+        (count_listed_chunks(&self.contents) + removed_chunk_count).max(shard_chunk_count).max(1)
     }
 
     /// Encodes one chunk (about 35 kB), or returns `None` if `chunk_index` is past the last. All chunks of a snapshot
@@ -101,10 +105,23 @@ impl Directory {
             history_hash: contents.history_hash,
             chunk_index,
             header,
-            peer_rows: contents.peers.encode_rows(get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK)).into(),
+            peer_rows: encode_rows(contents, chunk_index),
             shards: contents.shards.iter_leaves(get_chunk_range(chunk_index, SHARD_IDS_PER_CHUNK)).collect(),
         }
     }
+}
+
+fn count_listed_chunks(contents: &Contents) -> u32 {
+    contents.peers.index_limit.div_ceil(PEER_INDEXES_PER_CHUNK)
+}
+
+fn encode_rows(contents: &Contents, chunk_index: u32) -> Bytes {
+    let Some(offset) = chunk_index.checked_sub(count_listed_chunks(contents)) else {
+        return contents.peers.encode_rows(get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK)).into();
+    };
+    let peers = contents.removed_peers.iter_peers().skip(offset as usize * REMOVED_PEERS_PER_CHUNK);
+    let peers = Vec::from_iter(peers.take(REMOVED_PEERS_PER_CHUNK));
+    if peers.is_empty() { Bytes::new() } else { listcast_wire::encode(&peers) }
 }
 
 fn get_chunk_range(chunk_index: u32, length: u32) -> Range<u32> {
@@ -146,7 +163,7 @@ impl SnapshotDecoder {
         if chunk.chunk_index != self.next_chunk_index {
             return Err(SnapshotError::UnexpectedChunk { expected: self.next_chunk_index, actual: chunk.chunk_index });
         }
-        let (rows, contents) = match (chunk.header, &mut self.contents) {
+        let ((rows, removed_peers), contents) = match (chunk.header, &mut self.contents) {
             (Some(header), empty @ None) => {
                 let chunk_count = header.chunk_count;
                 let contents = create_contents(header, chunk.history_hash)?;
@@ -161,6 +178,7 @@ impl SnapshotDecoder {
             _ => return Err(SnapshotError::InvalidField("header")),
         };
         contents.peers.insert_rows(&rows);
+        removed_peers.into_iter().for_each(|peer| contents.removed_peers.insert_peer(peer));
         chunk.shards.iter().for_each(|&(shard, primary)| contents.shards.insert_leaf(shard, primary));
         self.next_chunk_index += 1;
         if self.next_chunk_index < self.chunk_count {
@@ -203,18 +221,26 @@ fn create_contents(header: Header, history_hash: u64) -> Result<Contents, Snapsh
         lineage,
         storage_hosts: StorageHosts::default(),
         peers,
+        removed_peers: RemovedPeers::default(),
         shards,
     })
 }
 
-fn decode_rows(contents: &Contents, chunk_index: u32, bytes: &[u8]) -> Result<Vec<Row>, SnapshotError> {
+fn decode_rows(
+    contents: &Contents,
+    chunk_index: u32,
+    bytes: &[u8],
+) -> Result<(Vec<Row>, Vec<RemovedPeer>), SnapshotError> {
+    if chunk_index >= count_listed_chunks(contents) && !bytes.is_empty() {
+        return Ok((Vec::new(), listcast_wire::decode(bytes)?));
+    }
     let is_valid = |Location { endpoint, site, .. }| {
         endpoint.index.0 < contents.peers.index_limit
             && endpoint.incarnation <= contents.version
             && usize::from(site.0) < contents.site_names.len()
     };
     let rows = PeerTable::decode_rows(bytes, get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK), is_valid);
-    rows.ok_or(SnapshotError::InvalidField("peer record"))
+    Ok((rows.ok_or(SnapshotError::InvalidField("peer record"))?, Vec::new()))
 }
 
 /// A directory inside a larger value is the sequence of its snapshot chunks.

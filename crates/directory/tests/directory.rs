@@ -84,6 +84,22 @@ fn listed_version_outlasts_restarts_and_snapshots_but_no_removal_or_restore() {
 }
 
 #[test]
+fn removed_peers_stay_known_through_snapshots_until_they_age_or_are_decommissioned() {
+    let mut directory = create_directory(2500, 1);
+    let indexes = (0..2500).map(PeerIndex);
+    apply_changes(&mut directory, indexes.flat_map(|index| [Change::RememberPeer { index }, Change::Remove { index }]));
+    apply_changes(&mut directory, [Change::Decommission { peer_id: create_peer_id(0) }]);
+    for (step_count, number, known_count, expected_version) in [(8, 1, 2499, 1), (1, 2, 1, 7)] {
+        apply_changes(&mut directory, vec![Change::AgeRemovedPeers; step_count]);
+        directory = copy_by_snapshot(&directory);
+        assert_eq!((0..2500).filter(|&number| directory.is_peer_known(&create_peer_id(number))).count(), known_count);
+        apply_changes(&mut directory, [admit_peer(number)]);
+        let endpoint = directory.get_live_endpoint(PeerIndex(number)).unwrap();
+        assert_eq!(directory.find_listed_version(endpoint), Some(expected_version));
+    }
+}
+
+#[test]
 fn random_changes_match_a_model_and_leave_clones_unchanged() {
     let mut random = StdRng::seed_from_u64(1);
     let mut directory = create_directory(0, 1);

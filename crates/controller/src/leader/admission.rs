@@ -33,6 +33,8 @@ pub(super) struct Roster {
     removal_times: FxHashMap<PeerIndex, Time>,
     /// The same in order of time, with obsolete items.
     removal_queue: VecDeque<(Time, PeerIndex)>,
+    /// When the removed peers next age, while there are any.
+    aging_time: Option<Time>,
     /// Processes that announced their exit. A delayed `Alive` does not bring them back.
     exited_peers: FxHashSet<PeerIndex>,
     /// The peers changed by this batch. The draft does not show the change yet, so their other requests wait.
@@ -53,6 +55,7 @@ impl Roster {
             index_limit: directory.index_limit(),
             removal_times: FxHashMap::default(),
             removal_queue: VecDeque::new(),
+            aging_time: None,
             exited_peers: FxHashSet::default(),
             changed_peers: FxHashSet::default(),
             changed_indexes: Vec::new(),
@@ -283,8 +286,19 @@ impl Roster {
         }
     }
 
+    /// A new leader starts the current step again, so a peer is forgotten late but never early.
+    fn age_removed_peers(&mut self, draft: &mut Draft) {
+        if !draft.directory.has_removed_peers() {
+            self.aging_time = None;
+        } else if *self.aging_time.get_or_insert(draft.now + Directory::REMOVAL_AGE_STEP) <= draft.now {
+            self.aging_time = None;
+            draft.changes.push(Change::AgeRemovedPeers);
+        }
+    }
+
     /// Removes the peers that have been down for long, unless they have a role or count toward the replica target.
     pub fn remove_expired_peers(&mut self, draft: &mut Draft, shards: &ShardTable) {
+        self.age_removed_peers(draft);
         let mut removed_indexes = Vec::new();
         for _ in 0..MAX_BATCH_ITEM_COUNT {
             let Some((time, index)) = self.removal_queue.pop_front_if(|(time, _)| *time <= draft.now) else { return };
@@ -298,7 +312,10 @@ impl Roster {
                 || draft.directory.controllers().contains(&index)
                 || draft.directory.count_storage_hosts_without(&removed_indexes) < draft.directory.storage_host_count();
             match peer_id.filter(|_| !is_needed) {
-                Some(peer_id) => self.add_change(draft, peer_id, index, Change::Remove { index }),
+                Some(peer_id) => {
+                    draft.changes.push(Change::RememberPeer { index });
+                    self.add_change(draft, peer_id, index, Change::Remove { index });
+                }
                 None => {
                     removed_indexes.pop();
                     self.track_index(draft.now, &draft.directory, shards, index);

@@ -153,3 +153,13 @@ fn admissions_of_a_large_directory_share_ten_deltas_a_second() {
         |number| directory.get_peer(directory.find_index(&get_peer_id(number)).unwrap()).unwrap().incarnation;
     assert_eq!(std::collections::BTreeSet::from_iter((10_000..10_050).map(get_incarnation)).len(), 11);
 }
+
+#[test]
+fn a_removed_peer_stays_known_for_two_hours() {
+    let mut cluster = Cluster::start_settled(6, 6, 1);
+    cluster.kill_node(3);
+    for (minutes, is_known) in [(10 + 120, true), (20, false)] {
+        cluster.run_for(Duration::from_secs(60 * minutes));
+        assert_eq!((cluster.get_state(3), cluster.directory.is_peer_known(&get_peer_id(3))), (None, is_known));
+    }
+}

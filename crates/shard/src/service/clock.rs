@@ -172,7 +172,7 @@ impl Server<'_> {
         let (history, clock) = (&self.state.history, self.state.header.clock.saturating_sub(CALLER_LIFETIME_MILLIS));
         let range = history.callers.get_step_range(cursor);
         let idle_callers = history.iter_idle_callers(range.clone(), clock);
-        let peers: Vec<_> = idle_callers.filter(|peer| self.context.directory.find_index(peer).is_none()).collect();
+        let peers: Vec<_> = idle_callers.filter(|peer| !self.context.directory.is_peer_known(peer)).collect();
         if !peers.is_empty() {
             self.append_lazy_entry(Entry::ForgetCallers(peers));
         }

@@ -60,6 +60,38 @@ fn retry_expires_only_if_its_own_caller_was_forgotten() {
     assert_eq!(join(&mut harness, 3, second_id, true), Err(ErrorCode::SessionExpired));
 }
 
+fn remove_peer(harness: &mut Harness, number: u8) {
+    let index = harness.get_endpoint(number).index;
+    harness.announce_change(Change::RememberPeer { index });
+    harness.announce_change(Change::Remove { index });
+}
+
+#[test]
+fn idle_session_lasts_for_two_hours_after_its_peer_is_removed() {
+    for (step_count, expected) in [(8, Ok(Response::Sent { sequence: 1 })), (9, Err(ErrorCode::SessionExpired))] {
+        let mut harness = Harness::new(DAY);
+        harness.admit_peer(2);
+        let id = SessionId { incarnation: harness.get_endpoint(2).incarnation, number: 1 };
+        let send_message = |harness: &mut Harness, is_retry| {
+            let session = Some(SessionTag { id, counter: 1, floor: 1, is_retry });
+            let call = Call {
+                session,
+                is_operator: true,
+                ..harness.create_call("room", create_text_send("x", SendOptions::default()))
+            };
+            harness.complete_call(2, call)
+        };
+        send_message(&mut harness, false).unwrap();
+        harness.send_text("room", "keeps the clock running");
+        harness.advance_time(DAY / 4);
+        remove_peer(&mut harness, 2);
+        (0..step_count).for_each(|_| harness.announce_change(Change::AgeRemovedPeers));
+        harness.advance_time(DAY / 24);
+        harness.admit_peer(2);
+        assert_eq!(send_message(&mut harness, true), expected);
+    }
+}
+
 /// Returns the result of a session's first request, which its peer retries after 5,000 departures and a restart.
 fn retry_after_departures(is_peer_removed: bool) -> CallResult {
     let mut harness = Harness::new(DAY);
@@ -78,7 +110,7 @@ fn retry_after_departures(is_peer_removed: bool) -> CallResult {
     harness.send_text("room", "keeps the clock running");
     harness.advance_time(DAY / 4);
     if is_peer_removed {
-        harness.announce_change(Change::Remove { index: harness.get_endpoint(2).index });
+        remove_peer(&mut harness, 2);
     }
     harness.admit_peer(2);
     let retry = Call { is_operator: true, ..create_call(&mut harness, first_incarnation, true) };
@@ -91,7 +123,6 @@ fn retry_of_a_peer_that_has_stayed_listed_outlasts_any_number_of_departures() {
 }
 
 #[test]
-#[ignore = "known issue 524, which tests/known_bugs runs"]
 fn retry_of_a_readmitted_peer_outlasts_any_number_of_departures() {
     assert_eq!(retry_after_departures(true), Ok(Response::Joined { first_sequence: 1 }));
 }

@@ -73,7 +73,7 @@ impl Server<'_> {
 
     fn classify_call(&self, received: &ReceivedCall) -> CallStatus {
         let &ReceivedCall { from, caller, ref call, digest, .. } = received;
-        // A caller is forgotten only while the directory does not list it.
+        // A caller is forgotten only while the directory does not know it.
         let may_be_forgotten = call.session.is_some_and(|tag| {
             tag.is_retry
                 && self.context.directory.find_listed_version(from).is_none_or(|version| tag.id.incarnation < version)
