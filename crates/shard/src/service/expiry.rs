@@ -7,12 +7,13 @@ use super::calls::Listing;
 use super::scans::Scan;
 use crate::state::archive::Locator;
 use crate::state::entry::{CallEntry, ClockMillis, Effect, Entry};
-use crate::state::group::{Group, Recipient, get_tick_millis};
+use crate::state::group::{Group, Lifecycle, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::HashPrefix;
 use crate::state::member_page::{MAX_PAGE_MEMBER_COUNT, PAGE_MEMBER_COUNT};
 use itertools::Itertools;
-use listcast_group::{GroupName, Operation};
+use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
 use listcast_wire::{Threshold, ThresholdKind};
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -79,6 +80,11 @@ fn get_retry_millis(period_millis: u64) -> u64 {
 /// Returns whether `recipient` will be archived once its peer is absent, or forgotten in time.
 fn is_owed_notice(recipient: &Recipient) -> bool {
     !recipient.intervals.first().is_some_and(|first| first.is_open()) || recipient.has_gap()
+}
+
+/// Returns whether the former member `recipient` may have been owed a message of `group` itself.
+fn is_own_former_member(group: &Group, recipient: &Recipient) -> bool {
+    recipient.intervals.iter().any(|next| next.get_overlap(group.get_inherited_sequence(), Sequence::MAX).is_some())
 }
 
 impl Server<'_> {
@@ -266,6 +272,17 @@ impl Server<'_> {
         }
     }
 
+    /// Returns whether the former members of the live `group` must stay in memory for its receipts. With one of them in the
+    /// archive, those would need all archived recipients of `name`, which its deleted groups have made too many.
+    fn must_keep_own_former_members(&self, name: &GroupName, group: &Group) -> bool {
+        let is_excessive = |archived_count| archived_count + group.get_former_member_count() > MAX_GROUP_MEMBERS;
+        group.lifecycle == Lifecycle::Live
+            && is_excessive(self.state.archive.len())
+            && !group.has_archived_former_members(group.get_inherited_sequence() + 1)
+            && is_excessive(self.state.list_all_archived(name).len())
+            && group.iter_former_members().filter(|next| is_own_former_member(group, next)).count() <= MAX_GROUP_MEMBERS
+    }
+
     /// Returns whether it has left recipients that could be archived.
     fn archive_recipients(&mut self, name: &GroupName) -> bool {
         let Some(group) = self.state.groups.get(name) else { return false };
@@ -293,7 +310,9 @@ impl Server<'_> {
         if first_absent_clock.is_some_and(|clock| !group.is_partial_page_due(clock, &self.state.header)) {
             peers.truncate(peers.len() - peers.len() % PAGE_MEMBER_COUNT.get());
         }
-        peers.extend(list_peers(&mut group.iter_former_members()));
+        let is_kept = LazyCell::new(|| self.must_keep_own_former_members(name, group));
+        let former_members = group.iter_former_members().filter(can_archive);
+        peers.extend(list_peers(&mut former_members.filter(|next| !(is_own_former_member(group, next) && *is_kept))));
         let Some(&(first_peer, _)) = peers.first() else { return false };
         if self.is_call_restoring() || self.iter_listings().any(Listing::has_member_filter) {
             return true;

@@ -6,7 +6,7 @@ use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack};
 use listcast_directory::{Change, PeerState};
 use listcast_group::delivery::Report;
 use listcast_group::protocol::{NoticeId, ToMember, ToShard};
-use listcast_group::{GroupSettings, GroupUpdate, Operation, Position};
+use listcast_group::{GroupSettings, GroupUpdate, Operation, Position, Response};
 use listcast_shard::ShardOutput;
 use listcast_wire::{PeerId, PeerIndex};
 use std::time::Duration;
@@ -462,4 +462,21 @@ fn former_member_that_a_purge_has_spared_keeps_its_messages_if_it_is_archived_af
     harness.advance_time(PERIOD / 2);
     harness.announce_arrival(OFFLINE);
     assert_eq!(harness.fetch_backlog(OFFLINE, "chat").1, [2]);
+}
+
+#[test]
+fn former_members_of_deleted_groups_do_not_block_the_receipts_of_their_successor() {
+    let mut harness = Harness::new(DAY);
+    for numbers in [0..100_000, 100_000..202_000] {
+        harness.create_group("chat", &Vec::from_iter(numbers.map(create_absent_peer)), GroupSettings::default());
+        harness.call_group("chat", Operation::Delete).unwrap();
+    }
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings { retention_ms: Some(1000), ..Default::default() });
+    let sequence = harness.send_text("chat", "x");
+    remove_members(&mut harness, 0);
+    harness.advance_time(40 * SECOND);
+    assert!(harness.host.statistics().archived_recipients > 200_000);
+    let operation = Operation::GetReceipts { sequence, after: None, limit: 10, wait: Duration::ZERO };
+    let Response::Receipts(receipts) = harness.call_group("chat", operation).unwrap() else { panic!("no receipts") };
+    assert_eq!(receipts.pending, [OFFLINE_PEER]);
 }
