@@ -6,8 +6,8 @@
 
 **Cause.** That outcome never resolves, so the retries outlasted the key.
 
-**Fix.** Each such answer starts the period of the group's keys from before the upgrade again.
+**Fix.** Each such answer starts the period of its key again ([bug 540](bug-540-unknown-retry-renews-other-keys.md)).
 
-**Cost.** Those keys stay while a sender retries. Such a sender never gets past the send unless it stops at `idempotency_conflict`, which the manual now says. Bug 527 explains why no other answer is safe.
+**Cost.** That key stays while its sender retries. Such a sender never gets past the send unless it stops at `idempotency_conflict`, which the manual now says. Bug 527 explains why no other answer is safe.
 
 **Test.** `retry_that_keeps_ending_as_unknown_is_never_saved_again` in crates/shard/tests/host/upgrades.rs.

@@ -140,7 +140,7 @@ fn import_idempotency_keys(
         let digest = digests.get(name).and_then(|digests| {
             digests.binary_search_by_key(&sequence, |next| next.0).ok().map(|position| digests[position].1)
         });
-        let value = encode(&rows::KeyedSend { sequence, digest });
+        let value = encode(&rows::KeyedSend { sequence, digest, is_renewed: false });
         target
             .get_storage()
             .map(|storage| storage.put_row(&rows::get_idempotency_key(name, PeerId(sender), key), index, &value))

@@ -120,7 +120,7 @@ fn retry_from_before_a_possible_deletion_is_neither_acknowledged_nor_refused() {
     storage.create_group(ADMIN, 1, &[MEMBER]).send_message(1).append_call(MEMBER, 1, (3u8, None::<()>));
     let host = storage.convert_storage().0;
     let state = host.iter_copies().next().unwrap().1;
-    let send = (rows::KeyedSend { sequence: 1, digest: Some(0) }, IMPORTED_ROW_INDEX);
+    let send = (rows::KeyedSend { sequence: 1, digest: Some(0), is_renewed: false }, IMPORTED_ROW_INDEX);
     assert_eq!(state.groups.get(&get_group_name()).unwrap().find_key_origin(send, &state.header), KeyOrigin::Unknown);
     assert_eq!(Refusal::from(RefusalReason::UnknownKeyOrigin).into_error(&get_group_name()).outcome, Outcome::Unknown);
 }

@@ -9,7 +9,7 @@ use super::notices::OwedNotice;
 use super::{Header, RecordKey, ShardState, rows};
 use itertools::Itertools;
 use listcast_group::protocol::Message;
-use listcast_group::{GroupName, Position, RefusalReason, Sequence};
+use listcast_group::{GroupName, Position, Sequence};
 use listcast_storage::Storage;
 use listcast_wire::{PeerId, encode};
 
@@ -95,6 +95,13 @@ impl ShardState {
                     self.update_group((storage, index), &name, |group, header| group.add_earlier_keys(&keys, header));
                 }
             }
+            Entry::RenewKey { group: name, sender, idempotency_key, send: (send, row_index) } => {
+                if self.groups.get(&name).is_some() {
+                    let value = rows::encode_key_row(rows::KeyedSend { is_renewed: true, ..send }, &[]);
+                    storage.put_row(&rows::get_idempotency_key(&name, sender, &idempotency_key), index, &value);
+                }
+                self.update_group((storage, index), &name, |group, header| group.renew_key(row_index, index, header));
+            }
             Entry::PurgeKeys(name) => self.update_group((storage, index), &name, |group, _| group.purge_keys()),
         }
     }
@@ -163,9 +170,6 @@ impl ShardState {
         if self.history.record_call(&call, self.header.clock) {
             self.dirty_keys.push_back(RecordKey::Caller(call.caller));
         }
-        if call.verdict.is_err_and(|refusal| refusal.reason == RefusalReason::UnknownKeyOrigin) {
-            self.update_group((storage, index), &call.group, Group::renew_earlier_keys);
-        }
         let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(effect), .. } = call else { return };
         if !self.shard.contains_hash(hash) || sequence >= MAX_COUNTER {
             return;
@@ -179,7 +183,11 @@ impl ShardState {
         match &effect {
             Effect::Create { .. } => _ = self.groups.get_or_insert_default(&name),
             Effect::Send { payload, key, idempotency_key: Some(idempotency_key) } => {
-                let send = rows::KeyedSend { sequence, digest: Some(rows::hash_message(key.as_deref(), payload)) };
+                let send = rows::KeyedSend {
+                    sequence,
+                    digest: Some(rows::hash_message(key.as_deref(), payload)),
+                    is_renewed: false,
+                };
                 let value = rows::encode_key_row(send, &predecessor_sends);
                 storage.put_row(&rows::get_idempotency_key(&name, caller, idempotency_key), index, &value);
                 if !self.header.is_upgraded() {

@@ -91,6 +91,14 @@ pub(crate) enum Entry {
         end_prefix: HashPrefix,
         groups: Vec<(GroupName, Vec<EarlierKeys>)>,
     },
+    /// Starts the period of a key from before the upgrade again. Its retry has ended as unknown, so it will be repeated,
+    /// and would be saved once the key had expired.
+    RenewKey {
+        group: GroupName,
+        sender: PeerId,
+        idempotency_key: String,
+        send: IndexedSend,
+    },
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.

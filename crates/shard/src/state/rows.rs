@@ -4,6 +4,7 @@
 
 use super::ShardState;
 use super::archive::{ArchivedRecipient, Locator};
+use super::entry::MAX_COUNTER;
 use super::hash_ordered_map::get_hash_prefix;
 use super::member_page::decode_page;
 use listcast_group::protocol::Message;
@@ -37,10 +38,29 @@ pub(super) mod kind {
 
 /// The start of the value of an idempotency key's row.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredKeyedSend", into = "StoredKeyedSend")]
 pub(crate) struct KeyedSend {
     pub sequence: Sequence,
     /// The result of [`hash_message`]. Release 0.1.0 stored none, so its keys match every payload.
     pub digest: Option<u64>,
+    /// Whether an earlier release has saved the send, and [`Entry::RenewKey`](super::entry::Entry::RenewKey) its row.
+    pub is_renewed: bool,
+}
+
+/// The sequence with [`RENEWED_FLAG`], and the digest.
+type StoredKeyedSend = (u64, Option<u64>);
+const RENEWED_FLAG: u64 = MAX_COUNTER << 1;
+
+impl From<KeyedSend> for StoredKeyedSend {
+    fn from(send: KeyedSend) -> Self {
+        (send.sequence | if send.is_renewed { RENEWED_FLAG } else { 0 }, send.digest)
+    }
+}
+
+impl From<StoredKeyedSend> for KeyedSend {
+    fn from((flagged_sequence, digest): StoredKeyedSend) -> Self {
+        Self { sequence: flagged_sequence & !RENEWED_FLAG, digest, is_renewed: flagged_sequence & RENEWED_FLAG != 0 }
+    }
 }
 
 /// A send, and the index of the entry that saved it.

@@ -175,7 +175,7 @@ fn key_from_before_the_upgrade_has_a_known_origin_only_where_the_group_proves_it
         state.groups.get_mut(&name).unwrap().clear_version_3_fields();
         state.apply_entry(storage, 9, Entry::Upgrade);
         let find_origin = |sequence, row_index| {
-            let send = rows::KeyedSend { sequence, digest: Some(0) };
+            let send = rows::KeyedSend { sequence, digest: Some(0), is_renewed: false };
             state.groups.get(&name).unwrap().find_key_origin((send, row_index), &state.header)
         };
         assert_eq!([find_origin(1, 3), find_origin(2, 10)], [expected, LastGroup], "case {case_index}");

@@ -138,3 +138,20 @@ fn retry_that_keeps_ending_as_unknown_is_never_saved_again() {
     harness.advance_time(PERIOD);
     assert_eq!(harness.call_group("chat", create_keyed_send(0)), Ok(Response::Sent { sequence: 2 }));
 }
+
+#[test]
+fn retry_that_keeps_ending_as_unknown_renews_no_other_key() {
+    let mut harness = Harness::new(PERIOD);
+    harness.create_group("chat", &[], GroupSettings::default());
+    (0..10).for_each(|number| _ = harness.call_group("chat", create_keyed_send(number)).unwrap());
+    repeat_upgrade(&mut harness);
+    for _ in 0..64 {
+        assert_eq!(harness.call_group("chat", create_keyed_send(0)), Err(ErrorCode::IdempotencyConflict));
+        harness.advance_time(PERIOD / 32);
+    }
+    harness.restart_intact_host();
+    let groups = harness.list_groups(listcast_group::GroupOrder::Backlog);
+    assert_eq!(groups.iter().map(|group| group.idempotency_key_bytes).sum::<u64>(), 40);
+    assert_eq!(harness.call_group("chat", create_keyed_send(1)), Ok(Response::Sent { sequence: 11 }));
+    assert_eq!(harness.call_group("chat", create_keyed_send(0)), Err(ErrorCode::IdempotencyConflict));
+}

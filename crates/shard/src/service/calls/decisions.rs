@@ -79,6 +79,10 @@ impl Server<'_> {
                 (KeyOrigin::Unknown, true) => UnknownKeyOrigin,
                 (KeyOrigin::Predecessor, false) => continue,
             };
+            if let Some(key) = send.idempotency_key.filter(|_| reason == UnknownKeyOrigin) {
+                let (group, send) = (call.group.clone(), (earlier, row_index));
+                self.append_lazy_entry(Entry::RenewKey { group, sender: caller, idempotency_key: key.into(), send });
+            }
             return Err(Refusal { reason, value: earlier.sequence });
         }
         let group = self.state.find_live_group(&call.group).ok_or(GroupNotFound)?;

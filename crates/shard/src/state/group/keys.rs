@@ -122,13 +122,13 @@ impl Group {
         let inherited_sequence = self.get_inherited_sequence();
         if send.sequence <= inherited_sequence {
             // The conversion of release 0.1.0 records a predecessor wherever there may have been one.
-            let is_certain = !self.predates_upgrade() || row_index != IMPORTED_ROW_INDEX;
+            let is_certain = !self.predates_upgrade() || (row_index != IMPORTED_ROW_INDEX && !send.is_renewed);
             return if is_certain { KeyOrigin::Predecessor } else { KeyOrigin::Unknown };
         }
         // A deletion ends the history and every membership, and leaves its retained messages to a predecessor. That of
         // release 0.1.0 did not if format version 2 has converted it, whose keys then have no digest.
         let is_certain = !self.predates_upgrade()
-            || header.upgrade_index.is_some_and(|index| row_index > index)
+            || header.upgrade_index.is_some_and(|index| row_index > index && !send.is_renewed)
             || self.lifecycle != Lifecycle::Live
             || self.get_history_start().is_some_and(|after| after < send.sequence)
             || (send.digest.is_some() && self.iter_retained(inherited_sequence, send.sequence).next().is_some())
@@ -173,10 +173,16 @@ impl Group {
         self.keys.update_spans(|spans| _ = spans.splice(..0, earlier.0));
     }
 
-    /// Starts the period of the keys from before the upgrade again. A retry that has ended as unknown will be repeated,
-    /// and would be saved once its key had expired.
-    pub(in crate::state) fn renew_earlier_keys(&mut self, header: &Header) {
-        self.iter_earlier_spans(header).for_each(|span| span.last_clock = header.clock);
+    /// Records that the entry at `index` has replaced the key's row from `row_index`.
+    pub(in crate::state) fn renew_key(&mut self, row_index: u64, index: u64, header: &Header) {
+        self.record_key(index, header);
+        if let Some(span) =
+            self.keys.0.iter_mut().find(|span| (span.first_index..=span.last_index).contains(&row_index))
+        {
+            // A span from before the upgrade may have uncounted keys, for which it must keep the group in memory.
+            let min_count = u64::from(Some(span.first_index) < header.upgrade_index);
+            span.key_count = span.key_count.saturating_sub(1).max(min_count);
+        }
     }
 
     /// Records the key that the entry at `index` has saved.
