@@ -1,5 +1,6 @@
 //! A [`crate::Storage`] in memory with fault injection, for tests and the simulator. It runs the real engine.
 
+use crate::Space;
 use crate::directory::Directory;
 use crate::engine::{Command, Engine, EngineStatistics, Event, Header};
 use crate::image::{DiskImage, FileFault, MemoryDirectory};
@@ -38,6 +39,9 @@ struct DiskState {
     durable_count: u64,
     quota_bytes: Option<u64>,
     unavailable_bytes: u64,
+    /// The last space that the storage has reported, and the one with the least room since it was last taken.
+    last_space: Option<Space>,
+    fullest_space: Option<Space>,
     is_automatic: bool,
     is_full: bool,
     are_writes_failing: bool,
@@ -149,6 +153,12 @@ impl MemoryDisk {
     pub fn get_unsynced_count(&self) -> usize {
         let state = self.lock_state();
         (state.appended_count - state.durable_count) as usize
+    }
+
+    /// Returns the reported space with the least room since the previous call.
+    pub fn take_fullest_space(&self) -> Option<Space> {
+        let state = &mut *self.lock_state();
+        std::mem::replace(&mut state.fullest_space, state.last_space)
     }
 
     /// Returns the engine's counters.
@@ -277,17 +287,18 @@ impl Backend for MemoryDisk {
         self.lock_state().are_writes_failing
     }
 
-    fn get_capacity_bytes(&self, _used_bytes: u64) -> (u64, u64) {
-        let state = self.lock_state();
+    fn get_capacity_bytes(&self, used_bytes: u64) -> (u64, u64) {
+        let mut state = self.lock_state();
         let quota_bytes = state.quota_bytes.unwrap_or(1 << 50);
-        (
-            if state.is_full || state.are_writes_failing {
-                state.engine.statistics.segment_bytes - state.engine.statistics.replaced_state_bytes
-            } else {
-                quota_bytes.saturating_sub(state.unavailable_bytes)
-            },
-            quota_bytes,
-        )
+        let capacity_bytes = if state.is_full || state.are_writes_failing {
+            state.engine.statistics.segment_bytes - state.engine.statistics.replaced_state_bytes
+        } else {
+            quota_bytes.saturating_sub(state.unavailable_bytes)
+        };
+        let space = Space { used_bytes, capacity_bytes, unavailable_bytes: quota_bytes.saturating_sub(capacity_bytes) };
+        state.last_space = Some(space);
+        state.fullest_space = [space].into_iter().chain(state.fullest_space).min_by_key(|next| next.get_free_bytes());
+        (capacity_bytes, quota_bytes)
     }
 }
 

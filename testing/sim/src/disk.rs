@@ -1,6 +1,6 @@
 //! One storage directory of a simulated machine, across the runs of its process.
 
-use listcast_storage::{CrashOutcome, DiskImage, FileFault, MemoryDisk, MemoryStorage};
+use listcast_storage::{CrashOutcome, DiskImage, FileFault, MemoryDisk, MemoryStorage, Space};
 use rand::RngExt;
 use std::time::Duration;
 
@@ -111,6 +111,10 @@ impl Volume {
 
     pub fn get_segment_bytes(&self) -> u64 {
         self.handle.as_ref().map_or(0, |disk| disk.get_statistics().segment_bytes)
+    }
+
+    pub fn take_fullest_space(&self) -> Option<Space> {
+        self.handle.as_ref()?.take_fullest_space()
     }
 
     pub fn scrub_files(&self) {

@@ -99,7 +99,7 @@ impl Simulation {
             }
             Fault::SetDiskCondition(peer, condition) => self.set_disk_condition(peer, condition),
             Fault::SetQuota(peer, bytes) => {
-                self.history.was_disk_full = true;
+                self.limited_disks.entry(peer).or_default();
                 self.cluster.machines[peer].volumes[SHARD_VOLUME].set_quota(bytes);
             }
             Fault::AddPartition(partition) => self.cluster.network.partitions.push(partition),
@@ -172,10 +172,9 @@ impl Simulation {
     }
 
     fn set_disk_condition(&mut self, peer: PeerNumber, condition: DiskCondition) {
-        self.history.was_disk_full |= matches!(
-            condition,
-            DiskCondition::AtQuota | DiskCondition::Full | DiskCondition::Small(_) | DiskCondition::FailingWrites
-        );
+        if condition != DiskCondition::Healthy {
+            self.limited_disks.entry(peer).or_default();
+        }
         let machine = &mut self.cluster.machines[peer];
         machine.disk_condition = condition;
         machine.volumes.iter().for_each(|volume| volume.set_condition(condition));

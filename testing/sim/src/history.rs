@@ -237,8 +237,10 @@ pub struct History {
     pub records: Vec<SubscriberRecord>,
     /// The calls and events of the groups that use further features.
     pub features: FeatureHistory,
-    /// Whether a disk has been full, which may have shortened a group's history.
-    pub was_disk_full: bool,
+    /// The start and the end of each period in which some disk may have had no room for a call, in order.
+    pub disk_shortages: Vec<(Time, Time)>,
+    /// When data first filled a disk so far that histories may shrink. Write errors and other programs do not count.
+    pub history_drop_time: Option<Time>,
     /// The sequence after which every group starts, which is 0 unless an operator accepted a loss before the first call.
     pub sequence_floor: Sequence,
     /// The newest stamp.

@@ -27,6 +27,7 @@ mod operator;
 mod queue;
 mod restore;
 mod run;
+mod shortages;
 mod simulation;
 mod socket;
 mod subscriber;

@@ -16,6 +16,7 @@ use crate::features::FeatureWorkload;
 use crate::history::{Action, CallResult, GroupNumber, History, Observation, PeerNumber, RetentionSetting};
 use crate::journal::FIRST_SCHEDULED_TOKEN;
 use crate::queue::EventQueue;
+use crate::shortages::LimitedDisks;
 use crate::subscriber::Interruption;
 use crate::worker::{Command, IoEvent};
 use crate::workload::Workload;
@@ -30,6 +31,9 @@ pub struct Simulation {
     pub(crate) workload: Workload,
     pub(crate) feature_workload: FeatureWorkload,
     pub(crate) scheduled_faults: EventQueue<Fault>,
+    pub(crate) limited_disks: LimitedDisks,
+    /// The time up to which the history has the disks' shortages.
+    pub(crate) shortage_sample_time: Time,
     /// The token of the last status query, and its answer.
     pub(crate) status_query: (u64, Option<Result<ClusterStatus, String>>),
     /// The token of the operator's last command, and its result.
@@ -60,6 +64,8 @@ impl Simulation {
             cluster: Cluster::new(configuration),
             scheduled_call_indexes: Vec::new(),
             scheduled_faults: EventQueue::default(),
+            limited_disks: LimitedDisks::new(),
+            shortage_sample_time: Time(0),
             status_query: (0, None),
             operator_command: (1 << 32, None),
         }
@@ -148,6 +154,7 @@ impl Simulation {
                 .fold(end, Time::min);
             let (result, entries) = (self.cluster.run_until(limit), self.cluster.take_entries());
             self.merge_entries(entries);
+            self.record_shortages();
             result?;
             if let Some((_, fault)) = self.scheduled_faults.pop_due(limit) {
                 self.apply_fault(fault)?;

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
+use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use listcast_group::{ErrorCode, Response, Sequence};
@@ -19,6 +20,9 @@ use super::retention::find_drop_limit;
 use super::subscriptions::Receiver;
 use super::{Promise, Violation};
 use crate::history::{Action, Call, CallResult, GroupNumber, History, PeerNumber};
+
+/// A primary judges by its backups' last reports, so it may refuse data for this long after a shortage.
+const MAX_SPACE_REPORT_DELAY: Duration = Duration::from_secs(5);
 
 /// A search that visits more states fails the run, because an undecided history is not a checked one.
 const MAX_STATE_COUNT: usize = 2_000_000;
@@ -82,11 +86,21 @@ struct Search<'a> {
     final_sequence: Sequence,
 }
 
+/// Returns whether `call` adds data, and a disk may have had no room for it.
+fn is_explained_by_shortage(history: &History, call: &Call) -> bool {
+    let (call_start, call_end) = (call.get_start().time, call.get_end().unwrap_or(history.last_stamp).time);
+    matches!(call.action, Action::Send { .. } | Action::Create { .. } | Action::Join { .. })
+        && history
+            .disk_shortages
+            .iter()
+            .any(|&(start, end)| start <= call_end && call_start <= end + MAX_SPACE_REPORT_DELAY)
+}
+
 /// Returns whether `call` reveals or may change the group's state.
 fn is_relevant(history: &History, call: &Call) -> bool {
     use ErrorCode::{Overloaded, SessionExpired, StorageFull, Superseded, Unavailable};
     if *call.get_result() == CallResult::Refused(StorageFull) {
-        return !history.was_disk_full;
+        return !is_explained_by_shortage(history, call);
     }
     !matches!(
         (&call.action, call.get_result()),

@@ -1,5 +1,7 @@
 //! The promises about who receives a message, in the cases that acknowledged calls decide by themselves.
 
+use std::ops::RangeInclusive;
+
 use listcast_group::{Response, Sequence};
 
 use super::index::PeerHistory;
@@ -36,19 +38,24 @@ pub(super) fn is_before(first: &Call, second: &Call) -> bool {
     first.get_end().is_some_and(|end| end < second.get_start())
 }
 
-/// Fails if a peer lacks a message that some application knows of, that follows its join, and that no leave or deletion
-/// can precede.
+/// Returns the sequences that follow `join`, and that no leave or deletion can precede.
+pub(super) fn find_owed_range(receiver: &Receiver, log: &GroupLog, join: &Call) -> Option<RangeInclusive<Sequence>> {
+    let first_sequence = get_first_sequence(join)?;
+    let removals = receiver.own.removals.iter().filter(|call| !is_before(call, join));
+    let decommission = receiver.history.decommissions.get(&receiver.own.peer);
+    let last_sequence = removals
+        .map(|call| log.get_last_known_sequence(call.get_start()).max(get_last_sequence(call).unwrap_or(0)))
+        .chain(decommission.map(|start| log.get_last_known_sequence(*start)))
+        .min();
+    Some(first_sequence..=last_sequence.unwrap_or(Sequence::MAX))
+}
+
+/// Fails if a peer lacks a message that it is owed, and that some application knows of.
 pub(super) fn check_saved_is_delivered(receiver: &Receiver, log: &GroupLog) -> Result<(), Violation> {
     for join in &receiver.own.additions {
-        let Some(first_sequence) = get_first_sequence(join) else { continue };
-        let removals = receiver.own.removals.iter().filter(|call| !is_before(call, join));
-        let decommission = receiver.history.decommissions.get(&receiver.own.peer);
-        let last_sequence = removals
-            .map(|call| log.get_last_known_sequence(call.get_start()).max(get_last_sequence(call).unwrap_or(0)))
-            .chain(decommission.map(|start| log.get_last_known_sequence(*start)))
-            .min();
-        let sequences = log.messages.range(first_sequence..).map(|(sequence, _)| *sequence);
-        let mut owed_sequences = sequences.take_while(|&sequence| last_sequence.is_none_or(|last| sequence <= last));
+        let Some(range) = find_owed_range(receiver, log, join) else { continue };
+        let sequences = log.messages.range(range.start()..).map(|(sequence, _)| *sequence);
+        let mut owed_sequences = sequences.take_while(|sequence| range.contains(sequence));
         if let Some(sequence) = owed_sequences.find(|&sequence| receiver.is_missing(sequence)) {
             return Promise::SavedIsDelivered
                 .fail(format!("peer {} lacks sequence {sequence}, after {join}", receiver.own.peer));

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use listcast_group::{Receipts, Response, Sequence};
+use listcast_group::{ErrorCode, Receipts, Response, Sequence};
 
+use super::membership::{find_owed_range, get_first_sequence};
+use super::messages::GroupLog;
 use super::retention::{get_declared_sequence, get_group_retention};
 use super::subscriptions::Receiver;
 use super::{Promise, Violation};
-use crate::history::{Action, Call, History, PeerNumber, Stamp};
+use crate::history::{Action, Call, CallResult, History, PeerNumber, Stamp};
 
 /// Returns whether the shard may have stopped counting a peer that has left and acknowledged everything by `end`.
 fn may_have_forgotten(history: &History, calls: &[&Call], end: Stamp) -> bool {
@@ -17,7 +19,7 @@ fn may_have_forgotten(history: &History, calls: &[&Call], end: Stamp) -> bool {
 }
 
 fn find_problem(
-    (history, calls): (&History, &[&Call]),
+    (history, calls, log): (&History, &[&Call], &GroupLog),
     receivers: &BTreeMap<PeerNumber, Receiver>,
     (start, end): (Stamp, Stamp),
     sequence: Sequence,
@@ -27,9 +29,9 @@ fn find_problem(
     for (peer, receiver) in receivers {
         let is_pending = receipts.pending.contains(&history.peer_ids[*peer]);
         let may_be_removed = history.decommissions.get(peer).is_some_and(|removal| *removal < end);
-        let is_owed = receiver.get_received().contains(&sequence)
-            && !may_be_removed
-            && receiver.find_last_dropped(end.time) < Some(sequence);
+        let mut owed_ranges = receiver.own.additions.iter().filter_map(|join| find_owed_range(receiver, log, join));
+        let is_owed = !may_be_removed
+            && (receiver.get_received().contains(&sequence) || owed_ranges.any(|range| range.contains(&sequence)));
         let is_stranger = !receiver.get_received().contains(&sequence) && receiver.is_missing(sequence);
         let has_acknowledged =
             receiver.own.iter_confirmed_acks().any(|(_, end, acked)| end < start && acked >= sequence);
@@ -49,17 +51,45 @@ fn find_problem(
         .then(|| format!("{min_count} to {max_count} peers were owed the message"))
 }
 
+/// Returns whether, between `start` and `end`, `sequence` can be unsent, of a deleted group, or of a dropped membership.
+fn may_lack_receipts(
+    (calls, log): (&[&Call], &GroupLog),
+    receivers: &BTreeMap<PeerNumber, Receiver>,
+    (start, end): (Stamp, Stamp),
+    sequence: Sequence,
+) -> bool {
+    let is_successor = |call: &&Call| {
+        matches!(call.action, Action::Create { .. })
+            && !call.is_refused()
+            && call.get_start() < end
+            && get_first_sequence(call).is_none_or(|first| first > sequence)
+    };
+    log.get_last_known_sequence(start) < sequence
+        || calls.iter().any(is_successor)
+        || receivers.values().any(|receiver| receiver.find_last_dropped(end.time) >= Some(sequence))
+}
+
 pub(super) fn check_receipts(
     history: &History,
     calls: &[&Call],
+    log: &GroupLog,
     receivers: &BTreeMap<PeerNumber, Receiver>,
 ) -> Result<(), Violation> {
     for call in calls {
-        if let (&Action::GetReceipts { sequence, .. }, Some(Response::Receipts(receipts)), Some(end)) =
-            (&call.action, call.get_response(), call.get_end())
-            && let Some(problem) =
-                find_problem((history, calls), receivers, (call.get_start(), end), sequence, receipts)
-        {
+        let (&Action::GetReceipts { sequence, .. }, Some(end)) = (&call.action, call.get_end()) else { continue };
+        let stamps = (call.get_start(), end);
+        let problem = match call.get_result() {
+            CallResult::Acknowledged(Response::Receipts(receipts)) => {
+                find_problem((history, calls, log), receivers, stamps, sequence, receipts)
+            }
+            CallResult::Refused(ErrorCode::InvalidRequest)
+                if !may_lack_receipts((calls, log), receivers, stamps, sequence) =>
+            {
+                Some("the group knows every recipient of the message".to_owned())
+            }
+            _ => None,
+        };
+        if let Some(problem) = problem {
             return Promise::ExactReads.fail(format!("{problem}: {call}"));
         }
     }

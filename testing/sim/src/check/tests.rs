@@ -455,3 +455,38 @@ fn storage_full_needs_max_bytes_and_a_message() {
     builder.acknowledge_call(0, Action::Purge { is_operator: false }, Response::Purged { last_sequence: 1 });
     builder.record_call(0, create_send(9), refusal).assert_broken(Promise::Linearizable);
 }
+
+#[test]
+fn disk_shortage_explains_only_refusals_of_new_data_at_about_its_time() {
+    let refusal = CallResult::Refused(ErrorCode::StorageFull);
+    let mut builder = Builder::new();
+    builder.history.disk_shortages.push((Time(0), Time(1)));
+    builder.clone().record_call(0, create_send(8), refusal.clone()).assert_valid();
+    builder.clone().record_call(0, Action::Leave { peer: 0 }, refusal.clone()).assert_broken(Promise::Linearizable);
+    builder.advance_time(Duration::from_secs(6));
+    builder.record_call(0, create_send(8), refusal).assert_broken(Promise::Linearizable);
+}
+
+#[test]
+fn receipts_list_a_former_member_or_are_refused_once_it_can_have_been_dropped() {
+    let request = Action::GetReceipts { sequence: 1, wait: Duration::ZERO };
+    let refusal = CallResult::Refused(ErrorCode::InvalidRequest);
+    let mut builder = Builder::new();
+    builder.history.peer_ids = (0..3).map(|number| listcast_wire::PeerId([number; 16])).collect();
+    builder.save_message(7, 1);
+    for peer in [0, 1] {
+        builder.acknowledge_call(peer, Action::Leave { peer }, Response::Left { last_sequence: 1 });
+    }
+    let check_result = |builder: &Builder, result: &CallResult| {
+        let mut builder = builder.clone();
+        builder.record_call(0, request.clone(), result.clone());
+        check_history(&builder.history, &[]).map_err(|violation| violation.promise)
+    };
+    assert_eq!(check_result(&builder, &refusal), Err(Promise::ExactReads));
+    builder.advance_time(8 * RETENTION);
+    assert_eq!(check_result(&builder, &refusal), Ok(()));
+    let receipts =
+        listcast_group::Receipts { owed_count: 0, acknowledged_count: 0, pending: Vec::new(), next_after: None };
+    let answer = CallResult::Acknowledged(Response::Receipts(receipts.into()));
+    assert_eq!(check_result(&builder, &answer), Err(Promise::ExactReads));
+}
