@@ -18,3 +18,6 @@ false after the second, and a refusal after the first. The row of a deleted name
 
 **Test.** `key_from_before_the_upgrade_has_a_known_origin_only_where_the_group_proves_it` and `retry_from_before_a_possible_deletion_is_neither_acknowledged_nor_refused`
 in crates/shard. The finder's script was run on real processes before and after.
+
+A second model checked that argument. Equal stored states get equal answers, and each definite one is false after one of the two histories, so no fix exists.
+tests/known_bugs/known/retry_from_before_upgrade_stays_unknown.py shows the unknown outcome.
