@@ -23,3 +23,5 @@ them stay until they expire. After the upgrade, a group whose hold is one range 
 The test is `keys_from_before_the_upgrade_count_once_toward_their_group_until_they_expire` in crates/shard/tests/host/upgrades.rs.
 
 **What stays open.** A deleted group that had left memory under 11f5469 left only its last sequence, so the period of its keys cannot be known, and no fix is possible. Those keys are not counted either.
+A second model agreed: keeping all such keys for the longest possible period would make a later group of the name refuse an equal send whose key has expired. Counting them is possible, but needs a scan
+of every row of the shard to find the deleted names, and was not built. They are gone after one period of the cluster.

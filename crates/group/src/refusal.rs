@@ -40,6 +40,7 @@ pub enum RefusalReason {
     UnknownKeyOrigin,
     SequenceUndone,
     TooFewCopies,
+    ReceiptsDropped,
 }
 
 /// A shard's refusal of a call.
@@ -107,6 +108,13 @@ impl Refusal {
             SequenceBeforeFirst => (
                 Code::InvalidRequest,
                 format!("group {group:?} has no message with that sequence; its first sequence is {value}"),
+            ),
+            ReceiptsDropped => (
+                Code::InvalidRequest,
+                format!(
+                    "group {group:?} has no receipts up to sequence {value}, because it has forgotten a former member that \
+                     never acknowledged that message"
+                ),
             ),
             SequenceConflict => (
                 Code::SequenceConflict,

@@ -6,7 +6,7 @@ use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack};
 use listcast_directory::{Change, PeerState};
 use listcast_group::delivery::Report;
 use listcast_group::protocol::{NoticeId, ToMember, ToShard};
-use listcast_group::{GroupSettings, GroupUpdate, Operation, Position, Response};
+use listcast_group::{ErrorCode, GroupSettings, GroupUpdate, Operation, Position, Response};
 use listcast_shard::ShardOutput;
 use listcast_wire::{PeerId, PeerIndex};
 use std::time::Duration;
@@ -479,4 +479,27 @@ fn former_members_of_deleted_groups_do_not_block_the_receipts_of_their_successor
     let operation = Operation::GetReceipts { sequence, after: None, limit: 10, wait: Duration::ZERO };
     let Response::Receipts(receipts) = harness.call_group("chat", operation).unwrap() else { panic!("no receipts") };
     assert_eq!(receipts.pending, [OFFLINE_PEER]);
+}
+
+#[test]
+fn receipts_are_refused_once_a_pending_membership_is_dropped() {
+    for (other_count, is_acknowledged) in [(0, false), (300, false), (0, true)] {
+        let mut harness = create_chat(other_count, None);
+        if is_acknowledged {
+            harness.announce_arrival(OFFLINE);
+            harness.call_as_peer(OFFLINE, "chat", create_ack(1)).unwrap();
+            mark_down(&mut harness);
+        }
+        remove_members(&mut harness, other_count);
+        harness.send_text("chat", "x");
+        harness.advance_time(10 * PERIOD);
+        harness.restart_intact_host();
+        assert_eq!(harness.host.statistics().owed_notices, 1 + other_count);
+        let pending_counts = [1, 2].map(|sequence| {
+            let operation = Operation::GetReceipts { sequence, after: None, limit: 10, wait: Duration::ZERO };
+            let Response::Receipts(receipts) = harness.call_group("chat", operation)? else { panic!("no receipts") };
+            Ok(receipts.pending.len())
+        });
+        assert_eq!(pending_counts, [if is_acknowledged { Ok(0) } else { Err(ErrorCode::InvalidRequest) }, Ok(0)]);
+    }
 }

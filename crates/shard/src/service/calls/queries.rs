@@ -4,7 +4,9 @@ use crate::service::Server;
 use crate::state::entry::Entry;
 use crate::state::group::{Group, Lifecycle, Recipient};
 use itertools::Itertools;
-use listcast_group::RefusalReason::{GroupNotFound, SequenceBeforeFirst, SequenceNotFound, TooManyAbsentPeers};
+use listcast_group::RefusalReason::{
+    GroupNotFound, ReceiptsDropped, SequenceBeforeFirst, SequenceNotFound, TooManyAbsentPeers,
+};
 use listcast_group::{
     BacklogHolder, GroupInfo, GroupName, MemberInfo, MemberPage, Receipts, Refusal, Response, Sequence,
 };
@@ -97,6 +99,9 @@ impl Server<'_> {
         let group = self.find_existing_group(name)?;
         if sequence <= group.get_receipt_floor() {
             return Err(Refusal { reason: SequenceBeforeFirst, value: group.get_receipt_floor() + 1 });
+        }
+        if sequence <= group.last_dropped_sequence {
+            return Err(Refusal { reason: ReceiptsDropped, value: group.last_dropped_sequence });
         }
         if sequence > group.last_sequence {
             return Err(Refusal { reason: SequenceNotFound, value: group.last_sequence });

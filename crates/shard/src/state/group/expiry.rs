@@ -253,10 +253,16 @@ impl Group {
         for &peer in outdated {
             let count = self.find_recipient(peer).map_or(0, |next| self.count_outdated_intervals(next, header));
             let Some(recipient) = self.find_recipient_mut(peer) else { continue };
+            let mut dropped = recipient.intervals[..count].iter().rev();
+            let last_pending =
+                dropped.find_map(|next| next.get_overlap(recipient.acknowledged.sequence, Sequence::MAX));
             recipient.drop_intervals(count);
             unaware_peers.extend((count > 0).then_some(peer));
             if recipient.intervals.is_empty() {
                 self.remove_recipient(peer);
+            }
+            if let Some((_, last)) = last_pending.filter(|_| header.is_upgraded()) {
+                self.last_dropped_sequence = self.last_dropped_sequence.max(last);
             }
         }
         let dormant_before = header.clock.saturating_sub(self.get_dormancy_clock(0, header));

@@ -139,6 +139,8 @@ pub(crate) struct Group {
     /// The acks since the last trim.
     untrimmed_count: u32,
     extras: Option<Box<Extras>>,
+    /// The last message that an ended membership had not acknowledged when it was dropped.
+    pub last_dropped_sequence: Sequence,
     /// The first sequence of the name's last group, or 0 if format version 2 has stored its creation.
     first_sequence: Sequence,
     keys: keys::KeySpans,
