@@ -1,6 +1,7 @@
 //! Disks of another history: old images, restored backups, and replicas that return after a forced recovery.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use listcast_directory::control::OperatorCommand;
 use listcast_group::{GapReason, Response, Sequence};
@@ -102,28 +103,51 @@ fn image_of_the_founder_alone_changes_no_shard_however_often_it_starts() -> Test
     Ok(())
 }
 
-/// Some of these images have a shard's first entry, which the real cluster activates later, and still a sole voter.
+/// Saves messages on `host_count` hosts, kills all peers, and starts the first without a network from an image of `delay`
+/// after the second one's start. Some such images have a shard's first entry, which the real cluster activates later, and
+/// still a sole voter.
+fn fork_during_second_admission(
+    host_count: PeerNumber,
+    delay: Duration,
+) -> Result<(Simulation, Vec<Messages>), Violation> {
+    let mut simulation = Simulation::start(RunConfiguration::new(1, 1, 0))?;
+    simulation.advance_time(SECOND * 2)?;
+    simulation.add_peer(true)?;
+    simulation.advance_time(delay)?;
+    let image = simulation.copy_image(0);
+    simulation.advance_time(SECOND * 2)?;
+    (2..=RECEIVER).try_for_each(|peer| simulation.add_peer(peer < host_count).map(drop))?;
+    simulation.wait_until_healthy()?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    let mut saved = Vec::new();
+    for group in 0..16 {
+        simulation.complete_call(SENDER, group, Action::Create { members: vec![RECEIVER], is_open: true })?;
+        saved.push(save_messages(&mut simulation, group, 1)?);
+    }
+    // A failover would start a configuration that the image does not descend from.
+    apply_faults(&mut simulation, (1..=SENDER).map(Fault::Kill))?;
+    simulation.restore_image(0, &image)?;
+    let isolation = start_without_network(&mut simulation, 0)?;
+    simulation.apply_fault(Fault::RemovePartition(isolation))?;
+    Ok((simulation, saved))
+}
+
 #[test]
 fn image_from_during_the_admission_of_the_second_host_changes_no_shard() -> TestResult {
     for delay_milliseconds in (0..16).step_by(2) {
-        let mut simulation = Simulation::start(RunConfiguration::new(1, 1, 0))?;
-        simulation.advance_time(SECOND * 2)?;
-        simulation.add_peer(true)?;
-        simulation.advance_time(MILLISECOND * delay_milliseconds)?;
-        let image = simulation.copy_image(0);
-        simulation.advance_time(SECOND * 2)?;
-        (2..=RECEIVER).try_for_each(|peer| simulation.add_peer(peer < 3).map(drop))?;
-        simulation.wait_until_healthy()?;
-        simulation.apply_fault(Fault::Kill(RECEIVER))?;
-        for group in 0..16 {
-            simulation.complete_call(SENDER, group, Action::Create { members: vec![RECEIVER], is_open: true })?;
-            save_messages(&mut simulation, group, 1)?;
-        }
-        // A failover would start a configuration that the image does not descend from.
-        apply_faults(&mut simulation, (1..=SENDER).map(Fault::Kill))?;
-        simulation.restore_image(0, &image)?;
-        start_without_network(&mut simulation, 0)?;
-        simulation.check_convergence()?;
+        fork_during_second_admission(3, MILLISECOND * delay_milliseconds)?.0.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn forced_recovery_prefers_intact_replicas_to_an_image_from_during_the_second_admission() -> TestResult {
+    for delay_milliseconds in (0..16).step_by(2) {
+        let (mut simulation, saved) = fork_during_second_admission(5, MILLISECOND * delay_milliseconds)?;
+        apply_faults(&mut simulation, [1, 2].map(Fault::Start))?;
+        simulation.advance_time(SECOND * 4)?;
+        simulation.recover_cluster(1)?;
+        (0..).zip(&saved).for_each(|(group, messages)| assert_delivery(&mut simulation, group, messages));
     }
     Ok(())
 }
