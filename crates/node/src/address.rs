@@ -21,6 +21,14 @@ pub(crate) struct Seeds {
     pub(crate) local_address: SocketAddr,
 }
 
+/// The addresses of [`Seeds`]: the given ones, then the remembered ones.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct ResolvedSeeds {
+    pub(crate) addresses: Vec<SocketAddr>,
+    /// The number of given addresses. A name can have any number.
+    pub(crate) given_count: usize,
+}
+
 impl Seeds {
     /// Returns whether a seed is, or may be, on another machine. `addresses` is the result of [`Self::resolve`].
     fn has_remote_seed(&self, addresses: &[SocketAddr]) -> bool {
@@ -29,17 +37,17 @@ impl Seeds {
         is_unresolved || ips.any(|ip| !ip.is_loopback() && !ip.is_unspecified())
     }
 
-    /// Returns the given addresses, then the remembered ones. A name that does not resolve is logged and skipped.
-    pub(crate) async fn resolve(self) -> Vec<SocketAddr> {
+    /// A name that does not resolve is logged and skipped.
+    pub(crate) async fn resolve(self) -> ResolvedSeeds {
         self.resolve_names(Duration::MAX, resolve_name).await
     }
 
     /// Like [`Self::resolve`], but skips slow names if there is another address. The node resolves them while it is not ready.
-    pub(crate) async fn resolve_for_start(self) -> Vec<SocketAddr> {
+    pub(crate) async fn resolve_for_start(self) -> ResolvedSeeds {
         self.resolve_names(START_RESOLVE_TIMEOUT, resolve_name).await
     }
 
-    async fn resolve_names<F>(self, timeout: Duration, resolve_name: fn(String, SocketAddr) -> F) -> Vec<SocketAddr>
+    async fn resolve_names<F>(self, timeout: Duration, resolve_name: fn(String, SocketAddr) -> F) -> ResolvedSeeds
     where
         F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static,
     {
@@ -58,12 +66,13 @@ impl Seeds {
             }
         }
         let mut addresses = Vec::new();
-        for address in given.into_iter().chain(self.remembered) {
+        for address in given.iter().copied().chain(self.remembered) {
             if !addresses.contains(&address) {
                 addresses.push(address);
             }
         }
-        addresses
+        let given_count = addresses.iter().take_while(|address| given.contains(address)).count();
+        ResolvedSeeds { addresses, given_count }
     }
 }
 
@@ -236,7 +245,13 @@ mod tests {
         let [first, second] = ["127.0.0.1:1", "127.0.0.1:2"].map(|text| text.parse().unwrap());
         let names = vec!["localhost:1".into(), "[::1]:3".into()];
         let seeds = Seeds { names, remembered: vec![second, first], local_address: first };
-        assert_eq!(seeds.resolve().await, [first, second]);
+        assert_eq!(seeds.resolve().await, ResolvedSeeds { addresses: vec![first, second], given_count: 1 });
+    }
+
+    #[tokio::test]
+    async fn every_address_of_a_name_is_a_given_seed() {
+        let resolve_name = |_, _| async { Ok(Vec::from_iter((1..4).map(|port| (Ipv4Addr::LOCALHOST, port).into()))) };
+        assert_eq!(create_seeds(&["a:1"]).resolve_names(Duration::MAX, resolve_name).await.given_count, 3);
     }
 
     fn create_seeds(names: &[&str]) -> Seeds {
@@ -257,7 +272,7 @@ mod tests {
             (["1", "2"], START_RESOLVE_TIMEOUT, vec![1, 2]),
             (["20", "40"], START_RESOLVE_TIMEOUT, vec![20]),
         ] {
-            let addresses = create_seeds(&names).resolve_names(timeout, resolve_name).await;
+            let addresses = create_seeds(&names).resolve_names(timeout, resolve_name).await.addresses;
             assert_eq!(Vec::from_iter(addresses.iter().map(SocketAddr::port)), expected_ports);
         }
     }

@@ -77,12 +77,13 @@ impl EventLoop<'_> {
                 self.supervisor.query_handler = Some(hooks.answer_query);
             }
             Command::CompleteQuery(token, result) => dispatcher.complete_command(now, token, result),
-            Command::SetAddresses { seed_addresses, new_address } => {
+            Command::SetAddresses { resolved_seeds, new_address } => {
                 self.is_resolving_seeds = false;
                 let current_address = self.supervisor.peer_options.advertised_address;
                 self.new_address =
                     new_address.filter(|&address| address != current_address && peer.may_be_unreachable());
-                peer.set_seeds(seed_addresses);
+                peer.set_seeds(resolved_seeds.addresses);
+                peer.set_given_seed_count(resolved_seeds.given_count);
                 self.supervisor.update_source_ip();
             }
             Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),

@@ -261,11 +261,11 @@ impl<'a> EventLoop<'a> {
             let known_addresses = self.instance.peer.get_remembered_addresses();
             tokio::spawn(async move {
                 tokio::time::sleep(SEED_RESOLVE_INTERVAL).await;
-                let seed_addresses = seeds.clone().resolve().await;
-                let peer_addresses = [&seed_addresses[..], &known_addresses].concat();
+                let resolved_seeds = seeds.clone().resolve().await;
+                let peer_addresses = [&resolved_seeds.addresses[..], &known_addresses].concat();
                 let new_address =
                     find_replacement_address(advertise.as_deref(), &seeds, &peer_addresses, address).await;
-                inbox.push_command(Command::SetAddresses { seed_addresses, new_address });
+                inbox.push_command(Command::SetAddresses { resolved_seeds, new_address });
             });
         }
     }

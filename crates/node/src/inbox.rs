@@ -1,5 +1,6 @@
 //! The bounded queue of commands from the handles to the event loop.
 
+use crate::address::ResolvedSeeds;
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::stream::{ConnectionHooks, UpgradedConnection};
 use crate::subscription::{SubscriptionQueue, SubscriptionState};
@@ -42,7 +43,7 @@ pub(crate) enum Command {
     SetHooks(ConnectionHooks),
     AddConnection(UpgradedConnection),
     CompleteQuery(u64, CommandResult),
-    SetAddresses { seed_addresses: Vec<SocketAddr>, new_address: Option<SocketAddr> },
+    SetAddresses { resolved_seeds: ResolvedSeeds, new_address: Option<SocketAddr> },
     CreateSession(Reply<SessionId>),
     Evacuate(Reply<Result<Option<listcast_peer::DrainProgress>, String>>),
     GetStatus(Reply<PeerStatus>),

@@ -1,6 +1,6 @@
 //! Owns a node's resources, and replaces its peer instance when that cannot continue.
 
-use crate::address::{Seeds, choose_advertised_address, choose_source_ip, validate_seeds};
+use crate::address::{ResolvedSeeds, Seeds, choose_advertised_address, choose_source_ip, validate_seeds};
 use crate::blocking::BlockingTask;
 use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
 use crate::delivery_file::read_delivery_record;
@@ -53,6 +53,8 @@ pub(crate) struct Supervisor {
     pub(crate) query_handler: Option<QueryHandler>,
     pub(crate) has_own_thread: bool,
     pub(crate) seeds: Seeds,
+    /// The [`ResolvedSeeds::given_count`] of the seeds in `peer_options`.
+    given_seed_count: usize,
     /// The option from which the advertised address is chosen, and the handles' copy of the result.
     pub(crate) advertise: Option<String>,
     pub(crate) advertised_address: watch::Sender<std::net::SocketAddr>,
@@ -85,7 +87,8 @@ impl Supervisor {
         .await?;
         let mut socket = Socket::bind(options.listen)?;
         let seeds = Seeds { names: seed_names, remembered, local_address: socket.local_address };
-        let seed_addresses = seeds.clone().resolve_for_start().await;
+        let ResolvedSeeds { addresses: seed_addresses, given_count: given_seed_count } =
+            seeds.clone().resolve_for_start().await;
         let advertised_address =
             choose_advertised_address(options.advertise.as_deref(), &seeds, &seed_addresses).await?;
         socket.source_ip = choose_source_ip(options.advertise.as_deref(), socket.local_address, advertised_address);
@@ -108,6 +111,7 @@ impl Supervisor {
             query_handler: None,
             has_own_thread: false,
             seeds,
+            given_seed_count,
             advertise: options.advertise,
             advertised_address: watch::Sender::new(advertised_address),
             peer_options,
@@ -209,7 +213,7 @@ impl Supervisor {
 
     async fn run_instances(&mut self, mut instance: PeerInstance) -> Result<(), NodeError> {
         loop {
-            instance.peer.set_given_seed_count(self.seeds.names.len());
+            instance.peer.set_given_seed_count(self.given_seed_count);
             let exit = EventLoop::new(self, &mut instance).run().await;
             let cluster_id = instance.peer.get_cluster_id();
             // Closing a store waits for its threads.
@@ -237,7 +241,7 @@ impl Supervisor {
             }
             self.restart_count += 1;
             self.seeds.remembered = self.data_directory.read_peer_addresses();
-            self.peer_options.seeds = tokio::select! {
+            ResolvedSeeds { addresses: self.peer_options.seeds, given_count: self.given_seed_count } = tokio::select! {
                 seeds = self.seeds.clone().resolve_for_start() => seeds,
                 () = self.inbox.wait_for_stop_request() => return Ok(()),
             };
@@ -311,7 +315,7 @@ mod tests {
         let mut supervisor = Supervisor::prepare(options).await.unwrap();
         supervisor.socket.source_ip = Some("127.0.0.7".parse().unwrap());
         let mut instance = supervisor.open_peer().await.unwrap();
-        let command = Command::SetAddresses { seed_addresses: Vec::new(), new_address: None };
+        let command = Command::SetAddresses { resolved_seeds: ResolvedSeeds::default(), new_address: None };
         EventLoop::new(&mut supervisor, &mut instance).apply_command(Time(0), command);
         assert_eq!(supervisor.socket.source_ip, None);
     }
