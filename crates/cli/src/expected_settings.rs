@@ -13,6 +13,8 @@ const RECORD_FILE_NAME: &str = "settings.json";
 const RETENTION_KEY: &str = "retention";
 /// The record keeps the retention of `init` under this key, if `init` has run in the data directory.
 const INITIAL_RETENTION_KEY: &str = "initial-retention";
+/// The record keeps the directory's `restored_version` under this key. Its default is 0.
+const RESTORED_VERSION_KEY: &str = "restored-version";
 
 /// The values as text, by the name of their option.
 type Values = BTreeMap<String, String>;
@@ -38,9 +40,19 @@ impl ExpectedSettings {
         let (Ok(()), Ok(directory)) = (node.wait_until_ready().await, node.get_directory().await) else {
             return Ok(());
         };
-        let settings = directory.settings();
+        self.verify_settings(directory.settings(), directory.restored_version(), data_directory)
+    }
+
+    fn verify_settings(
+        &self,
+        settings: &ClusterSettings,
+        restored_version: u64,
+        data_directory: &Path,
+    ) -> anyhow::Result<()> {
         let (actual_values, recorded_values) = (format_values(settings), read_record(data_directory));
         let expected_values = format_values(&self.override_settings(settings.clone()));
+        let restored_version = (restored_version > 0).then(|| restored_version.to_string());
+        let is_restored = recorded_values.get(RESTORED_VERSION_KEY) != restored_version.as_ref();
         for (key, value) in expected_values.iter().filter(|(key, value)| actual_values[*key] != **value) {
             let message = format!(
                 "the configuration has {key} = {value}, but the cluster has {}; only `init` applies that key, so remove \
@@ -48,10 +60,13 @@ impl ExpectedSettings {
                 actual_values[key]
             );
             // Without a record, as on a new disk, the configuration may be older than a change of the retention.
-            ensure!(recorded_values.get(key).map_or(key == RETENTION_KEY, |recorded| recorded == value), message);
+            // After a restore, it may be newer than a change that was undone.
+            let recorded_value = recorded_values.get(key).filter(|_| !(is_restored && key == RETENTION_KEY));
+            ensure!(recorded_value.map_or(key == RETENTION_KEY, |recorded| recorded == value), message);
             tracing::warn!("{message}");
         }
-        let new_values: Values = recorded_values.clone().into_iter().chain(expected_values).collect();
+        let mut new_values: Values = recorded_values.clone().into_iter().chain(expected_values).collect();
+        new_values.extend(restored_version.map(|version| (RESTORED_VERSION_KEY.into(), version)));
         if new_values != recorded_values {
             write_record(data_directory, &new_values);
         }
@@ -111,4 +126,27 @@ fn format_values(settings: &ClusterSettings) -> Values {
         ("shards".into(), settings.initial_shard_count.to_string()),
         ("max-payload-bytes".into(), settings.max_payload_bytes.to_string()),
     ])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retention_that_a_restore_has_undone_is_no_edit() {
+        let (data_directory, settings) = (tempfile::tempdir().unwrap(), ClusterSettings::default());
+        record_initial_settings(data_directory.path(), &settings);
+        for (hours, restored_version, is_accepted) in [(72, 0, false), (72, 9, true), (72, 9, true), (1, 9, false)] {
+            let retention = Some(Duration::from_hours(hours));
+            let expected = ExpectedSettings {
+                replicas: None,
+                write_quorum: None,
+                retention,
+                shards: None,
+                max_payload_bytes: None,
+            };
+            let result = expected.verify_settings(&settings, restored_version, data_directory.path());
+            assert_eq!(result.is_ok(), is_accepted, "{hours} h at restored_version {restored_version}");
+        }
+    }
 }
