@@ -12,7 +12,7 @@ So the manual has the operator erase the absent nodes' disks.
 
 **Test.** tests/known_bugs/recoveries/absent_majority_resumes_lost_history.py. With `--control` it follows the manual, and no send is saved.
 
-## Partly fixed: the lost history outlasted the separation
+## Fixed: the lost history outlasted the separation
 
 **Causes.**
 
@@ -31,6 +31,11 @@ The last send that the lost history saved, after the recovered nodes were starte
 
 **Rejected.** Restarting the process whose log is superseded. A decommissioned peer would then join again instead of exiting (by reading).
 
-**Still open.** Once each side has a leader and the other's peers marked down, they stay apart.
+**Second fix.** In each ring round, the leader pings the address of one peer that still counts as storage, and has been absent since before the controllers' generation. The recovered node is such a peer,
+because the operator recovers it while the others are stopped. A drained or decommissioned node is not, and neither is one that was admitted in the current generation.
 
-**Test.** `resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery` in testing/sim/tests/scripted/histories.rs.
+**Limit.** A rehearsal on such a peer's address, within reach of the cluster, replaces it: that is the run of this bug, with the same disks and messages.
+The sides stay apart if every recovered node has a new address, or if the absent nodes were only cut off and had admitted the recovered ones in their current generation.
+
+**Test.** `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` in crates/cluster. `resumed_lost_history_finds_the_recovered_cluster_after_a_partition` and
+`resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery` in testing/sim/tests/scripted/histories.rs.

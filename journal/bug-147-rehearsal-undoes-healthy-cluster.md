@@ -8,6 +8,6 @@
 
 **Fix.** That ping is undone. A cluster cannot tell a rehearsal from the recovery that was meant to replace it, and the manual's procedure avoids bug 144.
 
-**Cost.** The two sides of bug 144 can again stay apart. A recovered copy still replaces a cluster that it is in contact with, as a restore must, so the manual puts a rehearsal on a separate network.
+**Cost.** Bug 144 needed a narrower ping. A recovered copy still replaces a cluster that it is in contact with, as a restore must, so the manual puts a rehearsal on a separate network.
 
 **Test.** tests/regressions/rollback/restore_rehearsal_undoes_healthy_cluster.py.

@@ -20,6 +20,8 @@ const RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(64);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The limit on the backoff while other controllers name a leader that does not answer, which suggests overload.
 const MAX_OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// A storage peer reaches that limit only in a directory of 150,000 peers.
+const OVERLOAD_RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(200);
 /// A directory of fewer peers has no overloaded leader.
 const MIN_OVERLOAD_PEER_COUNT: u32 = 256;
 
@@ -244,6 +246,10 @@ impl Admission {
 
     fn get_max_retry_delay(&self, directory: Option<&Directory>) -> Duration {
         match directory.map(Directory::index_limit).or(self.reported_peer_count) {
+            // A forced recovery waits only for seconds before it gives up a storage peer's copies.
+            Some(peer_count) if self.is_leader_known && self.request.is_storage => {
+                (OVERLOAD_RETRY_DELAY_PER_PEER * peer_count).clamp(MAX_DELAY, MAX_OVERLOAD_RETRY_DELAY)
+            }
             None | Some(MIN_OVERLOAD_PEER_COUNT..) if self.is_leader_known => MAX_OVERLOAD_RETRY_DELAY,
             None => MAX_RETRY_DELAY,
             Some(peer_count) => (RETRY_DELAY_PER_PEER * peer_count).clamp(MAX_DELAY, MAX_RETRY_DELAY),

@@ -17,8 +17,8 @@ const MAX_REDIRECT_DELAY_STEPS: u32 = 50;
 const MAX_LEARNED_CONTROLLERS: usize = 16;
 /// The number of addresses that a repeated request is sent to besides the presumed leader.
 const CANDIDATES_PER_ATTEMPT: usize = 2;
-/// The limit on the given seeds that get every request of a storage peer for admission.
-const MAX_ASKED_SEED_COUNT: usize = 8;
+/// The limit on the given seeds that get one request of a storage peer for admission. More are asked in turn.
+const MAX_ASKED_SEED_COUNT: usize = 32;
 /// From this attempt on, an admission request also goes to each listed peer in turn. Any may be the only reachable relay.
 const FIRST_SCAN_ATTEMPT: u32 = 5;
 /// The mean number of peers that search in a ring round while the directory has no live leader.
@@ -162,7 +162,9 @@ impl LeaderLocator {
             .extend((0..CANDIDATES_PER_ATTEMPT).filter_map(|_| self.take_candidate(directory, &mut outbox.random)));
         // After a move to new addresses, nearly all candidates are stale, and a forced recovery waits only for seconds.
         if matches!(&message, ToController::Admit(request) if request.is_storage) {
-            addresses.extend(self.get_remote_seeds().take(self.given_seed_count.clamp(1, MAX_ASKED_SEED_COUNT)));
+            let seeds = Vec::from_iter(self.get_remote_seeds().take(self.given_seed_count.max(1)));
+            let mut chunks = seeds.chunks(MAX_ASKED_SEED_COUNT);
+            addresses.extend(chunks.nth(attempt as usize % chunks.len().max(1)).unwrap_or_default());
             addresses.extend(self.responder.take());
         }
         if attempt >= FIRST_SCAN_ATTEMPT && matches!(message, ToController::Admit(_)) {

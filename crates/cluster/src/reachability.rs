@@ -15,6 +15,8 @@ use std::time::Duration;
 const ISOLATION_ATTEMPT_COUNT: u32 = 4;
 /// The same while primaries or controllers answer without a quorum: about 12 s, which outlasts an election or a restart.
 const NO_QUORUM_ATTEMPT_COUNT: u32 = 14;
+/// The time for which all primaries and controllers may be marked down, as in an orderly restart, without isolation.
+const NO_CONTROLLER_TIMEOUT: Duration = Duration::from_secs(12);
 /// The time between two checks, and the longest between two attempts.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of random shards that are examined for a live primary.
@@ -31,6 +33,8 @@ pub(crate) struct Reachability {
     targets: BTreeSet<Endpoint>,
     /// The target that has ended the last check. In an outage, it may be one of few with a quorum.
     last_witness: Option<Endpoint>,
+    /// While the directory lists no live controller, when the lack of a peer to ask starts to count as silence.
+    controller_deadline: Option<Time>,
     is_isolated: bool,
     /// The attempts since the start of the check, or since a target has answered without a quorum.
     unanswered_attempt_count: u32,
@@ -76,6 +80,15 @@ impl Reachability {
         }
     }
 
+    /// Starts a check if `directory` has long listed no live controller, because no probe of one can fail then.
+    pub fn review_controllers(&mut self, now: Time, directory: &Directory) {
+        if directory.controllers().iter().any(|&index| directory.get_live_endpoint(index).is_some()) {
+            self.controller_deadline = None;
+        } else if *self.controller_deadline.get_or_insert(now + NO_CONTROLLER_TIMEOUT) <= now {
+            self.start_check(now);
+        }
+    }
+
     /// Forgets the unanswered attempts, because this process was not running.
     pub fn restart_check(&mut self, now: Time) {
         if self.retry.attempt_count() > 1 {
@@ -108,7 +121,8 @@ impl Reachability {
         if self.is_isolated {
             tracing::info!("this node is no longer cut off");
         }
-        *self = Self { next_check_time: now + CHECK_INTERVAL, last_witness: self.last_witness, ..Self::default() };
+        let Self { last_witness, controller_deadline, .. } = *self;
+        *self = Self { next_check_time: now + CHECK_INTERVAL, last_witness, controller_deadline, ..Self::default() };
     }
 
     pub fn flush(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) {
@@ -122,9 +136,13 @@ impl Reachability {
         let controller = controllers.filter(|&controller| controller != local).cycle().nth(rotation);
         let targets = [primary, controller.filter(|_| attempt >= 2 || primary.is_none())];
         if targets == [None, None] {
-            self.finish_check(now);
-            self.lacks_witness = true;
-            return;
+            let is_primary = || directory.iter_shards().any(|(shard, _)| directory.get_primary(shard) == Some(local));
+            let is_overdue = self.controller_deadline.is_some_and(|deadline| deadline <= now);
+            if !is_overdue || directory.controllers().contains(&local.index) || is_primary() {
+                self.finish_check(now);
+                self.lacks_witness = true;
+                return;
+            }
         }
         self.silent_attempt_count = self.silent_attempt_count.saturating_add(1);
         let other =

@@ -429,3 +429,80 @@ fn storage_peer_repeats_its_admission_to_all_given_seeds() {
         assert!((100..104).all(|index| requests.iter().any(|(address, _)| *address == create_sender(index).address)));
     }
 }
+
+#[test]
+fn storage_peer_asks_more_given_seeds_than_the_limit_in_turn() {
+    let mut cluster = create_peer(2);
+    cluster.set_seeds((100..200).map(|index| create_sender(index).address).collect());
+    cluster.set_given_seed_count(64);
+    let mut requests = Vec::new();
+    for seconds in [0, 20] {
+        requests.extend(list_requests(take_outputs(&mut cluster, Time(0) + Duration::from_secs(seconds))));
+    }
+    assert!((100..164).all(|index| requests.iter().any(|(address, _)| *address == create_sender(index).address)));
+}
+
+#[test]
+fn storage_peer_repeats_its_admission_to_a_silent_leader_before_a_recovery_gives_it_up() {
+    let (mut cluster, leader) = (create_peer(2), Some(create_sender(0).address));
+    let redirect = FromController::Redirect { leader, controllers: Vec::new(), peer_count: Some(1000) };
+    cluster.handle_controller_message(Time(0), create_sender(1), redirect);
+    let mut last_time = Time(0);
+    for _ in 0..30 {
+        let now = cluster.poll_timeout().unwrap();
+        assert!(now - last_time < Duration::from_secs(6), "no request from {last_time:?} to {now:?}");
+        if !list_requests(take_outputs(&mut cluster, now)).is_empty() {
+            last_time = now;
+        }
+    }
+}
+
+/// Runs `cluster` for 30 s, in which each ping of a listed process is answered. Returns the addresses of its other pings.
+fn list_pinged_addresses(cluster: &mut Cluster, directory: &Directory) -> Vec<SocketAddr> {
+    let mut addresses = Vec::new();
+    while let Some(now) = cluster.poll_timeout().filter(|&now| now - Time(0) < Duration::from_secs(30)) {
+        for output in take_outputs(cluster, now) {
+            let ClusterOutput::ToPeer { to, message: ClusterMessage::Ping { timestamp, version, is_reliable } } =
+                output
+            else {
+                continue;
+            };
+            addresses.extend(to.endpoint.is_none().then_some(to.address));
+            if let Some(endpoint) = to.endpoint.filter(|&endpoint| directory.is_live(endpoint)) {
+                let (is_listed, is_isolated, has_quorum) = (true, false, true);
+                let pong = ClusterMessage::Pong { timestamp, version, is_reliable, is_listed, is_isolated, has_quorum };
+                cluster.handle_peer_message(now, create_sender(endpoint.index.0), pong);
+            }
+        }
+        cluster.flush(now);
+    }
+    addresses
+}
+
+#[test]
+fn leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted() {
+    let (index, start_generation) = (PeerIndex(4), Change::StartGeneration { generation_id: 2 });
+    for (changes, is_ping_expected) in [
+        (vec![start_generation.clone()], true),
+        (vec![start_generation.clone(), Change::StopStorage { index }], false),
+        (vec![start_generation, Change::Restart { index, exchange_key: [9; 32] }], false),
+    ] {
+        let mut directory = create_directory(5);
+        let controllers = Change::SetControllers { controllers: (0..3).map(PeerIndex).collect() };
+        for change in changes.into_iter().chain([controllers, Change::SetState { index, state: PeerState::Down }]) {
+            directory.apply_changes(vec![change]).unwrap();
+        }
+        let addresses = list_pinged_addresses(&mut admit_peer(0, Some(&directory)), &directory);
+        assert_eq!(addresses.contains(&create_sender(4).address), is_ping_expected);
+    }
+}
+
+#[test]
+fn peer_without_a_live_controller_or_primary_becomes_isolated_and_asks_for_a_newer_directory() {
+    let mut directory = create_directory(1000);
+    directory.apply_changes(vec![Change::SetState { index: PeerIndex(0), state: PeerState::Down }]).unwrap();
+    let mut cluster = admit_peer(2, Some(&directory));
+    list_pinged_addresses(&mut cluster, &directory);
+    assert!(!cluster.is_ready());
+    assert!(cluster.statistics().catch_up_requests > 0);
+}

@@ -2,6 +2,8 @@
 
 use super::Cluster;
 use crate::ClusterOutput;
+use crate::outbox::create_address_recipient;
+use crate::ring::sample_absent_storage_peer;
 use listcast_directory::Context;
 use listcast_directory::control::ToController;
 use listcast_wire::Time;
@@ -82,6 +84,9 @@ impl Cluster {
         let is_new_round = self.prober.start_round(now, directory, local, &mut self.outbox);
         let context = Context { now, directory, local, local_id: self.peer_id, network: &self.network };
         let (silent_peers, is_anchor_silent) = self.prober.flush(&context, &mut self.outbox);
+        if is_new_round {
+            self.reachability.review_controllers(now, directory);
+        }
         if is_anchor_silent {
             self.reachability.start_check(now);
         }
@@ -90,6 +95,9 @@ impl Cluster {
         self.is_searching = is_search_due || (self.is_searching && !is_new_round);
         if is_search_due {
             self.leader.ping_candidates(now, directory, &mut self.outbox);
+        }
+        if is_new_round && let Some(address) = sample_absent_storage_peer(now, directory, local) {
+            self.outbox.send_ping(now, create_address_recipient(address), directory, false);
         }
         for endpoint in silent_peers {
             self.suspect_peer(now, endpoint, self.prober.get_answer_delay(endpoint));

@@ -502,6 +502,21 @@ fn is_lost_history_writable(simulation: &mut Simulation) -> Result<bool, Violati
 }
 
 #[test]
+fn resumed_lost_history_finds_the_recovered_cluster_after_a_partition() -> TestResult {
+    let (mut simulation, recovered_peers) = recover_without_majority()?;
+    let partition =
+        Partition { sources: recovered_peers.into(), destinations: ABSENT_PEERS.collect(), is_symmetric: true };
+    simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
+    apply_faults(&mut simulation, ABSENT_PEERS.map(Fault::Start))?;
+    simulation.advance_time(SECOND * 120)?;
+    assert!(is_lost_history_writable(&mut simulation)?);
+    simulation.apply_fault(Fault::RemovePartition(partition))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert!(!is_lost_history_writable(&mut simulation)?);
+    simulation.wait_until_healthy()
+}
+
+#[test]
 fn resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery() -> TestResult {
     let (mut simulation, recovered_peers) = recover_without_majority()?;
     apply_faults(&mut simulation, recovered_peers.map(Fault::Kill))?;
