@@ -13,7 +13,7 @@ The image had then appended an entry in a higher epoch of its own, and the highe
 
 **Rejected.** Discarding the log of a shard that has never served. That covers only the first entry, and not a sole voter's image from after a forced recovery.
 
-**Limit.** Between an accepted loss and the shard's next activation, the controllers may lack an activation, so the last position still decides. Such an image can win there.
+**Limit.** Between an accepted loss and the shard's next activation, the controllers may lack an activation, so the era cannot decide. That is [bug 146](bug-146-forced-recovery-prefers-early-image.md).
 
 **Cost.** After a change of the controllers' generation, a replica with only the first entry of a failed appointment may need a snapshot where it won before. No format changes.
 

@@ -1,4 +1,4 @@
-# Bug 146: A forced recovery prefers an early image to intact replicas (open)
+# Bug 146: A forced recovery prefers an early image to intact replicas
 
 **Found by.** A model that reviewed the fix of [bug 133](bug-133-fork-outranks-committed-log.md).
 
@@ -7,6 +7,12 @@ After `cluster recover --accept-data-loss`, 12 of 96 saved messages are gone, al
 
 **Cause.** Between an accepted loss and the shard's next activation, the controllers may lack an activation. The highest last position then wins, which is the image's.
 
-**Fix.** None was tried yet.
+**Fix.** The answer to a probe has the log's commit index. Where the era decides nothing, a log that has the latest commit known to any of them ranks above one that lacks it. Without a fork, the highest position always has it.
 
-**Test.** tests/known_bugs/histories/forced_recovery_prefers_early_image.py, which is expected to fail.
+**Rejected.** Comparing the ends in the last known activation's era also after a loss. An uncommitted tail would then beat the entries that a lost activation has committed.
+
+**Limit.** A commit index is stored with the next batch or checkpoint. If the real history has only one batch beyond the image, and all its holders have restarted, no log may show that it committed. Position then decides, as the absent nodes may have activated the other log.
+
+**Cost.** One more integer in that answer.
+
+**Test.** `forced_recovery_prefers_intact_replicas_to_an_image_from_during_the_second_admission` in testing/sim/tests/scripted/histories.rs.

@@ -7,6 +7,6 @@
 **Fix.** For a storage node, that limit is 200 µs per peer of the directory, and at least 2 s.
 
 **Cost.** An overloaded leader gets up to 5,000 requests per second from storage nodes, as it did with 150,000 peers.
-By calculation, the backoff can still exceed the wait above 60,000 peers, or above 24,000 if fewer than 256 are live. So the manual has the operator check whom `status` awaits.
+By calculation, the backoff can still exceed the wait above 60,000 peers, or above 24,000 if fewer than 256 are live. The manual has the operator make sure that the awaited peers are stopped.
 
 **Test.** `storage_peer_repeats_its_admission_to_a_silent_leader_before_a_recovery_gives_it_up` in crates/cluster.

@@ -150,14 +150,14 @@ impl<M: StateMachine> Backup<M> {
         if let Some(position) = copy.and_then(ShardCopy::get_truncated_position) {
             self.send_message(environment, Lane::Control, ToPrimary::Truncated(position));
         }
-        let log = copy.filter(|copy| !copy.is_damaged).map(|ShardCopy { log, .. }| {
+        let log = copy.filter(|copy| !copy.is_damaged).map(|&ShardCopy { ref log, commit_index, .. }| {
             let start = primary_position.filter(|start| {
                 log.get_position(start.index) == Some(*start)
                     && log.get_bytes_between(start.index, u64::MAX) <= MAX_SUFFIX_BYTES
             });
             let batches = start.into_iter().flat_map(|start| log.iter_batches(start.index));
             let suffix = batches.map(|(batch, _)| batch.clone()).collect();
-            IntactLog { position: log.get_last_position(), history: log.history.clone(), suffix }
+            IntactLog { position: log.get_last_position(), history: log.history.clone(), commit_index, suffix }
         });
         let lane = if log.as_ref().is_none_or(|log| log.suffix.is_empty()) { Lane::Control } else { Lane::Data };
         self.send_message(environment, lane, ToPrimary::Log(log));

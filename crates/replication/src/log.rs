@@ -82,6 +82,13 @@ impl LogHistory {
         Some(self.0.iter().find(|own| own.epoch == end.epoch)?.index.min(end.index))
     }
 
+    /// Returns the position of entry `index`, unless its epoch may have been dropped from this history.
+    pub fn find_position(&self, index: u64) -> Option<LogPosition> {
+        let ordinal = self.0.iter().position(|end| end.index >= index)?;
+        let is_recent = self.0.len() - ordinal < RECENT_EPOCH_COUNT;
+        (index > 0 && is_recent).then_some(LogPosition { index, ..self.0[ordinal] })
+    }
+
     /// Returns whether `other` has more entries of the epoch that ends at `index` in this log.
     pub fn is_epoch_longer_in(&self, other: &Self, index: u64) -> bool {
         let mut ends = self.0.iter().filter(|own| index > 0 && own.index == index);

@@ -134,6 +134,8 @@ pub(crate) struct RequiredSpace {
 pub(crate) struct IntactLog {
     pub position: LogPosition,
     pub history: LogHistory,
+    /// The entries up to this index are known to be committed.
+    pub commit_index: u64,
     /// All batches after the position in the probe, or none if they are too large or do not continue it.
     pub suffix: Vec<Batch>,
 }

@@ -24,6 +24,7 @@ struct Candidate<'a> {
     holder: Endpoint,
     position: LogPosition,
     history: &'a LogHistory,
+    commit_index: u64,
     suffix: &'a [Batch],
 }
 
@@ -63,28 +64,32 @@ impl Primary {
         // The local log is last, so it wins a tie.
         let answers = self.followers.iter().filter_map(|next| Some((next.endpoint, next.get_probed_log()??)));
         let history = copy.as_ref().map(|copy| &copy.log.history);
-        let own_log = own_position.zip(history);
+        let own_log = own_position.zip(copy.as_ref());
         let all_logs = answers
             .map(|(holder, log)| Candidate {
                 holder,
                 position: log.position,
                 history: &log.history,
+                commit_index: log.commit_index,
                 suffix: &log.suffix,
             })
-            .chain(own_log.map(|(position, history)| Candidate {
+            .chain(own_log.map(|(position, copy)| Candidate {
                 holder: context.local,
                 position,
-                history,
+                history: &copy.log.history,
+                commit_index: copy.commit_index,
                 suffix: &[],
             }));
         // A member's log without the start of its configuration has been rolled back, or is of another history.
         let is_current = |log: &Candidate| log.history.descends_from(active.start);
         let logs: Vec<_> = all_logs.clone().filter(|log| is_member(log.holder) && is_current(log)).collect();
         // Only an activated primary commits, so entries of another era than the activation's rank second: they may be a
-        // fork's. After an accepted loss, the controllers may lack an activation.
+        // fork's. After an accepted loss, the controllers may lack an activation, and only the logs show what has committed.
         let is_last_activation = !is_loss_between(active.start.epoch, self.assignment.epoch);
         let get_era_end = |log: &Candidate| is_last_activation.then(|| log.history.get_era_end(active.start.epoch));
-        let best = logs.iter().max_by_key(|log| (get_era_end(log), log.position)).copied();
+        let last_commit = logs.iter().filter_map(|log| log.history.find_position(log.commit_index)).max();
+        let has_last_commit = |log: &Candidate| log.history.descends_from(last_commit.unwrap_or_default());
+        let best = logs.iter().max_by_key(|log| (get_era_end(log), has_last_commit(log), log.position)).copied();
         let Some(best) = best.filter(|_| is_recovery_safe(context.directory, active, &logs)) else {
             let is_missing = |member: &&Endpoint| logs.iter().all(|log| log.holder.index != member.index);
             let truncated_logs = self.followers.iter().map(|next| (next.truncated_position, next.endpoint));
