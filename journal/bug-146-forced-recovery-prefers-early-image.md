@@ -7,12 +7,16 @@ After `cluster recover --accept-data-loss`, 12 of 96 saved messages are gone, al
 
 **Cause.** Between an accepted loss and the shard's next activation, the controllers may lack an activation. The highest last position then wins, which is the image's.
 
-**Fix.** The answer to a probe has the log's commit index. Where the era decides nothing, a log that has the latest commit known to any of them ranks above one that lacks it. Without a fork, the highest position always has it.
+**Fix.** The primary of a shard that has never served starts from an empty log, so the image's fork does not descend from the real start.
+For other forks, the answer to a probe has the log's commit index. Where the era decides nothing, a log that has the latest commit known to any of them ranks above one that lacks it. Without a fork, the highest position always has it.
 
 **Rejected.** Comparing the ends in the last known activation's era also after a loss. An uncommitted tail would then beat the entries that a lost activation has committed.
 
-**Limit.** A commit index is stored with the next batch or checkpoint. If the real history has only one batch beyond the image, and all its holders have restarted, no log may show that it committed. Position then decides, as the absent nodes may have activated the other log.
+**Failed.** The ranking alone passed on real processes, but lost a group in the simulator. A commit index is stored only with later batches, so no log showed that the last two had committed.
 
-**Cost.** One more integer in that answer.
+**Limit.** By reading, that can still happen with an image of a sole voter from after an earlier forced recovery. Position then decides, as the absent nodes may have activated the other log.
 
-**Test.** `forced_recovery_prefers_intact_replicas_to_an_image_from_during_the_second_admission` in testing/sim/tests/scripted/histories.rs.
+**Cost.** One more integer in that answer. A repeated first appointment of a shard sends empty snapshots.
+
+**Test.** `forced_recovery_prefers_intact_replicas_to_an_image_from_during_the_second_admission` in testing/sim/tests/scripted/histories.rs,
+and `later_era_wins_only_after_a_loss_and_with_the_last_known_commit` in crates/replication.

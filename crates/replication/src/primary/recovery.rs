@@ -6,7 +6,7 @@ use crate::environment::Environment;
 use crate::log::{Batch, LogHistory};
 use crate::persistence::delete_keys;
 use crate::{Event, StateMachine};
-use listcast_directory::{Assignment, Configuration, Directory, LogPosition, ShardReport, is_loss_between};
+use listcast_directory::{Assignment, Configuration, Directory, Epoch, LogPosition, ShardReport, is_loss_between};
 use listcast_storage::Region;
 use listcast_wire::Endpoint;
 use std::time::Duration;
@@ -37,6 +37,18 @@ fn is_recovery_safe(directory: &Directory, active: &Configuration, logs: &[Candi
     let read_quorum = member_count.saturating_sub(directory.settings().get_write_quorum(member_count)) + 1;
     let is_trusted = |log: &&Candidate| active.members.contains(&log.holder) || directory.is_log_trusted(log.holder);
     logs.iter().filter(is_trusted).count() >= read_quorum || logs.len() >= member_count.min(read_quorum + 1)
+}
+
+/// Returns the log that the primary of `epoch` adopts, if the last known activation was in `active_epoch`.
+///
+/// Only an activated primary commits, so entries of another era than the activation's rank second: they may be a fork's.
+/// After an accepted loss, the controllers may lack an activation, and only the logs show what has committed.
+fn choose_best_log<'a>(logs: &[Candidate<'a>], active_epoch: Epoch, epoch: Epoch) -> Option<Candidate<'a>> {
+    let is_last_activation = !is_loss_between(active_epoch, epoch);
+    let get_era_end = |log: &Candidate| is_last_activation.then(|| log.history.get_era_end(active_epoch));
+    let last_commit = logs.iter().filter_map(|log| log.history.find_position(log.commit_index)).max();
+    let has_last_commit = |log: &Candidate| log.history.descends_from(last_commit.unwrap_or_default());
+    logs.iter().max_by_key(|log| (get_era_end(log), has_last_commit(log), log.position)).copied()
 }
 
 impl Primary {
@@ -83,13 +95,7 @@ impl Primary {
         // A member's log without the start of its configuration has been rolled back, or is of another history.
         let is_current = |log: &Candidate| log.history.descends_from(active.start);
         let logs: Vec<_> = all_logs.clone().filter(|log| is_member(log.holder) && is_current(log)).collect();
-        // Only an activated primary commits, so entries of another era than the activation's rank second: they may be a
-        // fork's. After an accepted loss, the controllers may lack an activation, and only the logs show what has committed.
-        let is_last_activation = !is_loss_between(active.start.epoch, self.assignment.epoch);
-        let get_era_end = |log: &Candidate| is_last_activation.then(|| log.history.get_era_end(active.start.epoch));
-        let last_commit = logs.iter().filter_map(|log| log.history.find_position(log.commit_index)).max();
-        let has_last_commit = |log: &Candidate| log.history.descends_from(last_commit.unwrap_or_default());
-        let best = logs.iter().max_by_key(|log| (get_era_end(log), has_last_commit(log), log.position)).copied();
+        let best = choose_best_log(&logs, active.start.epoch, self.assignment.epoch);
         let Some(best) = best.filter(|_| is_recovery_safe(context.directory, active, &logs)) else {
             let is_missing = |member: &&Endpoint| logs.iter().all(|log| log.holder.index != member.index);
             let truncated_logs = self.followers.iter().map(|next| (next.truncated_position, next.endpoint));
@@ -148,8 +154,9 @@ impl Primary {
             return;
         }
         // Entries that are committed here are another cluster's, unless the controllers may have lost the activation.
+        // The others are dropped too, so that a fork does not descend from the start that the real cluster has activated.
         let may_have_served = directory.restored_version() > 0 || directory.settings().get_min_replica_count() == 1;
-        copy.take_if(|copy| copy.commit_index > 0 && !may_have_served);
+        copy.take_if(|_| !may_have_served);
         self.adopt_log(environment, copy, Vec::new());
     }
 
@@ -236,5 +243,34 @@ impl Primary {
         self.release_entries(environment, copy);
         tracing::debug!(%shard, "serving");
         environment.host.events.push_back(Event::Activated(shard));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_era_wins_only_after_a_loss_and_with_the_last_known_commit() {
+        let [active_epoch, later_epoch, next_epoch, loss_epoch] =
+            [(300, 1), (301, 2), (302, 3), (1 << 17, 4)].map(|(count, era): (Epoch, Epoch)| (count << 32) | era);
+        let histories = [&[(active_epoch, 9)][..], &[(active_epoch, 5), (later_epoch, 7)]].map(|ends| {
+            let mut history = LogHistory::default();
+            ends.iter().for_each(|&(epoch, index)| history.advance_to(LogPosition { epoch, index }));
+            history
+        });
+        for (epoch, commit_indexes, expected_epoch) in [
+            (next_epoch, [5, 5], active_epoch),
+            (loss_epoch, [6, 5], active_epoch),
+            (loss_epoch, [5, 5], later_epoch),
+            (loss_epoch, [9, 6], later_epoch),
+        ] {
+            let logs = Vec::from_iter(histories.iter().zip(commit_indexes).map(|(history, commit_index)| {
+                let position = history.get_last_position();
+                Candidate { holder: Endpoint::default(), position, history, commit_index, suffix: &[] }
+            }));
+            let best = choose_best_log(&logs, active_epoch, epoch).unwrap();
+            assert_eq!(best.position.epoch, expected_epoch, "epoch {epoch}, commit indexes {commit_indexes:?}");
+        }
     }
 }
