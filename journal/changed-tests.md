@@ -133,3 +133,10 @@ A model that had made none of them read the removed lines of tests, checkers and
 On a busy machine, the script once removed the node's `shards` directory before it existed. It now first waits for that directory, and for a settled cluster. Its trigger and its limit are the same. A second model found it as strict.
 
 That model also read two other changes. `member_that_catches_up_slowly_receives_each_message_once` is as strict. The test of a lowered quota is **slightly weaker**: its original workload now permits one early drop of 605 messages.
+
+## The test of bug 346, and the simulator's checker
+
+The test demanded no answer to a retry without a write quorum, which was bug 358. It now demands the outcome `unknown` at once, and the exact sequences of the other sends.
+
+The checker excused every `storage_full` and every shortened history in a run with any disk limit. It now excuses only a send, creation or join within 5 s of a measured shortage, and a short history only after data has filled a disk.
+A planted refusal on disks with room fails 22 of 300 seeds.
