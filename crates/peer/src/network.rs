@@ -340,7 +340,7 @@ mod tests {
 
     #[test]
     fn page_is_shortened_to_what_the_link_of_its_reader_has_recently_carried() {
-        let lengths = [1, 300].map(|round_trip_ms: u64| {
+        let lengths = [(1, 0), (300, 0), (1, 4000)].map(|(round_trip_ms, outage_ms): (u64, u64)| {
             let mut directory = Directory::new([1; 16], ClusterSettings::default());
             let [primary, mut reader] = [0, 1].map(|index: u8| {
                 let secret = ClusterSecret::from_bytes(b"secret");
@@ -378,9 +378,19 @@ mod tests {
                 .transport
                 .send_frame(context.now, Some(&directory), Destination::Admitted(remote), Lane::Bulk, backlog)
                 .unwrap();
+            let mut round_trip_count = 0;
             while network.transport.get_queued_bytes() > 0 {
+                round_trip_count += 1;
+                for _ in 0..if round_trip_count == 2 { outage_ms } else { 0 } {
+                    while network.transport.poll_transmit(context.now, Some(&directory), &mut Vec::new()).is_some() {}
+                    context.now = Time(context.now.0 + 1000);
+                    network.transport.handle_timeout(context.now, Some(&directory));
+                }
+                if outage_ms > 0 {
+                    network.transport.handle_timeout(context.now, Some(&directory));
+                }
                 transfer_datagrams(context.now, &mut network.transport, &mut reader);
-                context.now = Time(context.now.0 + round_trip_ms * 1000);
+                context.now = Time(context.now.0 + round_trip_ms * 1000 + round_trip_count % 2 * 500);
                 reader.handle_timeout(context.now, Some(&directory));
                 transfer_datagrams(context.now, &mut reader, &mut network.transport);
             }
@@ -392,7 +402,7 @@ mod tests {
             assert!(network.send_to_endpoint(&context, remote, Lane::Bulk, Message::ToMember(reply)));
             network.transport.get_queued_bytes() / 4096
         });
-        assert!(matches!(lengths, [(256..), 32..192]), "{lengths:?}");
+        assert!(matches!(lengths, [(256..), 32..192, (256..)]), "{lengths:?}");
     }
 
     #[test]

@@ -7,6 +7,8 @@ use std::time::Duration;
 /// Pages have their full size while the queued replies are below the first total, and one message from the second on.
 const FULL_PAGE_LIMIT: usize = 16 << 20;
 const TOTAL_LIMIT: usize = 42 << 20;
+/// A smaller page is never shortened, so that a small state or history stays one page.
+const MIN_PAGE_BYTES: usize = 32 << 10;
 /// A page arrives within the default timeout even if further readers reduce the rate of its link to a fifth.
 const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(2);
 
@@ -44,6 +46,9 @@ pub(crate) fn shorten_page(
 
 /// Returns the new last message, if any was removed.
 fn truncate_messages(messages: &mut Vec<MessageInfo>, max_bytes: usize) -> Option<&MessageInfo> {
+    if messages.iter().map(|message| message.payload.len()).sum::<usize>() <= MIN_PAGE_BYTES {
+        return None;
+    }
     let mut byte_count = 0;
     let last_index = messages.iter().position(|message| {
         byte_count += message.payload.len();
@@ -51,4 +56,18 @@ fn truncate_messages(messages: &mut Vec<MessageInfo>, max_bytes: usize) -> Optio
     })?;
     (last_index + 1 < messages.len()).then(|| messages.truncate(last_index + 1))?;
     messages.last()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_page_is_never_shortened() {
+        let message = MessageInfo { sequence: 1, sender: Default::default(), key: None, payload: vec![0; 4096].into() };
+        assert_eq!(
+            [8, 9].map(|count| truncate_messages(&mut vec![message.clone(); count], 0).is_some()),
+            [false, true]
+        );
+    }
 }

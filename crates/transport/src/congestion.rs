@@ -9,12 +9,16 @@ const INITIAL_WINDOW: usize = 32 << 10;
 const MIN_WINDOW: usize = 8 << 10;
 const MAX_WINDOW: usize = 1 << 20;
 const INCREASE_PER_ROUND_TRIP: usize = 2800;
+/// Without a queue, the window grows by at least this fraction per round trip. A long path would otherwise take minutes to fill.
+const UNQUEUED_INCREASE_DIVISOR: usize = 8;
 /// A round trip shows a queue if it exceeds the shortest by this fraction.
 const QUEUEING_DIVISOR: u32 = 8;
 /// A link that has delivered nothing for this long has no queue of its own, so its shortest round trip is measured again.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Without a queue, this fraction of the acknowledged bytes may be lost, and at once a quarter of the window.
 const TOLERATED_LOSS_DIVISOR: usize = 8;
+/// A paced link may send `INITIAL_WINDOW` at once, or the bytes of this time, which exceeds the granularity of timers.
+const PACING_BURST_DURATION: Duration = Duration::from_millis(4);
 
 /// The limit on a link's unacknowledged bytes.
 pub(crate) struct CongestionWindow {
@@ -25,6 +29,9 @@ pub(crate) struct CongestionWindow {
     has_queue: bool,
     /// The bytes that may be lost before the window shrinks.
     tolerated_bytes: usize,
+    /// By how much the transmissions were ahead of the pacing rate at `transmission_time`.
+    burst_bytes: usize,
+    transmission_time: Time,
 }
 
 impl Default for CongestionWindow {
@@ -36,6 +43,8 @@ impl Default for CongestionWindow {
             last_delivery_time: Time::default(),
             has_queue: false,
             tolerated_bytes: 0,
+            burst_bytes: 0,
+            transmission_time: Time::default(),
         }
     }
 }
@@ -47,7 +56,31 @@ impl CongestionWindow {
 
     /// Returns whether a queue or an earlier loss shows that the path limits the rate, and not only this window.
     pub fn is_path_limiting(&self) -> bool {
-        self.has_queue || (self.slow_start_threshold..MAX_WINDOW).contains(&self.size)
+        self.has_queue || self.is_limited_by_loss()
+    }
+
+    fn is_limited_by_loss(&self) -> bool {
+        (self.slow_start_threshold..MAX_WINDOW).contains(&self.size)
+    }
+
+    /// Returns the bytes per second that spread the window over the shortest round trip. After an idle time, the whole
+    /// window would otherwise leave at once, so it could not grow beyond the path's queue.
+    fn get_pacing_rate(&self) -> Option<f32> {
+        (self.is_limited_by_loss() && self.size > INITIAL_WINDOW && self.min_round_trip_time > PACING_BURST_DURATION)
+            .then(|| self.size as f32 / self.min_round_trip_time.min(IDLE_TIMEOUT).as_secs_f32())
+    }
+
+    pub fn record_transmission(&mut self, now: Time, byte_count: usize) {
+        let duration = now - std::mem::replace(&mut self.transmission_time, now);
+        let add_bytes = |rate| self.burst_bytes.saturating_sub((rate * duration.as_secs_f32()) as usize) + byte_count;
+        self.burst_bytes = self.get_pacing_rate().map_or(0, add_bytes);
+    }
+
+    /// Returns the time before which pacing allows no transmission.
+    pub fn get_pacing_time(&self) -> Option<Time> {
+        let rate = self.get_pacing_rate()?;
+        let max_bytes = INITIAL_WINDOW.max((rate * PACING_BURST_DURATION.as_secs_f32()) as usize);
+        Some(self.transmission_time + Duration::from_secs_f32(self.burst_bytes.checked_sub(max_bytes)? as f32 / rate))
     }
 
     pub fn record_delivery(&mut self, now: Time, acked_bytes: usize, round_trip_time: Duration) {
@@ -68,7 +101,11 @@ impl CongestionWindow {
 
     pub fn handle_ack(&mut self, acked_bytes: usize) {
         let is_slow_start = self.size < self.slow_start_threshold;
-        let increase = if is_slow_start { acked_bytes } else { INCREASE_PER_ROUND_TRIP * acked_bytes / self.size };
+        let min_increase = if self.has_queue { 0 } else { acked_bytes / UNQUEUED_INCREASE_DIVISOR };
+        let increase = match is_slow_start {
+            true => acked_bytes,
+            false => min_increase.max(INCREASE_PER_ROUND_TRIP * acked_bytes / self.size),
+        };
         self.size = (self.size + increase).min(MAX_WINDOW);
     }
 

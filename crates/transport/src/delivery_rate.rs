@@ -25,7 +25,9 @@ impl DeliveryRate {
             (self.byte_count, self.duration) = (self.byte_count / 2, self.duration / 2);
         }
         self.byte_count += byte_count;
-        self.duration += duration;
+        // One outage must not establish a rate.
+        self.duration +=
+            if self.duration < MIN_SAMPLE_DURATION { duration.min(MIN_SAMPLE_DURATION / 2) } else { duration };
         self.expiry_time = now + RATE_LIFETIME;
     }
 

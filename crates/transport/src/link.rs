@@ -35,13 +35,14 @@ impl Link {
     }
 
     pub fn has_packet(&self, now: Time) -> bool {
-        self.sender.can_send_segment() || self.receiver.ack_deadline().is_some_and(|deadline| deadline <= now)
+        self.sender.can_send_segment(now) || self.receiver.ack_deadline().is_some_and(|deadline| deadline <= now)
     }
 
-    /// The next time after `now` at which an acknowledgment is due, or the sender's deadline if that is earlier.
+    /// The next time after `now` at which an acknowledgment or a paced segment is due, or the sender's deadline if that is
+    /// earlier.
     pub fn get_deadline(&self, now: Time) -> Option<Time> {
-        let ack_deadline = self.receiver.ack_deadline().filter(|&deadline| deadline > now);
-        ack_deadline.into_iter().chain(self.sender.deadline()).min()
+        let deadlines = [self.receiver.ack_deadline(), self.sender.get_pacing_deadline()].into_iter().flatten();
+        deadlines.filter(|&deadline| deadline > now).chain(self.sender.deadline()).min()
     }
 
     /// Returns the size of the largest datagram that the current path is known to carry.

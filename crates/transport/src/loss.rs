@@ -20,7 +20,7 @@ const WINDOW_DURATION: Duration = Duration::from_secs(10);
 /// This many losses in a window prove no rate. One interval adds at most as many beyond twice the expected number.
 const INSIGNIFICANT_LOSS_COUNT: f32 = 2.0;
 /// A packet whose transit has taken this much longer than the fastest of its neighbor has waited in a queue.
-const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(15);
+pub(crate) const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(15);
 /// The reported rate is lowered by up to this, quadratically while the share of such packets crosses [`BUSY_SHARES`]. Slight
 /// loss then causes no copies on busy machines. Heavy loss still does, because its repairs would cost the primaries more.
 const MAX_RATE_DISCOUNT: f32 = 0.1;

@@ -128,18 +128,28 @@ impl Sender {
         self.timers.as_ref().map_or(0, |timers| timers.timeout_count)
     }
 
-    pub fn can_send_segment(&self) -> bool {
+    pub fn can_send_segment(&self, now: Time) -> bool {
         // The oldest segment blocks delivery of all others, so it does not wait for the window.
         if self.segments.front().is_some_and(|segment| segment.state == SegmentState::Pending) {
             return true;
         }
+        self.has_room_for_segment() && self.window.get_pacing_time().is_none_or(|time| time <= now)
+    }
+
+    /// Returns from when on pacing allows the next segment, if the window has room for it.
+    pub fn get_pacing_deadline(&self) -> Option<Time> {
+        self.window.get_pacing_time().filter(|_| self.has_room_for_segment())
+    }
+
+    /// Returns whether a segment waits for transmission and fits the window.
+    fn has_room_for_segment(&self) -> bool {
         self.bytes_in_flight < self.window.size()
             && (self.pending_count > 0 || (self.segments.len() < MAX_SEGMENTS_IN_FLIGHT && self.queue.has_frames()))
     }
 
     /// Selects a lost segment or creates one of at most `capacity` bytes, and records its transmission.
     pub fn transmit_segment(&mut self, now: Time, capacity: usize) -> Option<(SegmentHeader, &Segment)> {
-        if !self.can_send_segment() {
+        if !self.can_send_segment(now) {
             return None;
         }
         let index = match self.pending_count {
@@ -147,6 +157,7 @@ impl Sender {
             _ => self.segments.iter().position(|segment| segment.state == SegmentState::Pending)?,
         };
         self.set_state(index, SegmentState::InFlight);
+        self.window.record_transmission(now, self.segments[index].size);
         self.last_transmission_number += 1;
         if self.timers.is_none() {
             self.restart_timers(now);
@@ -330,6 +341,8 @@ impl Sender {
             };
             timers.retransmit_at = now + Backoff::compute_delay(timeout + REPEAT_MARGIN, max_interval, doubling_count);
             if timers.timeout_count == 3 {
+                // A further reduction for the losses of this stall would end the new slow start at the smallest window.
+                self.recovery_transmission_number = self.last_transmission_number;
                 self.window.collapse();
             }
             outcome.needs_probe = is_silent

@@ -69,7 +69,7 @@ async def main(cluster):
     await asyncio.gather(*tasks)
     drain_s = await wait_until(lambda: not cluster.count_missing(groups), 25)
     print_line("drain", drain_s, cluster.check_deliveries(groups)[:3])
-    return any(values[-1] > 3 for values in list(lags.values())[get_parameter("UNCHECKED_MEMBER_COUNT", 0) :])
+    return any(values[-1] > 3 for values in lags.values())
 
 
 run_script(main)

@@ -1,4 +1,4 @@
-"""A site with three members of 1,000 groups must catch up after one listener was away for 12 s.
+"""A site with three members of 16 groups must catch up after one listener was away for 12 s.
 
 The load and the link are those of bug 820 (8 Mbit/s of payloads, a downlink of 12 Mbit/s); the group and member counts differ.
 `--control` leaves out the absence. GROUP_COUNT, SEND_RATE, LINK_KBIT and INTERVAL_COUNT vary it.
@@ -9,7 +9,7 @@ import asyncio
 from support import IS_CONTROL, get_link_bytes, get_parameter, get_time, limit_bandwidth, print_line, run_script
 
 SEND_RATE, LINK_KBIT = get_parameter("SEND_RATE", 250), get_parameter("LINK_KBIT", 12_000)
-GROUPS = [f"room-{index}" for index in range(get_parameter("GROUP_COUNT", 1000))]
+GROUPS = [f"room-{index}" for index in range(get_parameter("GROUP_COUNT", 16))]
 ABSENCE_S = get_parameter("ABSENCE_S", 12.0)
 INTERVAL_S, INTERVAL_COUNT, MAX_LAG_S = 10, get_parameter("INTERVAL_COUNT", 8), 2
 

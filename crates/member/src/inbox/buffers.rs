@@ -47,20 +47,23 @@ impl MessageBuffers {
         (first <= last).then(|| (first, next_run.map_or(last, |(&(_, next), _)| last.min(next - 1))))
     }
 
-    /// Adds the first part of `batch` that is after `after` and not yet buffered.
+    /// Adds the parts of `batch` that are after `after` and not yet buffered.
     pub fn insert_batch(&mut self, key: Key, after: Sequence, batch: MessageBatch) {
-        let first = batch.after.max(after).saturating_add(1);
-        let Some((first, through)) = self.find_missing_range(key, first, batch.through) else { return };
-        let run_start = self.find_run(key, first - 1).map_or(first, |(start, _)| start);
-        let run = self.runs.entry((key, run_start)).or_insert(Run { through, messages: VecDeque::new() });
-        run.through = through;
-        let mut previous = first - 1;
-        for message in batch.messages {
-            if previous < message.sequence && message.sequence <= through {
-                previous = message.sequence;
-                self.byte_count += message.get_size();
-                run.messages.push_back(message);
+        let (mut previous, mut messages) = (batch.after.max(after), batch.messages.into_iter().peekable());
+        while previous < batch.through
+            && let Some((first, through)) = self.find_missing_range(key, previous + 1, batch.through)
+        {
+            let run_start = self.find_run(key, first - 1).map_or(first, |(start, _)| start);
+            let run = self.runs.entry((key, run_start)).or_insert(Run { through, messages: VecDeque::new() });
+            (run.through, previous) = (through, first - 1);
+            while let Some(message) = messages.next_if(|message| message.sequence <= through) {
+                if previous < message.sequence {
+                    previous = message.sequence;
+                    self.byte_count += message.get_size();
+                    run.messages.push_back(message);
+                }
             }
+            previous = through;
         }
     }
 

@@ -1,12 +1,13 @@
 //! Asks the shards for statuses, missing messages and confirmations, with a bound on the size of the answers in flight.
 
-use super::membership::CursorState;
+use super::live_priority::LivePriority;
+use super::membership::{CursorState, Membership};
 use super::table::Key;
 use super::{Inbox, get_reliable_stride};
 use crate::outbox::Outbox;
 use listcast_directory::{Context, DirectoryUpdate, SiteId};
 use listcast_group::delivery::{Fetch, FetchAnswer, MessageBatch};
-use listcast_group::protocol::ToShard;
+use listcast_group::protocol::{Message, ToShard};
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{Backoff, DirectoryVersion, Endpoint, Lane, RoundTripEstimator, Time, Timers};
 use rand::RngExt;
@@ -19,8 +20,11 @@ const WINDOW_BYTES: usize = 1 << 20;
 /// The bounds on one group's share of the window, before [`FetchQueue::extra_share_bytes`].
 const MIN_SHARE_BYTES: usize = 16 << 10;
 const MAX_SHARE_BYTES: usize = 256 << 10;
-/// A share exceeds `MAX_SHARE_BYTES` only as far as its answer arrives within this many round trips of the network.
-const ANSWER_ROUND_TRIP_COUNT: u32 = 3;
+/// A share exceeds `MAX_SHARE_BYTES` only as far as its answer arrives within this many round trips of the network, of which
+/// the link is idle for one.
+const ANSWER_ROUND_TRIP_COUNT: u32 = 10;
+/// A confirmation of acks can wait for two answers.
+const MAX_ANSWER_DURATION: Duration = Duration::from_secs(2);
 /// With more in the buffers, a group with a backlog declines multicasts. Shared answers evict them from `WINDOW_BYTES` on.
 const MAX_LIVE_BYTES: usize = WINDOW_BYTES - MAX_SHARE_BYTES;
 /// While any backlog makes answers this late, every small group that fetches declines multicasts. They would wait at their
@@ -33,6 +37,8 @@ const MAX_FETCHES_PER_FRAME: usize = 128;
 const MAX_FLUSH_FETCH_COUNT: usize = 8192;
 /// A timeout allows for a link of 32 Mbit/s.
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(250);
+/// Buffered messages between two holes are fetched again if, at this time each, they take less than a round trip.
+const REFETCH_TIME_PER_MESSAGE: Duration = Duration::from_millis(4);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// If all members of a large group lack a message, they send 100,000 fetches a second until a multicast brings it.
 const SPREAD_PER_MEMBER: Duration = Duration::from_micros(10);
@@ -113,11 +119,12 @@ pub(super) struct FetchQueue {
     resume_time: Option<Time>,
     in_flight_bytes: usize,
     fetch_count: u64,
-    /// An answer has recently ended at its size limit, if the current time is before this one.
+    /// An answer has recently been large or ended at its size limit, if the current time is before this one.
     backlog_end_time: Time,
     round_trip: RoundTripEstimator,
     /// Added to `MAX_SHARE_BYTES`. A group gets one answer per round trip, which on a long path must still exceed its live traffic.
     extra_share_bytes: usize,
+    pub live_priority: LivePriority,
 }
 
 impl FetchQueue {
@@ -130,14 +137,15 @@ impl FetchQueue {
     }
 
     pub fn cancel_all(&mut self) {
-        let Self { fetch_count, round_trip, extra_share_bytes, .. } = *self;
-        *self = Self { fetch_count, round_trip, extra_share_bytes, ..Self::default() };
+        let Self { fetch_count, round_trip, extra_share_bytes, live_priority, .. } = *self;
+        *self = Self { fetch_count, round_trip, extra_share_bytes, live_priority, ..Self::default() };
     }
 
     /// Adapts `extra_share_bytes` to the duration of the fetch of `key`, whose answer has ended at its size limit.
     fn resize_share(&mut self, context: &Context, key: Key, primary: Endpoint) {
         let fetch = &self.pending[&key];
         let target_duration = context.get_round_trip(primary).smoothed_time() * ANSWER_ROUND_TRIP_COUNT;
+        let target_duration = target_duration.min(MAX_ANSWER_DURATION);
         let factor = target_duration.div_duration_f32(context.now - fetch.start_time).min(2.0);
         self.extra_share_bytes = ((fetch.max_bytes as f32 * factor) as usize).saturating_sub(MAX_SHARE_BYTES);
     }
@@ -176,7 +184,10 @@ impl FetchQueue {
     fn pop_queued_group(&mut self, now: Time, can_fetch_backlog: bool) -> Option<(Key, bool)> {
         loop {
             let hole = (self.in_flight_bytes < 2 * WINDOW_BYTES).then(|| self.pop_key(now, true)).flatten();
-            let can_fetch_backlog = can_fetch_backlog && self.in_flight_bytes < WINDOW_BYTES;
+            let backlog_bytes = if self.live_priority.is_yielding() { MAX_SHARE_BYTES } else { WINDOW_BYTES };
+            let can_fetch_backlog = can_fetch_backlog
+                && self.in_flight_bytes < backlog_bytes
+                && self.live_priority.get_pause_end(now).is_none();
             let key = hole.or_else(|| can_fetch_backlog.then(|| self.pop_key(now, false))?)?;
             if self.pending.get(&key).is_some_and(|fetch| matches!(fetch.phase, Phase::Queued | Phase::Parked(_))) {
                 return Some((key, hole.is_some()));
@@ -197,6 +208,10 @@ impl FetchQueue {
         self.turn_count = self.turn_count.wrapping_add(1);
         queues[index].pop_front()
     }
+}
+
+fn needs_current_status(membership: &Membership) -> bool {
+    membership.cursor_state == CursorState::Unverified || membership.is_outdated()
 }
 
 impl Inbox {
@@ -227,6 +242,21 @@ impl Inbox {
         }
     }
 
+    /// Returns the end of the holes that closely follow the one that ends at `last`. Each would otherwise take a round trip.
+    fn join_holes(&self, context: &Context, key: Key, mut last: Sequence, primary: Endpoint) -> Sequence {
+        let (membership, round_trip) = (&self.table.entries[key], context.get_round_trip(primary));
+        let max_distance = round_trip.smoothed_time().div_duration_f32(REFETCH_TIME_PER_MESSAGE) as u64;
+        while round_trip.has_sample()
+            && !membership.size_class.is_large()
+            && last < membership.head
+            && let Some((first, next_last)) = self.buffers.find_missing_range(key, last + 1, membership.head)
+            && first - last <= max_distance
+        {
+            last = next_last;
+        }
+        last
+    }
+
     fn find_need(&self, key: Key) -> Option<Need> {
         let membership = &self.table.entries[key];
         let fork_version = self.find_fork_version(key);
@@ -234,15 +264,23 @@ impl Inbox {
             .subscriber
             .filter(|_| !membership.get_rare_fields().is_paused && fork_version.is_none())
             .and_then(|_| self.find_missing_range(key));
-        let is_awaited = membership.cursor_state == CursorState::Unverified
-            || membership.is_outdated()
-            || self.acks.needs_confirmation(key);
+        let is_awaited = needs_current_status(membership) || self.acks.needs_confirmation(key);
         let lacks_status = membership.lacks_status();
         let is_hole = !is_awaited
             && (!lacks_status || membership.size_class.is_large())
             && range.is_none_or(|(first, _)| first > membership.announced_sequence);
         let needs_commit = is_awaited || lacks_status;
         (needs_commit || range.is_some()).then_some(Need { range, needs_commit, is_hole, fork_version })
+    }
+
+    /// Returns whether a confirmation of acks waits for the messages that are on their way from `primary`. Its answer would
+    /// queue behind them, and bring them again.
+    fn is_commit_deferred(&self, context: &Context, key: Key, primary: Endpoint) -> bool {
+        let (membership, fetch) = (&self.table.entries[key], &self.fetches.pending[&key]);
+        fetch.request.is_some_and(|(old, previous)| !old.needs_commit && previous == primary)
+            && fetch.max_bytes as usize >= MIN_SHARE_BYTES
+            && context.now - fetch.start_time < 2 * MAX_ANSWER_DURATION
+            && !(needs_current_status(membership) || membership.lacks_status() || self.acks.is_draining)
     }
 
     /// Starts, restarts or cancels the fetch of a group that has changed.
@@ -255,7 +293,9 @@ impl Inbox {
             Some(((old_first, old_last), (first, _))) => !(old_first..=old_last).contains(&first),
             None => get_first(old) != get_first(need),
         };
-        if requested.is_some_and(|(old, _)| !old.needs_commit && (need.needs_commit || is_obsolete(old))) {
+        let needs_commit =
+            need.needs_commit && !requested.is_some_and(|(_, primary)| self.is_commit_deferred(context, key, primary));
+        if requested.is_some_and(|(old, _)| !old.needs_commit && (needs_commit || is_obsolete(old))) {
             self.fetches.cancel_fetch(key);
         }
         // A confirmation must not wait for the subscriber, nor a live message for a backlog.
@@ -326,7 +366,9 @@ impl Inbox {
                 (_, None) => self.fetches.cancel_fetch(key),
                 (Phase::InFlight, _) => self.handle_fetch_timeout(context, key),
                 (Phase::Delayed(awaited), Some(Need { range: Some((first, _)), needs_commit: false, .. }))
-                    if first > awaited || self.is_burst_running(key, first, awaited) =>
+                    if first > awaited
+                        || self.fetches.live_priority.get_pause_end(context.now).is_some()
+                        || self.is_burst_running(key, first, awaited) =>
                 {
                     self.delay_fetch(context, key);
                 }
@@ -336,6 +378,7 @@ impl Inbox {
     }
 
     pub(super) fn send_fetches(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.fetches.live_priority.remove_expired_pause(context.now);
         self.run_fetch_timers(context);
         let mut frames: BTreeMap<(Endpoint, bool), Vec<Fetch>> = BTreeMap::new();
         let send_frame = |outbox: &mut Outbox, (primary, is_repeat): (Endpoint, bool), fetches: Vec<Fetch>| {
@@ -375,25 +418,35 @@ impl Inbox {
                 send_frame(outbox, route, fetches);
             }
         }
-        let FetchQueue { parked, pauses, resume_time, .. } = &mut self.fetches;
+        let FetchQueue { parked, pauses, resume_time, live_priority, .. } = &mut self.fetches;
         parked.retain(|_, queues| queues.iter().any(|queue| !queue.is_empty()));
         let end_times = parked.keys().filter_map(|primary| Some(pauses.get(primary)?.end_time));
-        let end_time = end_times.filter(|&time| time > context.now).min();
+        let end_time =
+            end_times.filter(|&time| time > context.now).chain(live_priority.get_pause_end(context.now)).min();
         *resume_time = if remaining_count == 0 { Some(context.now) } else { end_time };
     }
 
     fn start_fetch(&mut self, context: &Context, key: Key, need: Need, primary: Endpoint) -> Fetch {
+        let need = Need { needs_commit: need.needs_commit && !self.is_commit_deferred(context, key, primary), ..need };
+        // The answer to an earlier transmission must not be taken for one that follows a commit.
+        if need.needs_commit && self.fetches.pending[&key].request.is_some_and(|(old, _)| !old.needs_commit) {
+            self.fetches.cancel_fetch(key);
+            self.fetches.set_phase(key, Phase::Queued, None);
+        }
         let range = need.range.filter(|_| self.has_room_for_messages() || need.is_hole && self.can_buffer_multicast());
-        let (after, through) = range.map_or((0, 0), |(first, last)| (first - 1, last));
+        let (after, through) =
+            range.map_or((0, 0), |(first, last)| (first - 1, self.join_holes(context, key, last, primary)));
         let queue = &mut self.fetches;
         // An answer has at least one message, whatever its limit.
         let message_bytes = WINDOW_BYTES.min(context.directory.settings().max_payload_bytes as usize);
+        let share_count = if queue.live_priority.is_yielding() { 1 } else { queue.pending.len() };
         let max_share_bytes = MAX_SHARE_BYTES + queue.extra_share_bytes;
-        let share_bytes =
-            (WINDOW_BYTES / queue.pending.len()).clamp(MIN_SHARE_BYTES, max_share_bytes).max(message_bytes);
+        let share_bytes = (WINDOW_BYTES / share_count).clamp(MIN_SHARE_BYTES, max_share_bytes).max(message_bytes);
         let max_bytes = (through - after).saturating_mul((message_bytes + STATUS_BYTES) as u64).min(share_bytes as u64);
         let is_backlog = !need.is_hole && max_bytes == share_bytes as u64;
+        let max_live_bytes = MAX_LIVE_BYTES + queue.live_priority.get_extra_buffer_bytes();
         let is_link_slow = context.now < queue.backlog_end_time
+            && !queue.live_priority.is_yielding()
             && queue.round_trip.smoothed_time() >= context.get_round_trip(primary).smoothed_time() + SLOW_ANSWER_DELAY
             && !self.table.entries[key].size_class.is_large();
         let byte_count = max_bytes as usize + STATUS_BYTES;
@@ -415,7 +468,7 @@ impl Inbox {
             max_bytes: max_bytes as u32,
             needs_commit: need.needs_commit,
             fork_version: need.fork_version,
-            declines_multicasts: is_link_slow || (is_backlog && self.buffers.get_byte_count() >= MAX_LIVE_BYTES),
+            declines_multicasts: is_link_slow || (is_backlog && self.buffers.get_byte_count() >= max_live_bytes),
         }
     }
 
@@ -431,8 +484,11 @@ impl Inbox {
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
-        if !batch.messages.is_empty() && requested.range.is_some_and(|(_, last)| batch.through < last) {
+        let is_truncated = !batch.messages.is_empty() && requested.range.is_some_and(|(_, last)| batch.through < last);
+        if is_truncated || batch.messages.iter().map(Message::get_size).sum::<usize>() >= WINDOW_BYTES / 2 {
             self.fetches.backlog_end_time = context.now + self.fetches.round_trip.get_timeout();
+        }
+        if is_truncated {
             self.fetches.resize_share(context, key, primary);
         }
         self.fetches.pauses.remove(&primary);
@@ -458,6 +514,20 @@ impl Inbox {
             self.back_off(context, key);
         } else {
             self.fetches.cancel_fetch(key);
+            self.continue_backlog(key, requested);
+        }
+    }
+
+    /// While fetches yield, lets a group keep its turn if its `requested` range has shrunk. Only a group without a backlog needs
+    /// no buffer for its multicasts.
+    fn continue_backlog(&mut self, key: Key, requested: Need) {
+        if self.fetches.live_priority.is_yielding()
+            && let Some(((old_first, old_last), (first, last))) = requested.range.zip(self.find_missing_range(key))
+            && first <= old_last
+            && last - first < old_last - old_first
+        {
+            self.fetches.set_phase(key, Phase::Queued, None);
+            self.fetches.backlogs.push_front(key);
         }
     }
 

@@ -9,6 +9,7 @@ mod fetches;
 mod forks;
 mod history;
 mod idleness;
+mod live_priority;
 mod membership;
 mod named_positions;
 mod reports;
@@ -261,7 +262,11 @@ impl Inbox {
         let MulticastMessage { size_class, behind_mask, sequence, sender, payload, .. } = message;
         let (Ok(group), Some(after)) = (message.group.parse(), sequence.checked_sub(1)) else { return };
         let key = self.record_sequence(context, &group, sequence);
-        self.table.entries[key].size_class = size_class;
+        let membership = &mut self.table.entries[key];
+        membership.size_class = size_class;
+        if sequence <= membership.announced_sequence && after <= membership.delivered.sequence {
+            self.fetches.live_priority.record_late_multicast(context);
+        }
         if !self.table.entries[key].has_status()
             && !behind_mask.contains(context.local.index)
             && sequence > self.table.get_watermark(key).sequence
@@ -283,7 +288,7 @@ impl Inbox {
     }
 
     fn can_buffer_multicast(&self) -> bool {
-        self.buffers.get_byte_count() < MAX_BUFFERED_BYTES
+        self.buffers.get_byte_count() < MAX_BUFFERED_BYTES + self.fetches.live_priority.get_extra_buffer_bytes()
     }
 
     fn buffer_multicast(&mut self, key: Key, batch: MessageBatch) {

@@ -1,8 +1,10 @@
 //! Backlogs, holes, and the deliveries that need no fetch.
 
 use crate::harness::*;
+use listcast_directory::SiteId;
 use listcast_group::delivery::{BehindMask, Broadcast, FetchAnswer};
 use listcast_group::protocol::{Interval, ToMember};
+use listcast_wire::Time;
 
 fn create_backlogs(group_count: usize, message_count: u64, sink_capacity: usize) -> Harness {
     let mut harness = Harness::new();
@@ -190,4 +192,64 @@ fn timeout_with_many_queued_fetches_is_handled_in_bounded_steps() {
         harness.advance_time(SECOND * 2);
     }
     assert_eq!(event_count, GROUP_COUNT);
+}
+
+#[test]
+fn backlog_yields_to_late_multicasts_only_on_a_congested_link() {
+    for is_congested in [false, true] {
+        let mut harness = create_backlogs(100, 200, usize::MAX);
+        harness.network.congested_until = Time(is_congested.into());
+        harness.deliver_multicast(99, 1, 6, BehindMask::ALL);
+        harness.answer_fetches();
+        assert_eq!(harness.fetches.is_empty(), is_congested);
+        if is_congested {
+            // 8 MB of live messages wait for the backlogs.
+            for number in 0..100 {
+                (201..=220).for_each(|sequence| harness.deliver_multicast(number, sequence, 6, BehindMask::ALL));
+                harness.set_status(number, 220, &[Interval::open(1, 1)]);
+            }
+            harness.advance_time(SECOND / 4);
+            let mut groups = Vec::new();
+            while let [fetch, ..] = &harness.fetches[..] {
+                assert!(fetch.through <= 200 && !fetch.declines_multicasts, "{fetch:?}");
+                groups.push(fetch.report.group.clone());
+                harness.answer_fetches();
+            }
+            assert_eq!((&groups[0], harness.sink.events.len()), (&groups[1], 100 * 220));
+        }
+    }
+}
+
+#[test]
+fn flush_of_acks_keeps_the_answer_in_flight_but_is_not_confirmed_by_it() {
+    for delay in [SECOND / 100, SECOND * 9] {
+        let mut harness = create_backlogs(1, 5000, usize::MAX);
+        harness.answer_fetches();
+        harness.ack(0, 1, 0);
+        harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND * 10));
+        harness.advance_time(delay);
+        let first_id = harness.fetches[0].id;
+        assert!(harness.fetches.iter().all(|fetch| fetch.needs_commit == (fetch.id != first_id)));
+        assert_eq!(harness.fetches.last().unwrap().needs_commit, delay > SECOND);
+        harness.fetches.truncate(1);
+        harness.answer_fetches();
+        assert_eq!(harness.member.poll_notice(), None);
+        assert!(delay > SECOND || harness.fetches[0].needs_commit);
+    }
+}
+
+#[test]
+fn neighboring_holes_take_one_round_trip_on_a_long_path() {
+    for (round_trip_time, expected_count) in [(SECOND / 1000, 10), (SECOND / 5, 50)] {
+        let mut harness = create_backlogs(1, 0, usize::MAX);
+        harness.network.add_round_trip_sample(SiteId(0), round_trip_time);
+        for sequence in (1..=50).filter(|sequence| sequence % 10 != 1) {
+            harness.deliver_multicast(0, sequence, 6, BehindMask::ALL);
+        }
+        harness.set_status(0, 50, &[Interval::open(1, 1)]);
+        harness.push_statuses();
+        harness.answer_fetches();
+        let sequences = harness.take_events().into_iter().map(|(_, description)| description);
+        assert!(sequences.eq((1..=expected_count).map(|sequence| sequence.to_string())));
+    }
 }

@@ -70,6 +70,7 @@ pub struct Harness {
     /// What the shard answers for every group.
     pub fork_point: Position,
     pub directory: Directory,
+    pub network: NetworkConditions,
     now: Time,
 }
 
@@ -100,8 +101,19 @@ impl Harness {
         directory.apply_changes(vec![admit_peer(0), admit_peer(1), set_primary]).unwrap();
         let (member, sink) = (Member::new(1), Sink { events: Vec::new(), capacity: usize::MAX, refused_group: None });
         let (statuses, fetches, fetch_times, reports, calls, fork_point) = Default::default();
-        let mut harness =
-            Self { member, sink, statuses, fetches, fetch_times, reports, calls, fork_point, directory, now: Time(0) };
+        let mut harness = Self {
+            member,
+            sink,
+            statuses,
+            fetches,
+            fetch_times,
+            reports,
+            calls,
+            fork_point,
+            directory,
+            network: NetworkConditions::UNMEASURED,
+            now: Time(0),
+        };
         harness.subscribe(None);
         harness
     }
@@ -124,7 +136,7 @@ impl Harness {
     /// Applies `input` and flushes.
     pub fn call_member(&mut self, input: impl FnOnce(&mut Member, &Context, &mut Sink)) {
         let (local, local_id) = (Endpoint { index: PeerIndex(1), incarnation: 1 }, PeerId([1; 16]));
-        let network = &NetworkConditions::UNMEASURED;
+        let network = &self.network;
         let context = Context { now: self.now, directory: &self.directory, local, local_id, network };
         input(&mut self.member, &context, &mut self.sink);
         self.member.flush(&context, &mut self.sink);

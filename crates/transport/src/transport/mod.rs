@@ -19,6 +19,7 @@ use crate::fragments::Fragments;
 use crate::held::HeldPackets;
 use crate::hello::ClusterIds;
 use crate::late_acks::DelayEstimator;
+use crate::loss::MIN_QUEUEING_DELAY;
 use crate::neighbor::{Name, PacketProtector, Session};
 use crate::neighbor_table::{NeighborId, NeighborTable};
 use crate::packet::{KeyId, Token, encode_endpoint};
@@ -222,6 +223,15 @@ impl Transport {
     /// Records that a neighbor has reported overload. Slight loss causes no copies for the next seconds.
     pub fn record_overload(&mut self, now: Time) {
         self.redundancy.estimator.record_overload(now);
+    }
+
+    /// Sets [`NetworkConditions::congested_until`] if the latest packet of `endpoint` has waited in a queue.
+    pub fn detect_congestion(&mut self, now: Time, endpoint: Endpoint) {
+        const CONGESTION_LIFETIME: Duration = Duration::from_secs(2);
+        let delay = self.neighbors.find_admitted(endpoint).map(|id| self.neighbors[id].session.get_queueing_delay());
+        if delay >= Some(MIN_QUEUEING_DELAY) {
+            (self.conditions.congested_until, self.has_new_conditions) = (now + CONGESTION_LIFETIME, true);
+        }
     }
 
     /// Authenticates `bytes` for the process `to`, whichever peers relay them. Returns `None` if `directory` lacks that

@@ -282,10 +282,22 @@ fn member_behind_a_slow_link_catches_up_although_each_group_lags_by_only_a_few_m
 /// Makes 400 sends of 4 KiB per second for 30 s, in batches of `batch_size`, to `member_count` members with a round trip of
 /// 200 ms. They are paused for `pause_duration` after 5 s. Returns the largest number of messages that one lacks at the end.
 fn measure_distant_lag(member_count: usize, batch_size: usize, pause_duration: Duration) -> Result<usize, Violation> {
+    Ok(measure_distant_lags(&vec![None; member_count], batch_size, pause_duration)?.into_iter().max().unwrap())
+}
+
+/// The same for each member, of which there is one per downlink rate in bytes per second.
+fn measure_distant_lags(
+    downlink_rates: &[Option<u64>],
+    batch_size: usize,
+    pause_duration: Duration,
+) -> Result<Vec<usize>, Violation> {
     const SEND_COUNT: usize = 12_000;
     const WARM_UP_COUNT: usize = 200;
-    let mut simulation = start_cluster(1, 1 + member_count, |_| {})?;
-    let members = RECEIVER..RECEIVER + member_count;
+    let mut simulation = start_cluster(1, 1 + downlink_rates.len(), |_| {})?;
+    let members = RECEIVER..RECEIVER + downlink_rates.len();
+    let limits =
+        members.clone().zip(downlink_rates).filter_map(|(member, &rate)| Some(Fault::LimitDownlink(member, rate?)));
+    apply_faults(&mut simulation, limits)?;
     // The delay rises gradually, so that it causes no retransmission timeout.
     for step in 1..=WARM_UP_COUNT as u32 {
         apply_faults(&mut simulation, members.clone().map(|member| Fault::SetDelay(member, MILLISECOND * step)))?;
@@ -305,9 +317,9 @@ fn measure_distant_lag(member_count: usize, batch_size: usize, pause_duration: D
         }
         simulation.advance_time(SECOND * batch_size as u32 / 400)?;
     }
-    let lag = members.map(|member| WARM_UP_COUNT + SEND_COUNT - count_messages(&simulation, member)).max().unwrap();
+    let lags = members.map(|member| WARM_UP_COUNT + SEND_COUNT - count_messages(&simulation, member)).collect();
     simulation.heal_faults()?;
-    simulation.check_convergence().map(|()| lag)
+    simulation.check_convergence().map(|()| lags)
 }
 
 #[test]
@@ -321,5 +333,19 @@ fn distant_members_keep_up_with_batched_sends() -> TestResult {
 fn distant_members_catch_up_with_a_busy_group_after_a_pause() -> TestResult {
     let lags = [measure_distant_lag(1, 4, SECOND * 4)?, measure_distant_lag(3, 4, SECOND * 4)?];
     assert!(lags.iter().all(|&lag| lag < 800), "the members lack {lags:?} messages");
+    Ok(())
+}
+
+#[test]
+fn distant_members_catch_up_beside_one_whose_link_is_too_slow() -> TestResult {
+    let lags = measure_distant_lags(&[Some(375_000), None, None], 4, SECOND * 4)?;
+    assert!(lags[1..].iter().all(|&lag| lag < 800), "the members lack {lags:?} messages");
+    Ok(())
+}
+
+#[test]
+fn distant_member_catches_up_on_a_limited_link() -> TestResult {
+    let lags = measure_distant_lags(&[Some(4_000_000)], 4, SECOND * 4)?;
+    assert!(lags[0] < 800, "the member lacks {lags:?} messages");
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Collects the messages of an answer or a repair from memory and from the disk, without waiting for the disk.
 
 use super::repairs::Repair;
+use super::shared_answers::RateClass;
 use super::turn_queue::Process;
 use crate::service::Server;
 use crate::state::rows;
@@ -21,7 +22,7 @@ pub(super) enum Purpose {
     /// The member, the ID of its fetch, and its status at the start of the read.
     Answer(Process, u64, GroupStatus),
     Repair(Repair),
-    SharedAnswer(SiteId),
+    SharedAnswer(SiteId, RateClass),
 }
 
 struct BatchRead {
@@ -120,7 +121,7 @@ impl Server<'_> {
             Purpose::Repair(repair) if batch.through > batch.after => _ = self.multicast_repair(&name, repair, batch),
             Purpose::Repair(_) if lost_range.is_some() => self.mark_hole_lost(&name, batch.after),
             Purpose::Repair(_) => {}
-            Purpose::SharedAnswer(site) => self.send_shared_answer((name, site), batch),
+            Purpose::SharedAnswer(site, class) => self.send_shared_answer((name, site, class), batch),
         }
     }
 

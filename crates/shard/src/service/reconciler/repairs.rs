@@ -272,7 +272,8 @@ impl Server<'_> {
             let copy_bytes = (FRAME_COST_BYTES + body.len()) * destination_count.min(branch_count);
             self.charge_budget(copy_bytes + destination_count * RECIPIENT_COST_BYTES);
             let destinations = share_relays(destinations, name, self.context.now);
-            self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, body }, None);
+            let lane = if matches!(broadcast, Broadcast::SharedAnswer(..)) { Lane::Bulk } else { Lane::Data };
+            self.hold_output(ShardOutput::Multicast { destinations, lane, body }, None);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Answers the members that do not gain on their group by multicast, so that a site's link and the primary carry each
 //! message once for all of them.
 //!
-//! One batch per group and site is on its way at a time. The rearmost members get most of the time, and their batch ends
-//! where the next members wait, so all converge on one position. See `journal/bug-803-members-never-catch-up.md`.
+//! One batch per group, site and [`RateClass`] is on its way at a time. The rearmost members get most of the time, and their
+//! batch ends where the next members wait, so all converge on one position. See `journal/bug-803-members-never-catch-up.md`.
 
 use super::RECIPIENT_COST_BYTES;
 use super::fetches::{MAX_ANSWER_BYTES, TURN_BYTES};
@@ -19,7 +19,7 @@ use std::time::Duration;
 
 /// A member that lacks fewer messages is answered directly.
 const MIN_LAG_COUNT: u64 = 16;
-/// A member shares answers once it has fetched, over this time, under one and a half times what its group has saved.
+/// A member is classified whenever its fetches have taken this time. It shares answers once it is not [`RateClass::Fast`].
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A member is forgotten after this time without a fetch, which exceeds its longest backoff.
 const READER_LIFETIME: Duration = Duration::from_secs(30);
@@ -35,15 +35,60 @@ const STRAGGLER_DELAY: Duration = Duration::from_millis(25);
 const MIN_TURN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TURN_TIMEOUT: Duration = Duration::from_secs(16);
 
-pub(super) type SiteKey = (GroupName, SiteId);
+/// A member's rate while it does not wait for a turn, relative to the rate at which its group saves messages. Members take
+/// turns only within a class, so none that could catch up waits for one that cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum RateClass {
+    /// Under 0.5.
+    VerySlow,
+    /// Under 1, as while a congestion window grows.
+    Slow,
+    /// Under 1.5. The rearmost members reach the others, because their rates are similar.
+    Medium,
+    /// The rearmost members gain on the group even with only their part of the time.
+    Fast,
+}
+
+pub(super) type SiteKey = (GroupName, SiteId, RateClass);
+
+/// The start of a measurement of a member's rate.
+#[derive(Default)]
+struct RateSample {
+    start_time: Time,
+    after: Sequence,
+    last_sequence: Sequence,
+    /// For how long the member has waited for its turns since.
+    wait_duration: Duration,
+}
+
+impl RateSample {
+    /// Returns the class that the member has had until `next`, unless the sample is too short.
+    fn classify_rate(&self, next: &Self) -> Option<RateClass> {
+        let duration = next.start_time - self.start_time;
+        let fetch_duration = duration.saturating_sub(self.wait_duration);
+        let saved_count =
+            next.last_sequence.saturating_sub(self.last_sequence) as f32 * fetch_duration.div_duration_f32(duration);
+        (fetch_duration >= SAMPLE_INTERVAL).then(|| match next.after.saturating_sub(self.after) as f32 {
+            count if count < 0.5 * saved_count => RateClass::VerySlow,
+            count if count < saved_count => RateClass::Slow,
+            count if count < 1.5 * saved_count => RateClass::Medium,
+            _ => RateClass::Fast,
+        })
+    }
+}
 
 /// A member that is behind.
+#[derive(Default)]
 struct Reader {
-    /// When its position and its group's last sequence were sampled, until it shares answers.
-    sample: Option<(Time, Sequence, Sequence)>,
+    sample: RateSample,
+    is_sharing: bool,
     fetch_time: Time,
     /// The `after`, `through` and `max_bytes` of its unanswered fetch.
     request: Option<(Sequence, Sequence, u32)>,
+    /// Since when it has had a `request`.
+    request_time: Time,
+    /// The `after` of its latest fetch.
+    position: Sequence,
     /// Its part of the time of the batches that it has received.
     service_time: Duration,
 }
@@ -65,7 +110,7 @@ struct Turn {
 #[derive(Default)]
 struct SiteReaders {
     readers: BTreeMap<PeerId, Reader>,
-    /// The number of `readers` without a sample.
+    /// The number of `readers` that share answers.
     sharing_count: usize,
     turn: Option<Turn>,
     turn_timeout: Duration,
@@ -78,6 +123,19 @@ pub(super) struct SharedAnswers {
     sites: FxHashMap<SiteKey, SiteReaders>,
     reader_count: usize,
     pub timers: Timers<SiteKey>,
+}
+
+impl Reader {
+    /// Starts `sample` and returns the result of the previous one, if that is complete. A repeated fetch completes none,
+    /// because a part of its answer may have arrived.
+    fn update_class(&mut self, sample: RateSample) -> Option<RateClass> {
+        let class = self.sample.classify_rate(&sample).filter(|_| !self.is_sharing || sample.after != self.position)?;
+        self.sample = sample;
+        // Direct answers compete for the link, so their rate says nothing about that of shared ones.
+        let was_sharing = self.is_sharing;
+        self.is_sharing |= class != RateClass::Fast;
+        was_sharing.then_some(class)
+    }
 }
 
 impl Turn {
@@ -100,29 +158,18 @@ impl Turn {
 }
 
 impl SiteReaders {
-    /// Returns whether a shared answer takes the place of the answer to `fetch`.
-    fn record_request(&mut self, now: Time, peer: PeerId, fetch: &Fetch, last_sequence: Sequence) -> bool {
-        let sample = Some((now, fetch.after, last_sequence));
-        let reader = self.readers.entry(peer).or_insert(Reader {
-            sample,
-            fetch_time: now,
-            request: None,
-            service_time: Duration::ZERO,
-        });
-        reader.fetch_time = now;
-        if let Some((_, old_after, old_last)) = reader.sample.filter(|(time, ..)| now - *time >= SAMPLE_INTERVAL) {
-            let saved_count = last_sequence.saturating_sub(old_last);
-            let is_gaining = fetch.after.saturating_sub(old_after) >= saved_count + saved_count / 2;
-            reader.sample = sample.filter(|_| is_gaining);
-            self.sharing_count += usize::from(!is_gaining);
-        }
-        let is_shared = reader.sample.is_none() && self.sharing_count > 1 && !fetch.needs_commit;
-        reader.request = is_shared.then_some((fetch.after, fetch.through, fetch.max_bytes));
+    /// Adds `reader` with its `fetch`, and returns whether a shared answer takes the place of the answer.
+    fn insert_reader(&mut self, now: Time, peer: PeerId, reader: Reader, fetch: &Fetch) -> bool {
+        self.sharing_count += usize::from(reader.is_sharing);
+        let is_shared = reader.is_sharing && self.sharing_count > 1 && !fetch.needs_commit;
+        let request = is_shared.then_some((fetch.after, fetch.through, fetch.max_bytes));
+        let request_time = reader.request.map_or(now, |_| reader.request_time);
+        self.readers.insert(peer, Reader { fetch_time: now, request, request_time, position: fetch.after, ..reader });
         is_shared
     }
 
-    fn remove_reader(&mut self, peer: PeerId) {
-        self.sharing_count -= usize::from(self.readers.remove(&peer).is_some_and(|reader| reader.sample.is_none()));
+    fn remove_reader(&mut self, peer: PeerId) -> Option<Reader> {
+        self.readers.remove(&peer).inspect(|reader| self.sharing_count -= usize::from(reader.is_sharing))
     }
 
     fn finish_turn(&mut self, now: Time) {
@@ -158,7 +205,10 @@ impl SiteReaders {
             }
         }
         for peer in &recipients {
-            self.readers.entry(*peer).and_modify(|reader| reader.request = None);
+            self.readers.entry(*peer).and_modify(|reader| {
+                reader.request = None;
+                reader.sample.wait_duration += now - reader.request_time;
+            });
         }
         self.turn = Some(Turn {
             start_time: now,
@@ -175,6 +225,52 @@ impl SiteReaders {
 }
 
 impl SharedAnswers {
+    /// Returns whether a shared answer takes the place of the answer to `fetch`. `through` is the last message that such an
+    /// answer may have, or `None` if `peer` is answered directly.
+    fn record_fetch(
+        &mut self,
+        now: Time,
+        (peer, site): (PeerId, SiteId),
+        fetch: &Fetch,
+        through: Option<Sequence>,
+        last_sequence: Sequence,
+    ) -> bool {
+        let create_key = |class| (fetch.report.group.clone(), site, class);
+        let has_peer = |key: &SiteKey| self.sites.get(key).is_some_and(|site| site.readers.contains_key(&peer));
+        let key = [RateClass::VerySlow, RateClass::Slow, RateClass::Medium].into_iter().map(create_key).find(has_peer);
+        let mut key = key.unwrap_or_else(|| create_key(RateClass::Fast));
+        let sample = RateSample { start_time: now, after: fetch.after, last_sequence, wait_duration: Duration::ZERO };
+        let (has_capacity, old_class, mut moved) = (self.reader_count < MAX_READER_COUNT, key.2, None);
+        let fetch = &Fetch { through: through.unwrap_or(fetch.through), ..fetch.clone() };
+        let insert_reader = |site: &mut SiteReaders, reader| {
+            let is_shared = site.insert_reader(now, peer, reader, fetch);
+            (is_shared, is_shared)
+        };
+        let is_shared = self.update_site(now, &key, |site| {
+            if site.turn.as_mut().is_some_and(|turn| turn.record_fetch(now, peer, fetch)) && !fetch.needs_commit {
+                return (true, false);
+            }
+            let reader = if fetch.max_bytes > 0 { site.remove_reader(peer) } else { None };
+            match reader {
+                Some(mut reader) if through.is_some() => match reader.update_class(sample) {
+                    Some(class) if class != old_class => {
+                        // The timeout may have been measured on this reader.
+                        (moved, site.turn_timeout) = (Some((class, reader)), Duration::ZERO);
+                    }
+                    _ => return insert_reader(site, reader),
+                },
+                None if through.is_some() && has_capacity => {
+                    return insert_reader(site, Reader { sample, ..Reader::default() });
+                }
+                _ => {}
+            }
+            (false, false)
+        });
+        let Some((class, reader)) = moved else { return is_shared };
+        key.2 = class;
+        self.update_site(now, &key, |site| insert_reader(site, reader))
+    }
+
     /// Applies `change` to the readers of `key`, and keeps `reader_count` and the timer true.
     fn update_site<T>(&mut self, now: Time, key: &SiteKey, change: impl FnOnce(&mut SiteReaders) -> (T, bool)) -> T {
         let site = self.sites.entry(key.clone()).or_default();
@@ -213,22 +309,7 @@ impl Server<'_> {
         if through.is_none() && shared.sites.is_empty() {
             return false;
         }
-        let has_capacity = shared.reader_count < MAX_READER_COUNT;
-        shared.update_site(now, &(name.clone(), record.site), |site| {
-            if site.turn.as_mut().is_some_and(|turn| turn.record_fetch(now, peer, fetch)) && !fetch.needs_commit {
-                return (true, false);
-            }
-            match through.filter(|_| has_capacity || site.readers.contains_key(&peer)) {
-                Some(through) => {
-                    let is_shared =
-                        site.record_request(now, peer, &Fetch { through, ..fetch.clone() }, group.last_sequence);
-                    return (is_shared, is_shared);
-                }
-                None if fetch.max_bytes > 0 => site.remove_reader(peer),
-                None => {}
-            }
-            (false, false)
-        })
+        shared.record_fetch(now, (peer, record.site), fetch, through, group.last_sequence)
     }
 
     /// Ends a turn that is due and starts the next. Returns whether a timer was due.
@@ -238,14 +319,19 @@ impl Server<'_> {
         let (batch, reader_count) = shared.update_site(now, &key, |site| {
             site.finish_turn(now);
             site.readers.retain(|_, reader| now - reader.fetch_time < READER_LIFETIME);
-            site.sharing_count = site.readers.values().filter(|reader| reader.sample.is_none()).count();
+            site.sharing_count = site.readers.values().filter(|reader| reader.is_sharing).count();
             ((site.start_turn(now), site.readers.len()), false)
         });
         self.charge_budget(reader_count * RECIPIENT_COST_BYTES);
         if let Some((range, max_bytes)) = batch {
             // A message is retained only while somebody is owed it.
             if self.confirm_recipients(&key, range.0 - 1, range.1).is_some() {
-                self.read_batch(&key.0, range, MAX_ANSWER_BYTES.min(max_bytes as usize), Purpose::SharedAnswer(key.1));
+                self.read_batch(
+                    &key.0,
+                    range,
+                    MAX_ANSWER_BYTES.min(max_bytes as usize),
+                    Purpose::SharedAnswer(key.1, key.2),
+                );
             }
         }
         true
@@ -265,7 +351,7 @@ impl Server<'_> {
         };
         let (recipients, others): (Vec<_>, Vec<_>) = turn.recipients.iter().copied().partition(is_listed);
         self.service.reconciler.shared_answers.update_site(now, key, |site| {
-            others.into_iter().for_each(|peer| site.remove_reader(peer));
+            others.into_iter().for_each(|peer| _ = site.remove_reader(peer));
             site.turn.take_if(|_| recipients.is_empty());
             if let Some(turn) = &mut site.turn {
                 turn.unconfirmed.retain(is_listed);
@@ -301,7 +387,7 @@ mod tests {
         while now < Time(400_000_000) {
             for (number, after) in [(0, 0), (1, 1000)] {
                 let request = Some((after, 2000, 1));
-                let reader = Reader { sample: None, fetch_time: now, request, service_time: Duration::ZERO };
+                let reader = Reader { is_sharing: true, fetch_time: now, request, ..Reader::default() };
                 site.readers.insert(PeerId([number; 16]), reader);
             }
             let index = usize::from(site.start_turn(now).unwrap().0.0 > 1);
