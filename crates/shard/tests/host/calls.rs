@@ -2,10 +2,11 @@
 
 use crate::harness::{CALLER, DAY, Harness};
 use crate::operations::{CALLER_ID, CallResult, PERIOD, create_absent_peer, create_ack, create_text_send};
+use listcast_directory::testing::create_admission;
 use listcast_directory::{Change, PeerState};
 use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{CreateOptions, ErrorCode, Operation, Response, SendOptions, SessionId, SessionTag};
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, PeerIndex};
 use std::time::Duration;
 
 fn create_keyed_send(text: &str, idempotency_key: &str) -> Operation {
@@ -164,6 +165,41 @@ fn calls_behind_a_disk_read_keep_their_order_and_delay_no_other_group() {
     harness.advance_time(Duration::from_millis(50));
     let expected = [get_sent(1), get_sent(1), Err(ErrorCode::IdempotencyConflict), get_sent(2), get_sent(3)];
     assert_eq!(harness.take_results(), expected);
+}
+
+#[test]
+fn waiting_calls_of_a_removed_peer_have_no_effect() {
+    let peer_id = PeerId([2; 16]);
+    let cases = [
+        (vec![Change::SetState { index: PeerIndex(2), state: PeerState::Down }], false),
+        (vec![Change::Revoke { peer_id }], true),
+        (vec![Change::Decommission { peer_id }], true),
+        (vec![Change::Decommission { peer_id }, create_admission(2, "main", 2)], true),
+    ];
+    for (changes, is_removed) in cases {
+        let mut harness = Harness::new(DAY);
+        harness.admit_peer(2);
+        harness.create_group("match", &[], Default::default());
+        harness.send_text("match", "x");
+        harness.call_group("match", Operation::Delete).unwrap();
+        harness.disk.set_reads_deferred(true);
+        let (floor, create) = (harness.call_count, Operation::Create { members: vec![peer_id], is_open: false });
+        let join = Operation::Join { peer: None };
+        for (name, operation) in [("match", create), ("room", create_keyed_send("x", "a")), ("room", join)] {
+            let call = Call { floor, ..harness.create_call(name, operation) };
+            harness.send_as_peer(2, ToShard::Call(call));
+        }
+        changes.iter().for_each(|change| harness.announce_change(change.clone()));
+        harness.advance_time(Duration::from_millis(100));
+        assert_eq!(harness.take_results(), []);
+        harness.disk.set_reads_deferred(false);
+        harness.disk.complete_reads();
+        harness.call_host(|_, _| {});
+        harness.advance_time(Duration::from_millis(50));
+        let is_created = harness.call_group("match", Operation::Describe) != Err(ErrorCode::GroupNotFound);
+        let member_count = harness.describe_group("room").member_count;
+        assert_eq!((is_created, member_count), if is_removed { (false, 1) } else { (true, 2) }, "{changes:?}");
+    }
 }
 
 #[test]

@@ -85,6 +85,10 @@ impl Server<'_> {
 
     /// Returns false if the call must wait for the disk.
     fn try_call(&mut self, received: &mut ReceivedCall) -> bool {
+        // A call that has waited can outlast its process, and must not follow the removal of its peer from the groups.
+        if self.context.directory.find_listed_version(received.from).is_none() {
+            return true;
+        }
         match self.classify_call(received) {
             CallStatus::Abandoned => {}
             CallStatus::OutOfOrder => self.request_repetition(received.from, received.call.group.clone()),
