@@ -16,8 +16,10 @@ use listcast_storage::{Partition, ReadId, ReadResult, Region, Row, Storage};
 use listcast_wire::{encode_into, take_decoded};
 use std::collections::BTreeSet;
 
-/// The limit on one record, and on the uncommitted rows.
+/// The limit on the uncommitted rows.
 const MAX_BUFFERED_BYTES: usize = 128 << 20;
+/// No segment can store a larger record. Any smaller one must be accepted, or its shard could never be copied.
+const MAX_RECORD_BYTES: usize = u32::MAX as usize;
 /// A snapshot that changes more becomes durable only with a checkpoint.
 const MAX_LOGGED_STATE_BYTES: usize = 32 << 20;
 /// Each page of digests costs a round trip, so it takes several steps.
@@ -115,7 +117,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
                 }
             }
         }
-        (self.encoded_items.len() + self.row_bytes <= MAX_BUFFERED_BYTES).then_some(())
+        (self.encoded_items.len() <= MAX_RECORD_BYTES && self.row_bytes <= MAX_BUFFERED_BYTES).then_some(())
     }
 
     /// Stages the old copy first, which may change its records and makes its rows reusable.

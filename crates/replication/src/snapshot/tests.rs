@@ -181,6 +181,20 @@ fn changing_records_may_exceed_the_buffer_of_the_receiver() {
 }
 
 #[test]
+fn record_of_over_128_mib_is_copied() {
+    let (mut primary, mut backup) = (TestReplica::new(&[]), TestReplica::new(&[]));
+    let copy = primary.copy.as_mut().unwrap();
+    copy.state.records.insert(vec![1; 9].into(), vec![1; 129 << 20].into());
+    let mut sender = SnapshotSender::new(copy, 1, RequiredSpace::default());
+    let mut receiver = SnapshotReceiver::new(ShardId::ROOT, None);
+    while !sender.is_installed() {
+        backup.receive_part(&mut receiver, sender.poll_part(&mut primary.storage, copy).unwrap().1).unwrap();
+        sender.handle_ack(receiver.part_count, Vec::new(), false);
+    }
+    assert!(backup.copy.unwrap().state.records == copy.state.records);
+}
+
+#[test]
 fn holder_with_a_hole_supplies_the_rows_that_it_has_as_incomplete() {
     let TestReplica { mut copy, mut storage } = TestReplica::new(&[[1, 1], [2, 1]]);
     let history = copy.as_mut().map(|copy| {
