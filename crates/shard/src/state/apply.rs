@@ -235,6 +235,13 @@ impl ShardState {
             page_values.extend(pages.into_iter().map(|(peers, number)| (number, archive_peers(peers, Some(number)))));
             group.trim_messages();
         });
+        if self.header.is_upgraded() {
+            self.header.archived_name_length.add_rows(
+                self.archive.get_former_member_count(),
+                former_values.len(),
+                name,
+            );
+        }
         for archived in former_values {
             let locator = Locator::for_former_member(name, archived.recipient.peer);
             storage.put_row(&rows::get_archive_key(locator), index, &rows::encode_former_member(&archived));

@@ -171,9 +171,31 @@ impl LocatorSet {
     }
 }
 
+/// The mean length of the group names in the rows of former members, with `FRACTION_BITS` fractional bits. A locator
+/// does not show its name, so a removal or a split leaves the mean as it is.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct MeanNameLength(u32);
+
+impl MeanNameLength {
+    const FRACTION_BITS: u32 = 24;
+
+    /// Adds `added_count` rows with `name` to `row_count` others.
+    pub fn add_rows(&mut self, row_count: usize, added_count: usize, name: &GroupName) {
+        let added_length = ((added_count * name.as_str().len()) as u64) << Self::FRACTION_BITS;
+        let total_length = u64::from(self.0) * row_count as u64 + added_length;
+        self.0 = (total_length / (row_count + added_count).max(1) as u64) as u32;
+    }
+
+    pub fn estimate_total_bytes(self, row_count: usize) -> u64 {
+        (u64::from(self.0) * row_count as u64) >> Self::FRACTION_BITS
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Archive {
     slots: SortedSet<Slot>,
+    /// The sum of `page_lengths`.
+    member_count: usize,
     /// The number of locators of each page, by its address.
     page_lengths: BTreeMap<u64, u32>,
     /// The index of the entry that has put each of those pages, if this process has applied it.
@@ -185,6 +207,10 @@ pub(crate) struct Archive {
 impl Archive {
     pub fn len(&self) -> usize {
         self.slots.len()
+    }
+
+    pub(super) fn get_former_member_count(&self) -> usize {
+        self.slots.len().saturating_sub(self.member_count)
     }
 
     pub fn contains(&self, locator: Locator) -> bool {
@@ -259,6 +285,7 @@ impl Archive {
         self.slots.insert(slot);
         if locator.is_member() && self.slots.len() > old_length {
             *self.page_lengths.entry(locator.get_address()).or_default() += 1;
+            self.member_count += 1;
         }
     }
 
@@ -271,6 +298,7 @@ impl Archive {
     fn remove_slot(&mut self, locator: Locator) -> bool {
         let (is_removed, address) = (self.slots.remove(locator).is_some(), locator.get_address());
         if is_removed && locator.is_member() {
+            self.member_count -= 1;
             match self.page_lengths.remove(&address) {
                 Some(length @ 2..) => _ = self.page_lengths.insert(address, length - 1),
                 _ => _ = self.page_indexes.remove(&address),
@@ -297,7 +325,9 @@ impl Archive {
         let first_address = get_address(*shard.get_hash_range().start());
         let (page_lengths, page_indexes) =
             (self.page_lengths.split_off(&first_address), self.page_indexes.split_off(&first_address));
-        let mut other = Self { slots, page_lengths, page_indexes, dirty_buckets: BTreeSet::new() };
+        let member_count = page_lengths.values().map(|&length| length as usize).sum();
+        self.member_count -= member_count;
+        let mut other = Self { slots, member_count, page_lengths, page_indexes, dirty_buckets: BTreeSet::new() };
         other.mark_all_dirty();
         other
     }

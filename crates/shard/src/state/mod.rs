@@ -58,6 +58,7 @@ pub(crate) struct Header {
     pub fork_points: fork_points::ForkPoints,
     /// The groups from this hash prefix on do not yet count their keys from before the upgrade.
     pub uncounted_prefix: hash_ordered_map::HashPrefix,
+    archived_name_length: archive::MeanNameLength,
 }
 
 impl Header {

@@ -277,6 +277,7 @@ impl StateMachine for ShardState {
                 + CALLER_BYTES * self.history.callers.len() as u64
                 + NOTICE_BYTES * self.notices.len() as u64
                 + ARCHIVED_BYTES * self.archive.len() as u64
+                + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),
         )
     }

@@ -313,6 +313,22 @@ fn history_gives_way_to_groups_with_long_names() {
 }
 
 #[test]
+fn history_gives_way_to_archived_former_members_of_long_names() {
+    let mut harness = create_history();
+    harness.disk.set_size_shift(6);
+    for round in 0..32 {
+        let (name, members) = (format!("{round:x<255}"), (0..500).map(create_absent_peer).collect());
+        for operation in [Operation::Create { members, is_open: false }, Operation::Delete] {
+            harness.call_group(&name, operation).unwrap_or_else(|code| panic!("round {round}: {code:?}"));
+        }
+        harness.advance_time(5 * SECOND);
+    }
+    assert!(harness.host.statistics().archived_recipients > 15_000);
+    let retained_count = harness.describe_group("chat").retained_message_count;
+    assert!((1..500).contains(&retained_count), "{retained_count} messages are retained");
+}
+
+#[test]
 fn deleted_groups_make_room_for_a_refused_backlog() {
     for members in [Vec::new(), vec![CALLER_ID]] {
         let mut harness = Harness::new(DAY);
