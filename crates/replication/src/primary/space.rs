@@ -254,7 +254,13 @@ impl Primary {
                 let max_bytes = follower.pause.max_stored_bytes.max(stored_bytes);
                 follower.pause.max_stored_bytes = max_bytes;
                 match position {
-                    _ if space.get_free_bytes() > 0 => follower.pause = Pause::default(),
+                    _ if space.get_free_bytes() > 0 => {
+                        // The log would be sent at once, whereas the filling of holes stops at a full disk.
+                        let missing_bytes =
+                            position.map_or(0, |position| copy.log.get_bytes_between(position.index, u64::MAX));
+                        follower.needs_snapshot = !is_needed && missing_bytes > space.get_free_bytes();
+                        follower.pause = Pause::default();
+                    }
                     Some(position)
                         if !is_needed
                             && now < snapshot_time

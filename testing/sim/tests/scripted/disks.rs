@@ -401,8 +401,7 @@ fn disk_that_fills_while_another_host_is_down_causes_no_refusal() -> TestResult 
         assert_eq!(fill_backlog(&mut simulation, 300)?, 300);
     }
     let segment_bytes = simulation.get_segment_bytes(replicas[4]);
-    // Responses with rows may exceed the quota, but the log adds nothing.
-    assert!(segment_bytes < SMALL_QUOTA_BYTES + (600 << 10), "{segment_bytes} bytes are stored");
+    assert!(segment_bytes < SMALL_QUOTA_BYTES + (300 << 10), "{segment_bytes} bytes are stored");
     simulation.apply_fault(Fault::Kill(replicas[0]))?;
     simulation.advance_time(SECOND * 10)?;
     acknowledge_call(&mut simulation, SENDER, Action::Describe)?;
