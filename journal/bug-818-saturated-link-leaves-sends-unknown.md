@@ -20,6 +20,8 @@ while the credit lets 400 kB wait in the transport, where a call can no longer b
 The last row has two tests at the end of `crates/transport/tests/transport/failures.rs`, but it does not remove the bug. In eight runs side by side on an overloaded machine,
 three had unknown sends without it (3, 1 and 1), and two with it (4 and 22).
 
-**Lead.** Withdraw a call from the transport's queue when its timeout is near and none of it has been transmitted, and refuse it.
+A later attempt withdrew a call from the transport's queue after two thirds of its timeout, if none of it had been transmitted, and refused it. Side by side on an overloaded machine,
+six runs had 0, 2, 8, 8, 22 and 33 unknown sends with it, and six of an earlier commit 2, 2, 3, 6, 52 and 96. Four other runs with it had 0, 0, 1 and 15. That shows no clear gain, so it was not merged.
+Why the remaining calls time out was not measured. They may be in flight on a stalled link, or have lost a first copy that was sent unacknowledged.
 
 **Test.** Entry 818 of tests/known_bugs/scripts.toml, which is expected to fail. It passes if the processors, not the link, limit the rate.

@@ -14,4 +14,5 @@ Members behind one bottleneck have similar rates, so they still merge. Shared an
 
 **Cost.** Up to four batches per group and site are in flight.
 
-**Test.** `distant_members_catch_up_beside_one_whose_link_is_too_slow` in `testing/sim/tests/scripted/network.rs`.
+**Test.** `member_catches_up_beside_one_that_cannot` in `crates/shard/src/service/reconciler/shared_answers.rs`. A simulated copy of the script passed without the fix, and was dropped.
+The script passed in 5 of 5 runs.

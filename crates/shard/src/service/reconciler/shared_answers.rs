@@ -380,6 +380,7 @@ impl Server<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use listcast_group::delivery::Report;
 
     /// Returns the seconds of 400 that go to a rear member and to one far ahead, whose batches take `durations`.
     fn divide_time(durations: [Duration; 2]) -> [u64; 2] {
@@ -395,6 +396,62 @@ mod tests {
             site.finish_turn(now);
         }
         times.map(|time| time.as_secs())
+    }
+
+    #[test]
+    fn member_catches_up_beside_one_that_cannot() {
+        // The group saves 400 messages a second. Each member takes its duration for a batch of 250.
+        let (durations, mut positions) = ([900, 200].map(Duration::from_millis), [0, 1]);
+        let (mut shared, mut answers) = (SharedAnswers::default(), [0, 1].map(|after| Some((Time(0), after))));
+        for now in (0..4000).map(|step| Time(step * 10_000)) {
+            let last_sequence = 4000 + now.0 / 2500;
+            // Both links are slow at first, so both members share answers.
+            let get_arrival_time = |index: usize| now + durations[if now < Time(2_000_000) { 0 } else { index }];
+            for index in 0..2 {
+                let Some((_, after)) = answers[index].take_if(|(time, _)| *time <= now) else { continue };
+                let report = Report {
+                    group: "room".parse().unwrap(),
+                    received: None,
+                    acknowledged: Default::default(),
+                    idle_millis: None,
+                    wait_millis: None,
+                    is_ignored: false,
+                };
+                let fetch = Fetch {
+                    id: 0,
+                    report,
+                    after,
+                    through: last_sequence,
+                    max_bytes: 1,
+                    needs_commit: false,
+                    fork_version: None,
+                    declines_multicasts: false,
+                };
+                let is_shared = shared.record_fetch(
+                    now,
+                    (PeerId([index as u8; 16]), SiteId(0)),
+                    &fetch,
+                    Some(last_sequence),
+                    last_sequence,
+                );
+                positions[index] = after;
+                answers[index] = (!is_shared).then(|| (get_arrival_time(index), last_sequence.min(after + 250)));
+            }
+            while let Some(key) = shared.timers.pop_due(now) {
+                shared.update_site(now, &key, |site| {
+                    site.finish_turn(now);
+                    if let Some(((first, last), _)) = site.start_turn(now) {
+                        for index in
+                            site.turn.iter().flat_map(|turn| &turn.recipients).map(|peer| usize::from(peer.0[0]))
+                        {
+                            answers[index] = Some((get_arrival_time(index), last.min(first + 249)));
+                        }
+                    }
+                    ((), false)
+                });
+            }
+        }
+        assert!(positions[0] < 12_000 && positions[1] > 19_500, "{positions:?} of 20,000");
     }
 
     #[test]
