@@ -2,7 +2,7 @@
 
 use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, Descent, HistoryPosition, ImportedLog, Loss, StateMachine};
-use listcast_directory::control::{HostNames, MAX_HOST_QUERY_PEERS};
+use listcast_directory::control::{CommandError, HostNames, MAX_HOST_QUERY_PEERS, OperatorCommand};
 use listcast_directory::{AcceptedLoss, Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, decode, encode_into, take_decoded};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,12 @@ use std::sync::Arc;
 
 /// No counter of an assignment reaches this, so that incrementing one never overflows.
 const MAX_COUNTER: u64 = 1 << 63;
+
+const MAX_REFUSED_COMMAND_COUNT: usize = 4096;
+
+/// Refusals, oldest first, by the exchange key of the sender's process, its token and its command. A retransmission must
+/// not take effect after its sender has reported the refusal, under any leader.
+type RefusedCommands = Vec<(([u8; 32], u64, OperatorCommand), CommandError)>;
 
 /// The round-trip time in milliseconds between two sites, the lower ID first.
 pub(crate) type SiteDistances = BTreeMap<(SiteId, SiteId), u32>;
@@ -26,6 +32,28 @@ pub(crate) struct Batch {
     pub storage_changes: Vec<(PeerIndex, bool)>,
     pub site_distances: SiteDistances,
     pub host_names: Vec<(PeerIndex, CompactString)>,
+    /// It follows the other fields unless it is empty. Format version 2 lacks it.
+    #[serde(skip)]
+    pub refused_commands: RefusedCommands,
+}
+
+impl Batch {
+    pub fn encode_command(&self) -> Vec<u8> {
+        let mut command = Vec::new();
+        encode_into(self, &mut command);
+        if !self.refused_commands.is_empty() {
+            encode_into(&self.refused_commands, &mut command);
+        }
+        command
+    }
+
+    fn decode_command(mut command: &[u8]) -> Result<Self, ConsensusError> {
+        let mut batch: Self = take_decoded(&mut command)?;
+        if !command.is_empty() {
+            batch.refused_commands = decode(command)?;
+        }
+        Ok(batch)
+    }
 }
 
 /// The replicated state besides the directory.
@@ -41,6 +69,9 @@ pub(crate) struct Tables {
     /// other fields, and format version 2 lacks it.
     #[serde(skip)]
     pub decommission_versions: BTreeMap<PeerId, DirectoryVersion>,
+    /// The last refusals. In a snapshot they follow `decommission_versions`.
+    #[serde(skip)]
+    pub refused_commands: RefusedCommands,
 }
 
 /// Everything that the controllers replicate.
@@ -119,6 +150,8 @@ impl State {
         for &(index, is_full) in &batch.storage_changes {
             _ = if is_full { tables.full_peers.insert(index) } else { tables.full_peers.remove(&index) };
         }
+        tables.refused_commands.extend(&batch.refused_commands);
+        tables.refused_commands.drain(..tables.refused_commands.len().saturating_sub(MAX_REFUSED_COMMAND_COUNT));
         tables.site_distances.extend(&batch.site_distances);
         tables.host_names.resize(self.directory.index_limit() as usize, CompactString::default());
         for (index, host_name) in &batch.host_names {
@@ -140,7 +173,7 @@ impl StateMachine for State {
     type Output = Delta;
 
     fn apply_command(&mut self, command: &[u8], outputs: &mut Vec<Delta>) -> Result<(), ConsensusError> {
-        self.publish_batch(decode(command)?, outputs)
+        self.publish_batch(Batch::decode_command(command)?, outputs)
     }
 
     fn start_generation(
@@ -162,7 +195,7 @@ impl StateMachine for State {
     }
 
     fn get_version_after<'a>(&self, commands: impl Iterator<Item = &'a [u8]>) -> u64 {
-        let deltas = commands.filter_map(|command| decode::<Batch>(command).ok()).flat_map(|batch| batch.deltas);
+        let deltas = commands.filter_map(|command| Batch::decode_command(command).ok()).flat_map(|batch| batch.deltas);
         deltas.last().map_or(self.directory.version(), |delta| delta.version)
     }
 
@@ -186,13 +219,16 @@ impl StateMachine for State {
     }
 
     fn encode_snapshot(&self, buffer: &mut Vec<u8>) {
-        encode_into(&(self, &self.tables.decommission_versions), buffer);
+        encode_into(&(self, &self.tables.decommission_versions, &self.tables.refused_commands), buffer);
     }
 
     fn decode_snapshot(mut bytes: &[u8]) -> Result<Self, ConsensusError> {
         let mut state: Self = take_decoded(&mut bytes)?;
         if !bytes.is_empty() {
-            state.tables.decommission_versions = decode(bytes)?;
+            state.tables.decommission_versions = take_decoded(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            state.tables.refused_commands = decode(bytes)?;
         }
         state.validate_assignments().map(|()| state)
     }
@@ -225,6 +261,17 @@ mod tests {
         let mut snapshot = Vec::new();
         state.encode_snapshot(&mut snapshot);
         assert_eq!(State::decode_snapshot(&snapshot).unwrap().tables.decommission_versions, [(peer_id, 1)].into());
+    }
+
+    #[test]
+    fn snapshot_keeps_the_last_refusals() {
+        let mut state = State { directory: Directory::new([0; 16], Default::default()), tables: Tables::default() };
+        let create_refusal = |token| (([1; 32], token, OperatorCommand::BeginDrain), CommandError::Conflict);
+        let refused_commands = (0..=MAX_REFUSED_COMMAND_COUNT as u64).map(create_refusal).collect();
+        let (batch, mut snapshot) = (Batch { refused_commands, ..Batch::default() }, Vec::new());
+        state.apply_command(&batch.encode_command(), &mut Vec::new()).unwrap();
+        state.encode_snapshot(&mut snapshot);
+        assert_eq!(State::decode_snapshot(&snapshot).unwrap().tables.refused_commands, batch.refused_commands[1..]);
     }
 
     #[test]

@@ -8,16 +8,9 @@ use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use rand::RngExt;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::VecDeque;
 
 /// The limit on decommissioned peers that some shard has yet to remove from its groups. Every peer holds that list.
 const MAX_PENDING_DECOMMISSION_COUNT: usize = 65_536;
-
-const MAX_REFUSED_COMMAND_COUNT: usize = 4096;
-
-/// The last refusals, by the exchange key of the sender's process, its token and its command. A retransmission must not
-/// take effect after its sender has reported the refusal.
-pub(super) type RefusedCommands = VecDeque<(([u8; 32], u64, OperatorCommand), CommandError)>;
 
 /// The version up to which each shard has removed the decommissioned peers. Shards repeat their reports to a new leader.
 #[derive(Default)]
@@ -52,13 +45,13 @@ fn check_pending_count(directory: &Directory) -> Result<(), CommandError> {
 
 impl Leader {
     /// Plans the queued commands. It runs while the draft has no pending change.
-    pub(super) fn plan_commands(&mut self, voters: &[PeerId]) -> Result<(), DeltaError> {
+    pub(super) fn plan_commands(&mut self, state: &State, voters: &[PeerId]) -> Result<(), DeltaError> {
         for (sender, token, command) in self.take_ready_commands() {
             // The check of a removal must see the removals before it.
             self.draft.apply_changes()?;
             let request = (sender.exchange_key, token, command);
-            let earlier_error =
-                self.refused_commands.iter().find(|(refused, _)| *refused == request).map(|&(_, error)| error);
+            let mut refusals = state.tables.refused_commands.iter().chain(&self.draft.batch.refused_commands);
+            let earlier_error = refusals.find(|(refused, _)| *refused == request).map(|&(_, error)| error);
             let result = match command {
                 _ if let Some(error) = earlier_error => Err(error),
                 _ if self.draft.directory.is_revoked(&sender.peer_id) => Err(CommandError::SenderRevoked),
@@ -96,8 +89,7 @@ impl Leader {
             if let (Err(error), None) = (result, earlier_error)
                 && command != OperatorCommand::FinishDrain
             {
-                self.refused_commands.truncate(MAX_REFUSED_COMMAND_COUNT - 1);
-                self.refused_commands.push_front((request, error));
+                self.draft.batch.refused_commands.push((request, error));
             }
             self.draft.send_message(sender, FromController::CommandResult { token, command, result });
         }

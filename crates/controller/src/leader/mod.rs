@@ -37,7 +37,7 @@ use crate::output::OutputQueue;
 use crate::state::{Batch, State, find_peer};
 use crate::{ControllerOptions, ControllerOutput};
 use admission::Roster;
-use commands::{DecommissionProgress, RefusedCommands};
+use commands::DecommissionProgress;
 use connectivity::ConnectivityChecks;
 use detector::Detector;
 use draft::Draft;
@@ -89,7 +89,6 @@ pub(crate) struct Leader {
     status_queries: VecDeque<(Sender, u64)>,
     commands: VecDeque<(Sender, u64, OperatorCommand)>,
     deferred: DeferredCommands,
-    refused_commands: RefusedCommands,
     pending_restore: Option<AcceptedLoss>,
     /// The directory's restored version when `shards` was built. A restore changes every assignment.
     restored_version: DirectoryVersion,
@@ -133,7 +132,6 @@ impl Leader {
             status_queries: VecDeque::new(),
             commands: VecDeque::new(),
             deferred: DeferredCommands::default(),
-            refused_commands: RefusedCommands::new(),
             pending_restore: None,
             restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),
@@ -289,7 +287,7 @@ impl Leader {
         let (directory, loads) = (&self.draft.directory, &self.shards.loads);
         self.survey.send_probes(now, directory, loads, outputs);
         let desired_members = self.group.choose_members(now, directory, loads, &members, self.peer_id);
-        let command = (batch != Batch::default()).then(|| listcast_wire::encode(&batch));
+        let command = (batch != Batch::default()).then(|| batch.encode_command());
         if command.is_none() {
             self.draft.release_messages(outputs);
         }
@@ -345,7 +343,7 @@ impl Leader {
             let has_failed = |member: &&Member| !member.is_voting || member.health == MemberHealth::Failed;
             let failed_voters = members.iter().filter(|member| member.has_vote).filter(has_failed);
             self.failed_voters = failed_voters.map(|voter| voter.peer_id).collect();
-            self.plan_commands(&voters)?;
+            self.plan_commands(state, &voters)?;
         }
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);

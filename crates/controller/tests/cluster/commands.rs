@@ -93,6 +93,29 @@ fn retransmission_of_a_refused_removal_has_no_effect() {
 }
 
 #[test]
+fn next_leader_repeats_a_refusal() {
+    let mut cluster = Cluster::start_settled(1, 5, 1);
+    let leader = cluster.find_leader().unwrap();
+    let [sender, target, absent_nodes @ ..] = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    absent_nodes.into_iter().for_each(|node| cluster.kill_node(node));
+    cluster.run_for(Duration::from_secs(10));
+    let command = OperatorCommand::Revoke { peer_id: get_peer_id(target) };
+    cluster.send_request(sender, ToController::Command { token: 7, command });
+    cluster.run_for(Duration::from_secs(3));
+    absent_nodes.into_iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_until_settled();
+    let leader = cluster.find_leader().filter(|&leader| leader != sender).unwrap();
+    cluster.kill_node(leader);
+    cluster.start_node(leader);
+    cluster.wait_until_settled();
+    for (token, expected) in [(7, false), (8, true)] {
+        cluster.send_request(sender, ToController::Command { token, command });
+        cluster.run_for(Duration::from_secs(3));
+        assert_eq!(cluster.directory.is_revoked(&get_peer_id(target)), expected, "token {token}");
+    }
+}
+
+#[test]
 fn delayed_change_of_the_retention_does_not_undo_a_later_one() {
     let mut cluster = Cluster::start_settled(1, 3, 1);
     for (expected_hours, hours) in [(24, 1), (1, 2), (24, 1)] {
