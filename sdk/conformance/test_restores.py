@@ -135,6 +135,16 @@ def test_cursor_of_an_idle_group_gives_a_gap_after_a_restore_and_none_after_a_re
     wait_until(lambda: environment.get_cursor() == 6, "the acks")
 
 
+def test_gap_of_a_purge_includes_the_reused_sequences(environment):
+    client = start_reader(environment, False)
+    client.call("ack", group=environment.group, sequence=5)
+    restore_cluster(environment)
+    send_messages(environment, 5)
+    environment.node.call_route("POST", f"/v1/groups/{environment.group}/purge")
+    environment.proxy.is_accepting = True
+    assert describe_sequences(receive_events(client, 6)) == ["purged"] * 5
+
+
 def test_durable_ack_that_is_in_flight_through_a_restore_is_refused(environment):
     client = start_reader(environment, False)
     # An open subscription could be given the gap first, after which the ack is valid.

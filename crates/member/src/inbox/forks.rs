@@ -35,7 +35,7 @@ pub(super) struct ForkChecks {
     pub delivered_key: Option<Key>,
 }
 
-/// Returns whether `fork_point` may be too high, because the shard no longer knows the age of the messages before it.
+/// Returns whether `fork_point` may be too high, because a group records only those of its last generations.
 fn may_fork_within_gap(fork_point: Position, status: &GroupStatus) -> bool {
     let GroupStatus { expired_through, acknowledged, ref intervals, .. } = *status;
     expired_through > acknowledged.sequence

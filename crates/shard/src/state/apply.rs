@@ -124,7 +124,7 @@ impl ShardState {
         for name in groups.map(|(name, _)| name.clone()).collect_vec() {
             self.update_group((storage, index), &name, |group, header| {
                 group.backlog.push_skipped((group.last_sequence + 1, floor), header.clock);
-                group.last_sequence = floor;
+                group.advance_sequence(floor, header);
                 group.trim_messages();
             });
         }

@@ -5,7 +5,7 @@ use super::ShardState;
 use super::entry::{ClockMillis, MAX_COUNTER};
 use listcast_group::delivery::{GenerationTag, GroupStatus};
 use listcast_group::{GroupName, Position, Sequence};
-use listcast_wire::DirectoryVersion;
+use listcast_wire::{DirectoryVersion, PeerId};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -34,6 +34,10 @@ impl ForkPoints {
         self.get_last_generation().map(|(_, id)| GenerationTag::from_id(id)).unwrap_or_default()
     }
 
+    pub fn get_last_index(&self) -> Option<u64> {
+        self.0.back().map(|point| point.index)
+    }
+
     /// Returns the lowest clock of the messages of the last generation.
     pub fn get_last_clock(&self) -> ClockMillis {
         self.0.back().map_or(0, |point| point.clock)
@@ -59,19 +63,28 @@ impl ShardState {
     }
 
     /// Returns the sequence and the log index that the group of `status` had reached before the generations from `version`
-    /// on. The sequence also covers the later messages that are no longer retained, up to the first that is.
-    pub fn find_fork_point(&self, status: &GroupStatus, version: DirectoryVersion) -> Position {
+    /// on, as far as that concerns the recipient `peer`.
+    pub fn find_fork_point(&self, status: &GroupStatus, peer: PeerId, version: DirectoryVersion) -> Position {
         let sequence = status.last_sequence.max(self.get_sequence_bound(&status.group));
-        self.find_fork_point_before(&status.group, Position { sequence, event_id: status.log_index }, version)
+        self.find_fork_point_before(&status.group, peer, Position { sequence, event_id: status.log_index }, version)
     }
 
-    /// Like [`Self::find_fork_point`], for a `group` that now ends at `end`.
-    pub fn find_fork_point_before(&self, group: &GroupName, end: Position, version: DirectoryVersion) -> Position {
-        let point = self.header.fork_points.0.iter().find(|point| point.generation.0 >= version);
-        let first_sequence = point.and_then(|point| self.groups.get(group)?.backlog.find_first_since(point.clock));
-        Position {
-            sequence: first_sequence.map_or(end.sequence, |first| first - 1),
-            event_id: point.map_or(end.event_id, |point| point.index),
-        }
+    /// Like [`Self::find_fork_point`], for a group `name` that now ends at `end`.
+    pub fn find_fork_point_before(
+        &self,
+        name: &GroupName,
+        peer: PeerId,
+        end: Position,
+        version: DirectoryVersion,
+    ) -> Position {
+        let Some(point) = self.header.fork_points.0.iter().find(|point| point.generation.0 >= version) else {
+            return end;
+        };
+        let sequence = self.groups.get(name).and_then(|group| {
+            // Retained messages can date from more generations than the group has recorded.
+            let retained_bound = group.backlog.find_first_since(point.clock).map(|first| first - 1);
+            retained_bound.into_iter().chain(group.find_fork_sequence(point.index, peer)).min()
+        });
+        Position { sequence: sequence.unwrap_or(end.sequence), event_id: point.index }
     }
 }

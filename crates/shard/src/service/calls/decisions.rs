@@ -144,8 +144,12 @@ impl Server<'_> {
         }
         require(recipient.is_some() || event_id > 0 || self.state.find_live_group(name).is_none(), NotMember)?;
         if let Some(version) = call.fork_version {
-            let fork_point =
-                self.state.find_fork_point_before(name, Position { sequence: last_sequence, event_id }, version);
+            let fork_point = self.state.find_fork_point_before(
+                name,
+                caller,
+                Position { sequence: last_sequence, event_id },
+                version,
+            );
             if sequence > fork_point.sequence {
                 return Err(Refusal { reason: SequenceUndone, value: fork_point.sequence });
             }

@@ -129,7 +129,7 @@ impl Server<'_> {
                 Purpose::Answer(process, id, status),
             ),
             None => {
-                let fork_point = fork_version.map(|version| self.state.find_fork_point(&status, version));
+                let fork_point = fork_version.map(|version| self.state.find_fork_point(&status, process.1, version));
                 self.queue_answer(
                     process,
                     FetchAnswer { id, status, batch: MessageBatch::default(), lost_range: None, fork_point },

@@ -338,7 +338,7 @@ impl Group {
         index: u64,
         header: &Header,
     ) -> Option<ArchivedRecipient> {
-        let recipient = self.remove_recipient(peer)?;
+        let mut recipient = self.remove_recipient(peer)?;
         let is_member = recipient.get_open_interval().is_some();
         let is_dormant = is_member && self.is_dormant(absent_clock, header);
         let (extras, mut hold_id) = (self.extras.get_or_insert_default(), 0);
@@ -358,6 +358,9 @@ impl Group {
             hold.progress_clock = hold.progress_clock.max(is_member.then_some(absent_clock));
             hold.recipient_count = hold.recipient_count.saturating_add(1);
             hold_id = if header.is_upgraded() { index } else { hold.id };
+        }
+        if last_sequence > recipient.acknowledged.sequence {
+            recipient.copy_fork_sequences(&self.fork_sequences);
         }
         let purged_through = extras.purged_through;
         if is_dormant {

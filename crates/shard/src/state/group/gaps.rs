@@ -2,6 +2,7 @@
 
 use super::Recipient;
 use super::backlog::SequenceRange;
+use super::fork_sequences::ForkSequences;
 use crate::state::entry::ClockMillis;
 use listcast_group::Sequence;
 use listcast_group::protocol::Interval;
@@ -16,6 +17,8 @@ pub(crate) struct GapDetails {
     purged_ranges: Vec<SequenceRange>,
     /// The last sequences of ended memberships, in order, each with a clock by which the gap had reached it.
     expiry_clocks: Vec<(Sequence, ClockMillis)>,
+    /// Those of an archived former member's group, which may leave memory.
+    fork_sequences: ForkSequences,
 }
 
 impl Recipient {
@@ -53,13 +56,25 @@ impl Recipient {
         expiry_clocks.rfind(|(_, expiry_clock)| *expiry_clock < clock).map_or(0, |(sequence, _)| *sequence)
     }
 
+    pub(super) fn copy_fork_sequences(&mut self, fork_sequences: &ForkSequences) {
+        if !fork_sequences.is_empty() {
+            self.gap_details.get_or_insert_default().fork_sequences.add_later_entries(fork_sequences);
+        }
+    }
+
+    pub(super) fn find_fork_sequence(&self, fork_index: u64) -> Option<Sequence> {
+        self.gap_details.as_ref()?.fork_sequences.find_sequence(fork_index)
+    }
+
     /// Must follow a rise of `acknowledged`.
     pub(super) fn trim_gap_details(&mut self) {
         let after = self.acknowledged.sequence;
         self.gap_details.take_if(|details| {
             details.purged_ranges.retain(|&(_, last)| last > after);
             details.expiry_clocks.retain(|&(last, _)| last > after);
-            details.purged_ranges.is_empty() && details.expiry_clocks.is_empty()
+            details.purged_ranges.is_empty()
+                && details.expiry_clocks.is_empty()
+                && (details.fork_sequences.is_empty() || after >= self.expired_through)
         });
     }
 }

@@ -42,7 +42,7 @@ impl Group {
     pub(in crate::state) fn add_message(&mut self, stored: StoredMessage, header: &Header) {
         let Message { sequence, ref key, ref payload, .. } = stored.message;
         self.review_dormancy(stored.log_index, header);
-        self.last_sequence = sequence;
+        self.advance_sequence(sequence, header);
         let mut size = get_retained_size(key.as_deref(), payload);
         if let Some(key) = key {
             let compaction = self.extras.get_or_insert_default().compaction.get_or_insert_default();

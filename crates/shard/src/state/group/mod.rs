@@ -4,6 +4,7 @@ mod admins;
 pub(crate) mod backlog;
 mod compaction;
 mod expiry;
+mod fork_sequences;
 mod gaps;
 mod idleness;
 mod keys;
@@ -144,6 +145,7 @@ pub(crate) struct Group {
     /// The first sequence of the name's last group, or 0 if format version 2 has stored its creation.
     first_sequence: Sequence,
     keys: keys::KeySpans,
+    fork_sequences: fork_sequences::ForkSequences,
     /// The messages that have no row yet. They are newer than those that have one. The first is retained.
     #[serde(skip)]
     unstored: VecDeque<StoredMessage>,
