@@ -109,8 +109,9 @@ mod tests {
             expired_through: expired,
             progress_clock: clock,
             intervals,
-            gap_details: (hold_id == 2)
-                .then(|| decode(&encode(&(vec![(first, expired)], vec![(join, clock)]))).unwrap()),
+            gap_details: (hold_id == 2).then(|| {
+                decode(&encode(&(vec![(first, expired)], vec![(join, clock)], vec![(event_id, sequence)]))).unwrap()
+            }),
             index_hint: Default::default(),
         };
         ArchivedRecipient {
