@@ -372,6 +372,29 @@ def test_unanswered_ack_requests_do_not_hold_back_later_ones(environment):
     wait_until(lambda: has_masked_text(bytes(environment.proxy.request_bytes), b"of-a-healthy-shard"), "the last ack")
 
 
+def test_close_does_not_wait_for_an_unsaved_ack_of_another_client(tmp_path):
+    with Cluster(tmp_path, node_count=1) as cluster, ExitStack() as exit_stack:
+        environments = [Environment(cluster, command, exit_stack) for command in DRIVER_COMMANDS.values()]
+        pairs = [(environment.connect_member(), environment.connect_client()) for environment in environments]
+        for environment, (client, other_client) in zip(environments, pairs, strict=True):
+            other_group = f"other-{environment.group}"
+            send_messages(client, environment.group, 1)
+            client.call("subscribe")
+            assert receive_sequences(client, 1) == [1]
+            client.call("ack_durably", group=environment.group, sequence=1)
+            other_client.call("subscribe", takeover=True)
+            other_client.call("create", group=other_group, members=[environment.node.peer_id], open=False)
+            send_messages(other_client, other_group, 1)
+            assert receive_sequences(other_client, 1) == [1]
+        cluster.nodes[0].process.send_signal(signal.SIGSTOP)
+        for client, other_client in pairs:
+            ack_messages(other_client, 1)
+            # The ack precedes this request.
+            other_client.call("status")
+            client.call("close")
+        cluster.nodes[0].process.send_signal(signal.SIGCONT)
+
+
 def test_closed_subscription_that_was_taken_over_does_not_subscribe_again(environment):
     first, second = start_workers(environment)
     first.call("unsubscribe")

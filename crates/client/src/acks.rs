@@ -1,6 +1,6 @@
 //! Coalesces acks, and remembers them until the node confirms that they are replicated.
 
-use listcast_frames::{Command, binary};
+use listcast_frames::{Command, MAX_FLUSH_GROUP_COUNT, binary};
 use listcast_group::{
     DEFAULT_TIMEOUT, ErrorCode, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Outcome, Request,
     Sequence,
@@ -147,7 +147,13 @@ impl AckTable {
         if self.flush_id.is_none() && std::mem::take(&mut self.is_flush_due) && !self.acks.is_empty() {
             *last_id += 1;
             (self.flush_id, self.flush_count) = (Some(*last_id), self.flush_count + 1);
-            binary::encode_command(*last_id, &Command::FlushAcks { timeout: DEFAULT_TIMEOUT }, frame);
+            // Other clients' acks may be for a silent shard. A node without histories takes no groups.
+            let command = if self.history_id.is_some() && self.acks.len() <= MAX_FLUSH_GROUP_COUNT {
+                Command::FlushGroupAcks { timeout: DEFAULT_TIMEOUT, groups: self.acks.keys().cloned().collect() }
+            } else {
+                Command::FlushAcks { timeout: DEFAULT_TIMEOUT }
+            };
+            binary::encode_command(*last_id, &command, frame);
         }
         true
     }

@@ -3,11 +3,14 @@
 use crate::order::Presence;
 use crate::requests::{Caller, ConnectionCall, create_lost_acks_error, is_change, is_wait};
 use crate::subscription::Subscriber;
+use crate::waiting::estimate_group_bytes;
 use crate::window::{Decision, MIN_REQUEST_BYTES, REPEATED_SHOW_BYTES, estimate_bytes};
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream, reject_request};
 use listcast_auth::Role;
-use listcast_frames::{Command, MAX_CURSOR_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout};
+use listcast_frames::{
+    Command, MAX_CURSOR_COUNT, MAX_FLUSH_GROUP_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout,
+};
 use listcast_group::{
     ABSENCE_ACK_GROUP, ErrorCode, GroupName, HistoryPosition, Operation, OperationError, PositionKind, Request,
     Sequence,
@@ -163,7 +166,7 @@ impl<S: Stream> Dispatcher<S> {
                     self.check_time = Some(now);
                 }
             }
-            Command::FlushAcks { .. } if mem::take(&mut connection.has_lost_acks) => {
+            Command::FlushAcks { .. } | Command::FlushGroupAcks { .. } if mem::take(&mut connection.has_lost_acks) => {
                 return Err(create_lost_acks_error());
             }
             Command::Session => {
@@ -220,6 +223,12 @@ impl<S: Stream> Dispatcher<S> {
                 validate_timeout(request.timeout).and(Ok((Some(request), estimate_bytes(&request.operation))))?
             }
             Command::FlushAcks { timeout } => validate_timeout(*timeout).and(Ok((None, MIN_REQUEST_BYTES)))?,
+            Command::FlushGroupAcks { groups, .. } if groups.len() > MAX_FLUSH_GROUP_COUNT => {
+                return Err(refuse_invalid(format!("a flush names at most {MAX_FLUSH_GROUP_COUNT} groups")));
+            }
+            Command::FlushGroupAcks { timeout, groups } => {
+                validate_timeout(*timeout).and(Ok((None, MIN_REQUEST_BYTES + estimate_group_bytes(groups))))?
+            }
             _ => (None, DOCUMENT_BYTES),
         };
         let kind = request.map(|request| OperationKind::from(&request.operation));
@@ -305,6 +314,10 @@ impl<S: Stream> Dispatcher<S> {
             Command::FlushAcks { timeout } => {
                 self.requests.refused_acks.observe_flush(peer, connection_id, token);
                 peer.flush_acks(now, token, timeout);
+            }
+            Command::FlushGroupAcks { timeout, groups } => {
+                self.requests.refused_acks.observe_flush(peer, connection_id, token);
+                peer.flush_group_acks(now, token, timeout, Some(groups));
             }
             query => self.requests.queries.push_back((token, query)),
         }

@@ -75,12 +75,17 @@ pub(crate) fn is_ack(command: &Command) -> bool {
     }
 }
 
+pub(crate) fn estimate_group_bytes(groups: &[GroupName]) -> usize {
+    size_of_val(groups) + groups.iter().map(|group| group.as_str().len()).sum::<usize>()
+}
+
 fn estimate_command_bytes(command: &Command) -> usize {
     let estimate_cursors = |cursors: &[(GroupName, Sequence)]| {
         size_of_val(cursors) + cursors.iter().map(|(group, _)| group.as_str().len()).sum::<usize>()
     };
     let heap_bytes = match command {
         Command::Cursors(cursors) => estimate_cursors(cursors),
+        Command::FlushGroupAcks { groups, .. } => estimate_group_bytes(groups),
         Command::Subscribe { options, cluster_id, .. } => {
             estimate_cursors(&options.cursors) + cluster_id.as_ref().map_or(0, String::len)
         }

@@ -91,6 +91,13 @@ pub enum Command {
         /// Whether it started with a takeover. It then replaces the resumed subscriptions with a lower `start_id`.
         takeover: bool,
     },
+    /// A [`Command::FlushAcks`] that need not wait for the acks of other groups.
+    FlushGroupAcks {
+        /// The time after which the command fails.
+        timeout: Duration,
+        /// At most [`crate::MAX_FLUSH_GROUP_COUNT`] groups.
+        groups: Vec<GroupName>,
+    },
 }
 
 impl Command {

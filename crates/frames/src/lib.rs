@@ -25,6 +25,8 @@ pub const MAX_FRAME_BYTES: usize = 64 << 20;
 pub const MAX_CURSOR_COUNT: usize = 4_000_000;
 /// The longest timeout of one operation.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The most groups that a flush of acks may name.
+pub const MAX_FLUSH_GROUP_COUNT: usize = 10_000;
 /// The header of the WebSocket handshake response that holds the node's peer ID.
 pub const PEER_ID_HEADER: &str = "listcast-peer-id";
 /// The file in a data directory that holds the API's bearer token.

@@ -35,6 +35,8 @@ pub(crate) struct AckCalls {
     groups: FxHashMap<GroupName, GroupCalls>,
     /// The deadline of each flush that waits, by the number of the last call before it and by its token.
     flushes: BTreeMap<(u64, u64), Time>,
+    /// The groups of those flushes that need not wait for the calls of other groups, and the numbers of their calls.
+    flush_scopes: BTreeMap<(u64, u64), (Vec<GroupName>, BTreeSet<u64>)>,
     flush_deadlines: Timers<(u64, u64)>,
 }
 
@@ -87,6 +89,18 @@ impl AckCalls {
         self.flush_deadlines.set((self.last_number, token), deadline);
     }
 
+    /// Passes a flush of `groups` to `inbox` once their earlier calls have ended.
+    pub fn flush_group_acks(&mut self, inbox: &mut Inbox, token: u64, deadline: Time, mut groups: Vec<GroupName>) {
+        groups.sort_unstable();
+        let calls = self.calls.values().filter(|call| groups.binary_search(&call.group).is_ok());
+        let numbers = BTreeSet::from_iter(calls.map(|call| call.number));
+        if numbers.is_empty() {
+            return inbox.flush_group_acks(token, deadline, &groups);
+        }
+        self.flush_acks(inbox, token, deadline);
+        self.flush_scopes.insert((self.last_number, token), (groups, numbers));
+    }
+
     /// Notes the results among the completions of `calls`, and ends the flushes whose timeout has passed.
     pub fn take_results(&mut self, context: &Context, calls: &Calls, inbox: &mut Inbox) {
         if self.is_empty() {
@@ -96,6 +110,10 @@ impl AckCalls {
             if let Some(call) = self.calls.remove(token) {
                 self.end_call(context, inbox, call, result.as_ref().err());
             }
+        }
+        for (key, (groups, _)) in self.flush_scopes.extract_if(.., |_, (_, numbers)| numbers.is_empty()) {
+            self.flush_deadlines.cancel(&key);
+            self.flushes.remove(&key).into_iter().for_each(|deadline| inbox.flush_group_acks(key.1, deadline, &groups));
         }
         let first_number = self.numbers.first().copied().unwrap_or(u64::MAX);
         while let Some(flush) = self.flushes.first_entry().filter(|flush| flush.key().0 < first_number) {
@@ -116,11 +134,14 @@ impl AckCalls {
             Some(error) if error.outcome == Outcome::Unknown => inbox.ack(context, NO_SUBSCRIBER, group.as_str(), ack),
             Some(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) => {
                 for key in self.flushes.range((number, 0)..).map(|(key, _)| *key).collect::<Vec<_>>() {
-                    self.fail_flush(inbox, key, format!("an earlier ack of group {group:?} has failed: {error}"));
+                    if self.flush_scopes.get(&key).is_none_or(|(_, numbers)| numbers.contains(&number)) {
+                        self.fail_flush(inbox, key, format!("an earlier ack of group {group:?} has failed: {error}"));
+                    }
                 }
             }
             _ => {}
         }
+        self.flush_scopes.values_mut().for_each(|(_, numbers)| _ = numbers.remove(&number));
         let calls = self.groups.get_mut(&group).expect("each unresolved call is counted");
         calls.call_count -= 1;
         // A group's calls take effect in order, so a saved ack follows the earlier ones.
@@ -135,6 +156,7 @@ impl AckCalls {
 
     fn fail_flush(&mut self, inbox: &mut Inbox, key: (u64, u64), message: String) {
         self.flushes.remove(&key);
+        self.flush_scopes.remove(&key);
         self.flush_deadlines.cancel(&key);
         let result = Err(OperationError::unknown(ErrorCode::Unavailable, message));
         inbox.notices.push_back(Notice::AcksFlushed { token: key.1, result });

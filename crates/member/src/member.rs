@@ -190,6 +190,11 @@ impl Member {
         self.ack_calls.flush_acks(&mut self.inbox, token, context.now + timeout);
     }
 
+    /// Like [`Member::flush_acks`], for the acks of `groups` and of `long_absence`.
+    pub fn flush_group_acks(&mut self, context: &Context, token: u64, timeout: Duration, groups: Vec<GroupName>) {
+        self.ack_calls.flush_group_acks(&mut self.inbox, token, context.now + timeout, groups);
+    }
+
     /// Returns a session ID that is greater than every earlier one of this peer.
     pub fn create_session(&mut self, context: &Context) -> SessionId {
         self.last_session_number += 1;

@@ -3,6 +3,7 @@ import { RefusedError } from "./errors.js";
 import type { AnswerFrame, ErrorFrame, ForkPoint } from "./frames.js";
 
 const MAX_ACK_REQUESTS = 1024;
+const MAX_FLUSH_GROUP_COUNT = 10_000;
 const RETRYABLE_CODES = new Set(["unavailable", "overloaded"]);
 
 interface Ack {
@@ -125,7 +126,10 @@ export class AckTable {
       if (this.#acks.size === 0) return;
       this.#flushId = this.#allocateId();
       this.#flushCount++;
-      connection.writeFrame(`{"op":"flush_acks","id":${this.#flushId}}`);
+      // Other clients' acks may be for a silent shard. A node without histories takes no groups.
+      const canNameGroups = this.historyId !== undefined && this.#acks.size <= MAX_FLUSH_GROUP_COUNT;
+      const groups = canNameGroups ? [...this.#acks.keys()] : undefined;
+      connection.writeFrame(JSON.stringify({ op: "flush_acks", id: this.#flushId, groups }));
     }
   }
 

@@ -263,3 +263,17 @@ fn close_code_at_a_stop_reports_a_refused_ack() {
     assert!(node.dispatcher.shut_down(node.now));
     assert_eq!(client.take_fields("close", "code"), [1011]);
 }
+
+#[test]
+fn flush_of_groups_waits_only_for_their_acks() {
+    for create_command in [create_ack, create_ack_with_id] {
+        let (mut node, client) = start_with_stalled_disk();
+        client.write_command(create_command("room", 3));
+        let create_flush = |group| json!({"op": "flush_acks", "groups": [group], "timeout_ms": 300});
+        assert_eq!(node.call(&client, create_flush("other"))["type"], "result");
+        assert_eq!(node.call(&client, create_flush("room"))["outcome"], "unknown");
+        node.is_disk_stalled = false;
+        assert_eq!(node.call(&client, create_flush("room"))["type"], "result");
+        assert!(!node.peer.has_unsaved_acks());
+    }
+}

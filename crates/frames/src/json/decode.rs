@@ -127,7 +127,13 @@ impl Fields<'_> {
             OperationName::Cluster => return Ok(Command::Cluster),
             OperationName::Trace => return Ok(Command::Trace(take_field(&mut self.group, "group")?)),
             OperationName::Cursors => return Ok(Command::Cursors(take_field(&mut self.cursors, "cursors")?.0)),
-            OperationName::FlushAcks => return Ok(Command::FlushAcks { timeout: parse_timeout(self.timeout_ms)? }),
+            OperationName::FlushAcks => {
+                let timeout = parse_timeout(self.timeout_ms)?;
+                return Ok(self
+                    .groups
+                    .take()
+                    .map_or(Command::FlushAcks { timeout }, |groups| Command::FlushGroupAcks { timeout, groups }));
+            }
             OperationName::Heartbeat => {
                 let timeout = self.timeout_ms.map(Duration::from_millis).map(validate_timeout).transpose()?;
                 return Ok(Command::Heartbeat { timeout });

@@ -104,6 +104,7 @@ declare_fields! {
     deadline_us: u64,
     history_id: HistoryId,
     cursor: bool,
+    groups: Vec<GroupName>,
     start_id: String,
 }
 

@@ -41,6 +41,8 @@ pub(super) struct UnsavedAcks {
     late_targets: FxHashMap<Key, Position>,
     /// For each waiting token, whether its round has started.
     flushes: FxHashMap<u64, bool>,
+    /// For each token of a flush of some groups, those whose `targets` it may still wait for.
+    group_flushes: FxHashMap<u64, Vec<Key>>,
     deadlines: Timers<u64>,
     pub is_draining: bool,
 }
@@ -53,7 +55,7 @@ impl UnsavedAcks {
     }
 
     pub fn is_flushing(&self) -> bool {
-        self.is_draining || !self.flushes.is_empty()
+        self.is_draining || !self.flushes.is_empty() || !self.group_flushes.is_empty()
     }
 
     /// Returns whether the group's ack must be sent with a fetch, so that the answer confirms it.
@@ -251,6 +253,20 @@ impl Inbox {
         self.acks.deadlines.set(token, deadline);
     }
 
+    /// Adds the unsaved acks of `groups` to the current round, and waits only for those.
+    pub fn flush_group_acks(&mut self, token: u64, deadline: Time, groups: &[GroupName]) {
+        let keys = groups.iter().filter_map(|group| self.table.find_key(group.as_str()));
+        let keys = Vec::from_iter(keys.filter(|&key| self.table.entries[key].is_unsaved));
+        keys.iter().for_each(|&key| self.set_target(key));
+        self.acks.group_flushes.insert(token, keys);
+        self.acks.deadlines.set(token, deadline);
+    }
+
+    fn set_target(&mut self, key: Key) {
+        self.acks.targets.insert(key, self.table.entries[key].acknowledged);
+        self.mark_changed(key);
+    }
+
     pub fn begin_drain(&mut self) {
         self.acks.is_draining = true;
         // Further events would cause further acks, so that some would always be unsaved.
@@ -297,12 +313,21 @@ impl Inbox {
                 self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
             }
         }
+        let is_saved = |_: &u64, keys: &mut Vec<Key>| {
+            while keys.pop_if(|key| !self.acks.targets.contains_key(key)).is_some() {}
+            keys.is_empty() && !self.absence.has_unsaved_acks()
+        };
+        for (token, _) in self.acks.group_flushes.extract_if(is_saved) {
+            self.acks.deadlines.cancel(&token);
+            self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
+        }
         // While one shard holds up a round, the acks of the others are still saved at a drain.
-        if self.acks.is_draining || (self.acks.targets.is_empty() && self.acks.is_flushing()) {
+        if self.acks.is_draining || (self.acks.targets.is_empty() && !self.acks.flushes.is_empty()) {
             self.start_round();
         }
         while let Some(token) = self.acks.deadlines.pop_due(context.now) {
             self.acks.flushes.remove(&token);
+            self.acks.group_flushes.remove(&token);
             let absence_group = self.absence.has_unsaved_acks().then(get_absence_ack_group);
             let group_count = self.acks.targets.len() + usize::from(absence_group.is_some());
             let mut groups = self.acks.targets.keys().map(|&key| &self.table.entries[key].name).chain(&absence_group);
@@ -321,8 +346,7 @@ impl Inbox {
             let unsaved =
                 self.table.entries.iter().filter(|(key, next)| next.is_unsaved && !self.acks.targets.contains_key(key));
             for key in unsaved.map(|(key, _)| key).collect::<Vec<_>>() {
-                self.acks.targets.insert(key, self.table.entries[key].acknowledged);
-                self.mark_changed(key);
+                self.set_target(key);
             }
         }
     }

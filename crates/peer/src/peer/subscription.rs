@@ -125,8 +125,16 @@ impl Peer {
 
     /// Gives [`Notice::AcksFlushed`] with `token` once every earlier ack is replicated, or after `timeout`.
     pub fn flush_acks(&mut self, now: Time, token: u64, timeout: Duration) {
+        self.flush_group_acks(now, token, timeout, None);
+    }
+
+    /// Like [`Self::flush_acks`], but with `groups` it need not wait for the acks of other groups.
+    pub fn flush_group_acks(&mut self, now: Time, token: u64, timeout: Duration, groups: Option<Vec<GroupName>>) {
         match self.cluster.get_context(now) {
-            Some(context) => self.member.flush_acks(&context, token, timeout),
+            Some(context) => match groups {
+                Some(groups) => self.member.flush_group_acks(&context, token, timeout, groups),
+                None => self.member.flush_acks(&context, token, timeout),
+            },
             None => {
                 let result = Err(create_admission_error());
                 self.notices.push_back(Notice::AcksFlushed { token, result });

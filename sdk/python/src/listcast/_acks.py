@@ -10,6 +10,7 @@ from ._errors import RefusedError
 from ._frames import ErrorFrame, ForkPoint, encode_command
 
 MAX_ACK_REQUESTS = 1024
+MAX_FLUSH_GROUP_COUNT = 10_000
 RETRYABLE_CODES = frozenset(["unavailable", "overloaded"])
 LOGGER = logging.getLogger("listcast")
 
@@ -119,7 +120,11 @@ class AckTable:
             if self._acks:
                 self._flush_id = next(self._ids)
                 self._flush_count += 1
-                connection.write_frame(encode_command({"op": "flush_acks", "id": self._flush_id}))
+                command = {"op": "flush_acks", "id": self._flush_id}
+                # Other clients' acks may be for a silent shard. A node without histories takes no groups.
+                if self.history_id is not None and len(self._acks) <= MAX_FLUSH_GROUP_COUNT:
+                    command["groups"] = list(self._acks)
+                connection.write_frame(encode_command(command))
 
     def has_command(self, command_id: int) -> bool:
         return command_id == self._flush_id or command_id in self._requests
