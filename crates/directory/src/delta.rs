@@ -113,6 +113,8 @@ pub enum Change {
     },
     /// Says that [`Directory::REMOVAL_AGE_STEP`] has passed, and forgets the removed peers that are old enough.
     AgeRemovedPeers,
+    /// Tells the members that a forced recovery of one shard may have undone their joins.
+    AcceptShardLoss,
 }
 
 /// The changes that lead from one directory version to the next.
@@ -216,6 +218,7 @@ impl DirectoryUpdate {
                 | Change::StartGeneration { .. }
                 | Change::SetFinalId { .. }
                 | Change::TrustLogs { .. }
+                | Change::AcceptShardLoss
                 | Change::StopStorage { .. }
                 | Change::SetRetention { .. }
                 | Change::ForgetDecommissions { .. }

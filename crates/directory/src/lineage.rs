@@ -39,8 +39,28 @@ pub(crate) struct Lineage {
     /// The first version and the ID of each generation, in ascending order. The first generation is never dropped.
     generations: VecDeque<(DirectoryVersion, u64)>,
     pub restored_version: DirectoryVersion,
-    pub trusted_version: DirectoryVersion,
+    pub recovery_versions: RecoveryVersions,
     pub retention_history: RetentionHistory,
+}
+
+/// Stored as one varint, because format version 2 has only `trusted_version` at this offset.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub(crate) struct RecoveryVersions {
+    pub trusted_version: DirectoryVersion,
+    pub shard_loss_version: DirectoryVersion,
+}
+
+impl From<u128> for RecoveryVersions {
+    fn from(value: u128) -> Self {
+        Self { trusted_version: value as u64, shard_loss_version: (value >> u64::BITS) as u64 }
+    }
+}
+
+impl From<RecoveryVersions> for u128 {
+    fn from(versions: RecoveryVersions) -> Self {
+        Self::from(versions.shard_loss_version) << u64::BITS | Self::from(versions.trusted_version)
+    }
 }
 
 impl Lineage {
@@ -117,6 +137,11 @@ impl Directory {
         self.contents.lineage.restored_version
     }
 
+    /// Returns the version at which an operator has last accepted a loss, of the cluster or of one shard, or 0.
+    pub fn get_loss_version(&self) -> DirectoryVersion {
+        self.restored_version().max(self.contents.lineage.recovery_versions.shard_loss_version)
+    }
+
     /// Returns the position of this directory, once the cluster has its final ID.
     pub fn get_position(&self) -> Option<DirectoryPosition> {
         let generation_id = self.contents.lineage.find_generation_id(self.version())?;
@@ -139,7 +164,7 @@ impl Directory {
 
     /// Returns whether an operator has asserted that the disk of the process `endpoint` was not rolled back.
     pub fn is_log_trusted(&self, endpoint: Endpoint) -> bool {
-        endpoint.incarnation <= self.contents.lineage.trusted_version
+        endpoint.incarnation <= self.contents.lineage.recovery_versions.trusted_version
     }
 }
 
@@ -179,6 +204,13 @@ mod tests {
             let changes = [1, 2].map(|generation_id| Change::StartGeneration { generation_id });
             assert_eq!(extend_directory(&directory, &changes).first_generation_id(), Some(expected_id));
         }
+    }
+
+    #[test]
+    fn snapshot_keeps_the_loss_of_a_shard() {
+        let directory = extend_directory(&create_root(1), &[Change::AcceptShardLoss]);
+        let decoded: Directory = listcast_wire::decode(&listcast_wire::encode(&directory)).unwrap();
+        assert_eq!(decoded.get_loss_version(), directory.version());
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use super::draft::Draft;
 use super::repair::appoint_primary;
 use super::shard_table::ShardTable;
-use listcast_directory::{AcceptedLoss, Configuration, Directory, Epoch, LogPosition, ShardId};
+use listcast_directory::{AcceptedLoss, Change, Configuration, Directory, Epoch, LogPosition, ShardId};
 use listcast_wire::{Endpoint, Time};
 use std::time::Duration;
 
@@ -33,7 +33,13 @@ impl ShardTable {
     /// Removes the members without an intact log from the active configuration, and appoints the holder of the best
     /// log. Entries that only the removed members had are lost. A shard that serves gives up its missing backlog instead.
     /// Returns `None` unless `shard` is recoverable in `epoch`.
-    pub fn force_recovery(&mut self, draft: &Draft, shard: ShardId, epoch: Epoch, loss: AcceptedLoss) -> Option<()> {
+    pub fn force_recovery(
+        &mut self,
+        draft: &mut Draft,
+        shard: ShardId,
+        epoch: Epoch,
+        loss: AcceptedLoss,
+    ) -> Option<()> {
         self.find_recoverable_epoch(draft.now, &draft.directory, shard).filter(|&current| current == epoch)?;
         let Blockage { missing_replicas, best_holder, .. } = self.find_blockage(draft.now, shard)?;
         let primary = (*best_holder)?;
@@ -67,6 +73,7 @@ impl ShardTable {
             assignment.active.as_mut()?.accepted_loss_epoch = Some(assignment.epoch);
         }
         self.store_assignment(draft.now, assignment, true);
+        draft.changes.push(Change::AcceptShardLoss);
         Some(())
     }
 }

@@ -83,7 +83,7 @@ impl Leader {
                 OperatorCommand::Restore { .. } => Ok(()),
                 OperatorCommand::RecoverShard { shard, epoch, wall_time } => {
                     let loss = AcceptedLoss { wall_time, random_value: self.random.random() };
-                    self.shards.force_recovery(&self.draft, shard, epoch, loss).ok_or(CommandError::Conflict)
+                    self.shards.force_recovery(&mut self.draft, shard, epoch, loss).ok_or(CommandError::Conflict)
                 }
             };
             if let (Err(error), None) = (result, earlier_error)

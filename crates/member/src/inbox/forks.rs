@@ -47,7 +47,7 @@ impl Inbox {
     /// Returns the version of that point.
     pub fn follow_history(&mut self, context: &Context) -> Option<DirectoryVersion> {
         let version = self.follow_generation(context);
-        let loss_version = context.directory.restored_version();
+        let loss_version = context.directory.get_loss_version();
         if std::mem::replace(&mut self.history.record.loss_version, loss_version) < loss_version {
             self.history.has_record_changed = true;
             self.start_join_checks();

@@ -363,10 +363,14 @@ fn cursor_with_a_history_gives_a_gap_only_for_existing_messages() {
 fn loss_within_one_generation_gives_long_absence_only_for_an_undone_join() {
     let closed_interval = crate::harness::create_closed_interval((1, JOIN_INDEX), (2, FORK_INDEX));
     for intervals in [&[][..], &[Interval::open(1, JOIN_INDEX)], &[closed_interval]] {
-        for should_restart in [false, true] {
+        for (should_restart, is_one_shard) in [(false, false), (true, false), (false, true)] {
             let mut harness = create_reader(2);
             harness.set_status(0, 2, intervals);
-            accept_loss(&mut harness);
+            if is_one_shard {
+                harness.directory.apply_changes(vec![Change::AcceptShardLoss]).unwrap();
+            } else {
+                accept_loss(&mut harness);
+            }
             if should_restart {
                 restart_process(&mut harness, true);
             }
