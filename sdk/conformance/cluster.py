@@ -64,6 +64,12 @@ class Node:
             self.process.wait(TIMEOUT)
             self.process = None
 
+    def pause_process(self) -> None:
+        """Returns once all threads have stopped."""
+        assert self.process
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.process.pid, os.WUNTRACED)
+
     def call_route(self, method: str, path: str, body: bytes | None = None) -> str:
         headers = {"Authorization": f"Bearer {self.token}"}
         request = urllib.request.Request(f"http://{self.addresses['api']}{path}", body, headers, method=method)

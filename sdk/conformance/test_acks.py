@@ -349,7 +349,7 @@ def test_close_saves_the_other_acks_after_the_node_has_refused_a_durable_ack(tmp
             send_messages(client, group, 2)
             client.call("subscribe")
             assert receive_sequences(client, 1) == [1]
-        cluster.nodes[0].process.send_signal(signal.SIGSTOP)
+        cluster.nodes[0].pause_process()
         # A node holds back the calls for a shard that has left one unanswered, and refuses them at their timeout.
         for op, fields in [("join", {}), ("ack_durably", {"sequence": 2})]:
             for call in [client.start_call(op, group=group, **fields) for group, client in clients.items()]:
@@ -386,7 +386,7 @@ def test_close_does_not_wait_for_an_unsaved_ack_of_another_client(tmp_path):
             other_client.call("create", group=other_group, members=[environment.node.peer_id], open=False)
             send_messages(other_client, other_group, 1)
             assert receive_sequences(other_client, 1) == [1]
-        cluster.nodes[0].process.send_signal(signal.SIGSTOP)
+        cluster.nodes[0].pause_process()
         for client, other_client in pairs:
             ack_messages(other_client, 1)
             # The ack precedes this request.
