@@ -390,7 +390,8 @@ mod tests {
                     network.transport.handle_timeout(context.now, Some(&directory));
                 }
                 transfer_datagrams(context.now, &mut network.transport, &mut reader);
-                context.now = Time(context.now.0 + round_trip_ms * 1000 + round_trip_count % 2 * 500);
+                let jitter_us = if outage_ms > 0 { round_trip_count % 2 * 500 } else { 0 };
+                context.now = Time(context.now.0 + round_trip_ms * 1000 + jitter_us);
                 reader.handle_timeout(context.now, Some(&directory));
                 transfer_datagrams(context.now, &mut reader, &mut network.transport);
             }
