@@ -358,18 +358,21 @@ fn deleted_groups_make_room_for_a_refused_backlog() {
 
 #[test]
 fn capacity_that_falls_slightly_at_run_time_drops_no_history() {
-    let mut harness = Harness::new(DAY);
-    harness.disk.set_quota(Some(QUOTA_BYTES));
-    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
-    for _ in 0..1430 {
-        harness.call_group("chat", create_send()).unwrap();
+    // The last `message_count` is just below three quarters of the quota, where history gives way to the sends.
+    for message_count in [1430, 1500, 1535] {
+        let mut harness = Harness::new(DAY);
+        harness.disk.set_quota(Some(QUOTA_BYTES));
+        harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+        for _ in 0..message_count {
+            harness.call_group("chat", create_send()).unwrap();
+        }
+        harness.advance_time(30 * SECOND);
+        assert_eq!(harness.describe_group("chat").retained_message_count, message_count);
+        harness.disk.set_quota(Some(QUOTA_BYTES / 10 * 9));
+        harness.describe_group("chat");
+        harness.advance_time(30 * SECOND);
+        assert_eq!(harness.describe_group("chat").retained_message_count, message_count);
     }
-    harness.advance_time(30 * SECOND);
-    assert_eq!(harness.describe_group("chat").retained_message_count, 1430);
-    harness.disk.set_quota(Some(QUOTA_BYTES / 10 * 9));
-    harness.describe_group("chat");
-    harness.advance_time(30 * SECOND);
-    assert_eq!(harness.describe_group("chat").retained_message_count, 1430);
 }
 
 #[test]
