@@ -140,3 +140,27 @@ The test demanded no answer to a retry without a write quorum, which was bug 358
 
 The checker excused every `storage_full` and every shortened history in a run with any disk limit. It now excuses only a send, creation or join within 5 s of a measured shortage, and a short history only after data has filled a disk.
 A planted refusal on disks with room fails 22 of 300 seeds.
+
+## Review of the changes from 995cfca0 to d8afd183
+
+A model that had made none of them read every removed or changed line of a test, checker or script, and two older changes. It also wrote the additions that the verdicts name.
+A script that passes was run once, in its form of 995cfca0, on a build with the fix.
+
+| Test | Change | Verdict |
+|---|---|---|
+| sim: `resumed_lost_history_finds_the_recovered_cluster_through_its_seeds` | Removed with the seed ping (147) | **Was weaker**. The second fix of 144 has restored it as `…_after_a_partition`, with the same set-up and assertions. Recovered nodes on new addresses are known issue 157 |
+| shard: `capacity_that_falls_slightly_at_run_time_drops_no_history` (359) | Its fill was lowered before its first commit | **Was weaker**: 1,430 messages are 70% of the quota, and the bug showed at 73%. It does fail without the fix. It now also has 1,500 and 1,535. At 1,550, history rightly gives way before the capacity falls |
+| peer: `page_is_shortened_to_what_the_link…` | A third case, whose jitter applied to all | The first two cases have their timing again, and pass |
+| sim: `distant_members_catch_up_beside_one_whose_link_is_too_slow` | Removed, because it passes without the fix of 846 | **Was weaker**: its replacement tests only the scheduler, and the script is gone too. Restored, and passes |
+| shard: `retry_of_a_send_from_before_the_upgrade…` (346, 358) | The outcome `unknown` instead of no answer | Stricter: still no acknowledgment, and exact sequences for the other sends |
+| sim: `growth_on_a_disk_that_no_commit_needed…` (356) | The send is saved | Inverted, and as strict. `full_disk_that_the_floor_needs…` has the old assertions, with two absent hosts |
+| sim: `disk_that_fills_while_another_host_is_down…` | 300 instead of 600 KiB above the quota | Stricter |
+| sim checker: `storage_full` and short histories | Excused by a measured shortage, not by any disk limit | Stricter. A shortage on any limited disk still excuses every shard |
+| sim checker: receipts | Dropped and unread memberships count, and a refusal needs a cause | Stricter. The check of deliveries has the same ranges |
+| shard: `retry_of_a_readmitted_peer…` (524) | No longer ignored, and its removal has `RememberPeer` | As strict: `a_removed_peer_stays_known_for_two_hours` covers the controllers' part. The removed script only ran this test |
+| known bugs: 146, 357, 358, 360, 440, 642, 768, 846 | Removed for deterministic tests | Fixed: each script passes |
+| known bugs: 143, 356 (now 363), 842 (now 851), 845 (now 852) | Other triggers | Narrower, as the bugs are: each old script passes |
+| conformance: `test_close_saves_the_other_acks…` | Waits until SIGSTOP has taken effect | As strict |
+| member: receipts, undone generations and joins; sim: substitutes, the second admission, distant lags | Bodies shared with new cases | As strict: the old cases remain |
+| Harnesses, and tests of controller, node and shard | New fields and parameters | As strict |
+| .ci/run | The optimized build runs beside the linters | As strict: its failure still ends the run, before any test |

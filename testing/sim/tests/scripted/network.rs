@@ -337,6 +337,13 @@ fn distant_members_catch_up_with_a_busy_group_after_a_pause() -> TestResult {
 }
 
 #[test]
+fn distant_members_catch_up_beside_one_whose_link_is_too_slow() -> TestResult {
+    let lags = measure_distant_lags(&[Some(375_000), None, None], 4, SECOND * 4)?;
+    assert!(lags[1..].iter().all(|&lag| lag < 800), "the members lack {lags:?} messages");
+    Ok(())
+}
+
+#[test]
 fn distant_member_catches_up_on_a_limited_link() -> TestResult {
     let lags = measure_distant_lags(&[Some(4_000_000)], 4, SECOND * 4)?;
     assert!(lags[0] < 800, "the member lacks {lags:?} messages");
