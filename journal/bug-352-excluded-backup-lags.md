@@ -21,3 +21,14 @@ the target can reach the floor.
 **Cost.** A copy to a slow disk takes more checkpoints. A stop takes a query to the controllers, and up to 6 s while a replica joins. After a crash, the commits still wait for the slow disk's checkpoints: about 12 s here.
 
 **Test.** `copy_to_a_slow_disk_does_not_delay_the_log` in testing/sim/tests/scripted/backlog_copies.rs, and `stopping_member_waits_for_the_replica_that_the_floor_needs` in drains.rs.
+
+## What remains (open)
+
+If the load continues, the longest wait of a group is 10 to 14 s after SIGTERM (measured, 7 runs) and after SIGKILL (2 runs). The log itself then keeps the slow disk's staged rows at their limit, and a snapshot waits for up to two such checkpoints.
+
+**Tried, and not kept.** After a checkpoint of over 3 s, backups appended only 8 MiB per checkpoint. The longest wait rose to 26 to 28 s (4 runs), probably because some shards then got no turn to append,
+and `copy_to_a_slow_disk_does_not_delay_the_log` failed.
+
+**Not tried.** Making such a snapshot durable through the write-ahead log, as after an upgrade (bug 302).
+
+**Test.** tests/known_bugs/histories/slow_disk_pauses_sends_after_stop.py, expected to fail.
