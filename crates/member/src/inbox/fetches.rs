@@ -25,6 +25,8 @@ const MAX_SHARE_BYTES: usize = 256 << 10;
 const ANSWER_ROUND_TRIP_COUNT: u32 = 10;
 /// A confirmation of acks can wait for two answers.
 const MAX_ANSWER_DURATION: Duration = Duration::from_secs(2);
+/// While fetches yield, other groups wait for a backlog that ends within this many answers.
+const TURN_ANSWER_COUNT: u64 = 4;
 /// With more in the buffers, a group with a backlog declines multicasts. Shared answers evict them from `WINDOW_BYTES` on.
 const MAX_LIVE_BYTES: usize = WINDOW_BYTES - MAX_SHARE_BYTES;
 /// While any backlog makes answers this late, every small group that fetches declines multicasts. They would wait at their
@@ -518,13 +520,13 @@ impl Inbox {
         }
     }
 
-    /// While fetches yield, lets a group keep its turn if its `requested` range has shrunk. Only a group without a backlog needs
-    /// no buffer for its multicasts.
+    /// While fetches yield, lets a group keep its turn if a few more answers like that to `requested` end its backlog. Only a
+    /// group without a backlog needs no buffer for its multicasts.
     fn continue_backlog(&mut self, key: Key, requested: Need) {
         if self.fetches.live_priority.is_yielding()
             && let Some(((old_first, old_last), (first, last))) = requested.range.zip(self.find_missing_range(key))
             && first <= old_last
-            && last - first < old_last - old_first
+            && (last - first) / TURN_ANSWER_COUNT < (old_last - old_first).saturating_sub(last - first)
         {
             self.fetches.set_phase(key, Phase::Queued, None);
             self.fetches.backlogs.push_front(key);

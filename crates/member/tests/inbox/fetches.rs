@@ -221,6 +221,22 @@ fn backlog_yields_to_late_multicasts_only_on_a_congested_link() {
 }
 
 #[test]
+fn long_backlog_that_yields_to_multicasts_takes_turns_with_other_groups() {
+    let mut harness = create_backlogs(3, 5000, usize::MAX);
+    harness.network.congested_until = Time(1);
+    harness.deliver_multicast(2, 1, 6, BehindMask::ALL);
+    harness.answer_fetches();
+    harness.advance_time(SECOND / 4);
+    let mut groups = std::collections::BTreeSet::new();
+    for _ in 0..3 {
+        assert_eq!(harness.fetches.len(), 1);
+        groups.insert(harness.fetches[0].report.group.to_string());
+        harness.answer_fetches();
+    }
+    assert_eq!(groups.len(), 3);
+}
+
+#[test]
 fn flush_of_acks_keeps_the_answer_in_flight_but_is_not_confirmed_by_it() {
     for delay in [SECOND / 100, SECOND * 9] {
         let mut harness = create_backlogs(1, 5000, usize::MAX);
