@@ -201,8 +201,11 @@ async fn cold_backup_is_restored_while_a_peer_without_storage_runs() {
 
     kill_nodes(&cluster, 0..3).await;
     (0..3).for_each(|index| copy_directory(&get_backup_directory(index), &cluster.get_data_directory(index)));
-    (0..3).for_each(|index| cluster.spawn_node(index).unwrap());
-    wait_for_status_text(&cluster, 3, &["but a peer has seen".into()]).await;
+    // One controller cannot elect a leader, so the peer reports its later version before any election.
+    for indexes in [0..1, 1..3] {
+        indexes.for_each(|index| cluster.spawn_node(index).unwrap());
+        wait_for_status_text(&cluster, 3, &["but a peer has seen".into()]).await;
+    }
     parse_results(&run_on_node(&cluster, 3, &["cluster", "recover", "--accept-data-loss"]).await);
     assert_backlog_precedes_skip(&cluster, 0, MESSAGE_COUNT).await;
     wait_until(async || http.call("GET /v1/groups/after-backup", "").await.0 == 404).await;
