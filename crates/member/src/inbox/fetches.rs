@@ -486,6 +486,7 @@ impl Inbox {
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
         let sample = (context.now - fetch.start_time).min(2 * self.fetches.round_trip.get_timeout());
         self.fetches.round_trip.add_sample(sample.min(MAX_RETRY_DELAY));
+        self.fetches.live_priority.record_answer(context.now, sample.min(MAX_ANSWER_DURATION));
         let is_truncated = !batch.messages.is_empty() && requested.range.is_some_and(|(_, last)| batch.through < last);
         if is_truncated || batch.messages.iter().map(Message::get_size).sum::<usize>() >= WINDOW_BYTES / 2 {
             self.fetches.backlog_end_time = context.now + self.fetches.round_trip.get_timeout();

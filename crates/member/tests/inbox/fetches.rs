@@ -198,7 +198,8 @@ fn timeout_with_many_queued_fetches_is_handled_in_bounded_steps() {
 fn backlog_yields_to_late_multicasts_only_on_a_congested_link() {
     for is_congested in [false, true] {
         let mut harness = create_backlogs(100, 200, usize::MAX);
-        harness.network.congested_until = Time(is_congested.into());
+        harness.advance_time(SECOND / 10);
+        harness.network.congested_until = Time(0) + SECOND * is_congested.into();
         harness.deliver_multicast(99, 1, 6, BehindMask::ALL);
         harness.answer_fetches();
         assert_eq!(harness.fetches.is_empty(), is_congested);
@@ -223,7 +224,8 @@ fn backlog_yields_to_late_multicasts_only_on_a_congested_link() {
 #[test]
 fn long_backlog_that_yields_to_multicasts_takes_turns_with_other_groups() {
     let mut harness = create_backlogs(3, 5000, usize::MAX);
-    harness.network.congested_until = Time(1);
+    harness.advance_time(SECOND / 10);
+    harness.network.congested_until = Time(u64::MAX);
     harness.deliver_multicast(2, 1, 6, BehindMask::ALL);
     harness.answer_fetches();
     harness.advance_time(SECOND / 4);
@@ -234,6 +236,18 @@ fn long_backlog_that_yields_to_multicasts_takes_turns_with_other_groups() {
         harness.answer_fetches();
     }
     assert_eq!(groups.len(), 3);
+}
+
+#[test]
+fn multicasts_that_stay_late_without_fetches_do_not_stop_a_backlog() {
+    let mut harness = create_backlogs(2, 1000, usize::MAX);
+    harness.network.congested_until = Time(u64::MAX);
+    for sequence in 1..=300 {
+        harness.advance_time(SECOND / 30);
+        harness.deliver_multicast(1, sequence, 6, BehindMask::ALL);
+        harness.answer_fetches();
+    }
+    assert_eq!(harness.sink.events.len(), 2000);
 }
 
 #[test]
