@@ -164,3 +164,10 @@ A script that passes was run once, in its form of 995cfca0, on a build with the 
 | member: receipts, undone generations and joins; sim: substitutes, the second admission, distant lags | Bodies shared with new cases | As strict: the old cases remain |
 | Harnesses, and tests of controller, node and shard | New fields and parameters | As strict |
 | .ci/run | The optimized build runs beside the linters | As strict: its failure still ends the run, before any test |
+
+## Two set-ups
+
+| Test | Change | Reason |
+|---|---|---|
+| `cold_backup_is_restored_while_a_peer_without_storage_runs` | One restored controller starts first, and the status is checked before and after the others start | It timed out in 1 of 14 runs, because it assumed that the peer reaches the controllers before they elect a leader. Nothing promises that. The tests of bug 126 have the other order |
+| `backlog_yields_to_late_multicasts_only_on_a_congested_link` | The first answers take 100 ms instead of no time | An answer without a duration can have delayed no multicast (855) |
