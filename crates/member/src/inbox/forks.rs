@@ -242,7 +242,8 @@ impl Inbox {
     pub(super) fn find_fork_version(&self, key: Key) -> Option<DirectoryVersion> {
         let fields = self.table.entries[key].get_rare_fields();
         // A claim can outlast the `fork_version` that it was made under. No fork point follows the highest version.
-        let claim_version = fields.claim.map(|_| self.history.fork_version.unwrap_or(DirectoryVersion::MAX));
+        let claim_version =
+            fields.claim.map(|(sequence, _)| self.history.get_claim_version(sequence).unwrap_or(DirectoryVersion::MAX));
         fields.unchecked_version.or(fields.named_version).or(claim_version)
     }
 

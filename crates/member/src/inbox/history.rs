@@ -28,8 +28,12 @@ pub struct DeliveryRecord {
     pub(super) memberships: Vec<GroupName>,
     /// Whether the application has yet to acknowledge the `long_absence` of an undone membership.
     pub(super) owes_notice: bool,
-    /// The last generations that the peer has followed since that history, if it has checked them and found no loss.
+    /// The last generations that the peer has followed since that history, if it has checked them and no shard has shown a loss.
     followed_ids: Vec<u64>,
+    /// Their index floor, if they follow a restore of that history.
+    followed_floor: Option<u64>,
+    /// Such a floor, and the last generations before a further restore. Only that one concerns the sequences from the floor on.
+    later_history: Option<(u64, Vec<u64>)>,
     /// The version of the last accepted loss for which the memberships have been marked.
     pub(super) loss_version: DirectoryVersion,
 }
@@ -48,6 +52,8 @@ pub(super) struct History {
     /// The first version of the generation that followed the application's history. It outlasts the update of `record`,
     /// because another client may yet return with a position.
     pub fork_version: Option<DirectoryVersion>,
+    /// The floor and the fork version of the record's `later_history`.
+    later_fork: Option<(u64, DirectoryVersion)>,
     is_restored: bool,
     is_undone: bool,
 }
@@ -72,17 +78,30 @@ impl History {
     /// The earlier generations are then no longer suspected, unless they have had a loss of their own.
     pub fn locate_restore(&mut self, directory: &Directory) {
         if self.record.followed_ids.last().is_some_and(|&id| !directory.has_generation(id)) {
-            (self.record.generation_ids, self.has_record_changed) =
-                (std::mem::take(&mut self.record.followed_ids), true);
+            let record = &mut self.record;
+            let followed_ids = std::mem::take(&mut record.followed_ids);
+            match record.followed_floor {
+                None => record.generation_ids = followed_ids,
+                Some(floor) if record.later_history.as_ref().is_some_and(|later| later.0 == floor) => {}
+                Some(floor) => record.later_history = Some((floor, followed_ids)),
+            }
+            self.has_record_changed = true;
         }
     }
 
     /// Records that every position has been checked in the directory's generation.
     pub fn mark_checked(&mut self) {
-        let is_intact = self.fork_version.is_some() && !self.is_undone && !self.is_restored;
+        let is_intact = self.fork_version.is_some() && !self.is_undone;
+        let followed_floor = self.is_restored.then_some(self.index_floor);
         let followed_ids = if is_intact { self.generation_ids.clone() } else { Vec::new() };
-        self.has_record_changed |= followed_ids != self.record.followed_ids;
-        self.record.followed_ids = followed_ids;
+        self.has_record_changed |=
+            followed_ids != self.record.followed_ids || followed_floor != self.record.followed_floor;
+        (self.record.followed_ids, self.record.followed_floor) = (followed_ids, followed_floor);
+    }
+
+    /// Returns the version whose fork point a cursor or an ack of `sequence` must not exceed.
+    pub fn get_claim_version(&self, sequence: Sequence) -> Option<DirectoryVersion> {
+        self.later_fork.filter(|&(floor, _)| floor <= sequence).map(|(_, version)| version).or(self.fork_version)
     }
 
     /// Returns the first version of the generations that this process has yet to follow.
@@ -95,6 +114,11 @@ impl History {
         if fork_version.is_some() || !(self.is_undone || self.is_restored) {
             (self.fork_version, self.is_undone) = (fork_version, self.record.is_undone);
         }
+        self.later_fork = self
+            .record
+            .later_history
+            .as_ref()
+            .and_then(|(floor, ids)| Some((*floor, directory.find_fork_version(ids)?)));
         self.is_restored = self.index_floor > self.record.index_floor;
         self.is_record_outdated = self.record.generation_ids.last() != self.generation_ids.last() || self.is_restored;
         directory.find_fork_version(&previous_ids)
@@ -120,6 +144,7 @@ impl History {
             generation_ids,
             index_floor,
             owes_notice: self.record.owes_notice,
+            loss_version: self.record.loss_version,
             ..DeliveryRecord::default()
         };
         (self.is_record_outdated, self.has_record_changed) = (false, true);

@@ -44,7 +44,10 @@ fn restart_shard(harness: &mut Harness, fork_sequence: Sequence, last_sequence: 
 }
 
 fn accept_loss(harness: &mut Harness) {
-    let delta = Delta { version: 1 << 37, ..harness.directory.create_delta(vec![Change::Restore]) };
+    let delta = Delta {
+        version: harness.directory.restored_version() + (1 << 37),
+        ..harness.directory.create_delta(vec![Change::Restore])
+    };
     harness.directory.apply_delta(&delta).unwrap();
     harness.statuses.get_mut(&get_group(0)).unwrap().log_index = harness.directory.get_index_floor();
 }
@@ -396,4 +399,38 @@ fn named_position_of_an_undone_join_gives_long_absence_on_a_restored_peer() {
         harness.read_events();
         assert_eq!(harness.member.is_absence_notice_due(), is_undone);
     }
+}
+
+#[test]
+fn sequence_from_after_a_recovery_is_checked_only_against_the_next_restore() {
+    let mut harness = create_reader(0);
+    restart_shard(&mut harness, 0, 4);
+    let first_version = harness.directory.version();
+    accept_loss(&mut harness);
+    restart_process(&mut harness, false);
+    let (backup, floor) = (harness.directory.clone(), harness.directory.get_index_floor());
+    start_generation(&mut harness, 100);
+    harness.publish_directory();
+    harness.directory = backup;
+    restart_shard(&mut harness, floor + 4, floor + 4);
+    let second_version = harness.directory.version();
+    accept_loss(&mut harness);
+    for (sequence, expected_version) in [(floor + 4, second_version), (4, first_version)] {
+        restart_process(&mut harness, true);
+        assert_eq!(submit_ack(&mut harness, sequence), Some(ErrorCode::Unavailable));
+        assert_eq!(harness.fetches.last().unwrap().fork_version, Some(expected_version));
+    }
+}
+
+#[test]
+fn leave_after_a_checked_loss_gives_the_next_process_no_long_absence() {
+    let mut harness = create_reader(2);
+    accept_loss(&mut harness);
+    harness.publish_directory();
+    set_last_sequence(&mut harness, 3);
+    assert_eq!(harness.read_events(), ["3"]);
+    harness.set_status(0, 3, &[]);
+    restart_process(&mut harness, true);
+    harness.read_events();
+    assert!(!harness.member.is_absence_notice_due());
 }
