@@ -308,7 +308,7 @@ impl<S: Stream> Dispatcher<S> {
         match command {
             Command::Request(request) | Command::RequestWithDeadline { request, .. } => {
                 self.subscribers.observe_request(peer, &request);
-                self.requests.refused_acks.observe_request(token, &request);
+                self.requests.refused_acks.observe_request(connection_id, token, &request);
                 peer.submit_request(now, token, Request { is_operator, ..request });
             }
             Command::FlushAcks { timeout } => {

@@ -4,7 +4,7 @@ use crate::{CommandResult, ConnectionId};
 use listcast_group::{ErrorCode, EventId, GroupName, Operation, OperationError, Outcome, Request, Sequence};
 use listcast_peer::Peer;
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 /// Beyond this total, the source with the most refusals loses them, and each of its flushes fails.
 const MAX_REFUSAL_COUNT: usize = 1 << 18;
@@ -13,7 +13,8 @@ type Ack = (GroupName, Sequence, EventId);
 
 #[derive(Default)]
 struct Refusals {
-    acks: BTreeSet<Ack>,
+    /// Each with the lowest sequence of the later acks that cover it.
+    acks: BTreeMap<Ack, Option<Sequence>>,
     has_overflow: bool,
 }
 
@@ -34,8 +35,11 @@ fn get_ack(request: &Request) -> Option<Ack> {
 }
 
 impl RefusedAcks {
-    pub fn observe_request(&mut self, token: u64, request: &Request) {
-        self.calls.extend(get_ack(request).map(|ack| (token, ack)));
+    pub fn observe_request(&mut self, source: ConnectionId, token: u64, request: &Request) {
+        if let Some(ack) = get_ack(request) {
+            self.observe_ack(source, &ack.0, ack.1, ack.2);
+            self.calls.insert(token, ack);
+        }
     }
 
     /// A flush does not wait for later acks, so those cannot make it succeed.
@@ -50,20 +54,22 @@ impl RefusedAcks {
             let error = self.flush_errors.remove(&token);
             return result.and_then(|reply| error.map_or(Ok(reply), Err));
         };
-        match result {
+        match &result {
             // The peer goes on saving an ack whose outcome is unknown.
             Ok(_) | Err(OperationError { outcome: Outcome::Unknown, .. }) => {
                 self.observe_ack(source, &ack.0, ack.1, ack.2)
             }
-            Err(OperationError { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }) => {
-                self.record_refusal(source, ack)
-            }
-            // No repetition can save this ack.
-            Err(_) => {
-                let is_removed = self.sources.get_mut(&source).is_some_and(|refusals| refusals.acks.remove(&ack));
-                self.refusal_count -= usize::from(is_removed);
+            Err(error) => {
+                self.revoke_ack(source, &ack.0, ack.1);
+                if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) {
+                    self.record_refusal(source, ack);
+                    return result;
+                }
             }
         }
+        // A repetition of this ack would change nothing.
+        let removed = self.sources.get_mut(&source).and_then(|refusals| refusals.acks.remove(&ack));
+        self.refusal_count -= usize::from(removed.is_some());
         result
     }
 
@@ -83,7 +89,7 @@ impl RefusedAcks {
     }
 
     fn record_refusal(&mut self, source: ConnectionId, ack: Ack) {
-        self.refusal_count += usize::from(self.sources.entry(source).or_default().acks.insert(ack));
+        self.refusal_count += usize::from(self.sources.entry(source).or_default().acks.insert(ack, None).is_none());
         if self.refusal_count > MAX_REFUSAL_COUNT
             && let Some(largest) = self.sources.values_mut().max_by_key(|refusals| refusals.acks.len())
         {
@@ -92,18 +98,36 @@ impl RefusedAcks {
         }
     }
 
+    /// Takes an ack that covers the lower refused ones unless [`Self::revoke_ack`] follows.
     pub fn observe_ack(&mut self, source: ConnectionId, group: &GroupName, sequence: Sequence, event_id: EventId) {
-        if let Some(refusals) = self.sources.get_mut(&source).filter(|refusals| !refusals.acks.is_empty()) {
-            let range = (group.clone(), 0, 0)..=(group.clone(), sequence, event_id);
-            self.refusal_count -= refusals.acks.extract_if(range, |ack| ack.2 <= event_id).count();
+        for (_, covering_sequence) in self.iter_refusals(source, group, sequence).filter(|(ack, _)| ack.2 <= event_id) {
+            *covering_sequence = Some(covering_sequence.map_or(sequence, |lowest| lowest.min(sequence)));
         }
+    }
+
+    /// Takes the refusal of an ack of `sequence`, which therefore covers nothing.
+    pub fn revoke_ack(&mut self, source: ConnectionId, group: &GroupName, sequence: Sequence) {
+        for (_, covering_sequence) in self.iter_refusals(source, group, sequence) {
+            covering_sequence.take_if(|lowest| *lowest == sequence);
+        }
+    }
+
+    fn iter_refusals(
+        &mut self,
+        source: ConnectionId,
+        group: &GroupName,
+        max_sequence: Sequence,
+    ) -> impl Iterator<Item = (&Ack, &mut Option<Sequence>)> {
+        self.sources.get_mut(&source).into_iter().flat_map(move |refusals| {
+            refusals.acks.range_mut((group.clone(), 0, 0)..=(group.clone(), max_sequence, EventId::MAX))
+        })
     }
 
     /// Forgets the refusals of `source` that the acks of any source have covered.
     pub fn remove_covered_acks(&mut self, peer: &Peer, source: ConnectionId) {
         if let Some(refusals) = self.sources.get_mut(&source) {
             self.refusal_count -=
-                refusals.acks.extract_if(.., |ack| peer.is_acknowledged(&ack.0, ack.1, ack.2)).count();
+                refusals.acks.extract_if(.., |ack, _| peer.is_acknowledged(&ack.0, ack.1, ack.2)).count();
         }
     }
 
@@ -113,7 +137,8 @@ impl RefusedAcks {
         let message = if refusals.has_overflow {
             format!("over {MAX_REFUSAL_COUNT} acks were refused; repeat them on a new connection")
         } else {
-            let (group, sequence, event_id) = refusals.acks.last()?;
+            let ((group, sequence, event_id), _) =
+                refusals.acks.iter().rfind(|(_, covering_sequence)| covering_sequence.is_none())?;
             format!(
                 "the ack of group {group:?} with sequence {sequence} and event_id {event_id} was refused; repeat it"
             )

@@ -78,7 +78,7 @@ impl<S: Stream> Dispatcher<S> {
     /// Starts an embedded application's request.
     pub fn submit_locally(&mut self, peer: &mut Peer, now: Time, request: Request, callback: Callback) {
         let token = self.requests.add_caller(Caller::Local(callback));
-        self.requests.refused_acks.observe_request(token, &request);
+        self.requests.refused_acks.observe_request(LOCAL_ID, token, &request);
         self.start_local_request(peer, now, token, request);
     }
 
@@ -271,6 +271,7 @@ impl<S: Stream> Dispatcher<S> {
                 self.complete_command(now, token, result.map(|()| Reply::Done));
             }
             Notice::AckRefused { subscriber, group, sequence, error } => {
+                self.requests.refused_acks.revoke_ack(subscriber, &group, sequence);
                 if subscriber == LOCAL_ID {
                     tracing::warn!(%error, "an ack was refused");
                     self.requests.local_ack_error = Some(error);

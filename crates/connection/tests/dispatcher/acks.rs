@@ -277,3 +277,16 @@ fn flush_of_groups_waits_only_for_their_acks() {
         assert!(!node.peer.has_unsaved_acks());
     }
 }
+
+#[test]
+fn pipelined_flush_follows_the_result_of_the_ack_that_covers_a_refused_one() {
+    for create_command in [create_ack, create_ack_with_id] {
+        for (sequence, expected_type) in [(3, "result"), (9, "error")] {
+            let (mut node, client) = start_with_stalled_disk();
+            node.is_disk_stalled = false;
+            refuse_ack(&mut node, &client, 2);
+            client.write_command(create_command("room", sequence));
+            assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
+        }
+    }
+}
