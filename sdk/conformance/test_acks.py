@@ -410,8 +410,8 @@ def test_closed_subscription_that_was_taken_over_does_not_subscribe_again(enviro
     environment.connect_client().call("subscribe")
 
 
-@pytest.mark.parametrize("is_closed", [False, True])
-def test_subscriber_that_has_missed_a_takeover_does_not_end_its_successor(environment, is_closed):
+@pytest.mark.parametrize(("is_closed", "takeover"), [(False, True), (True, True), (False, False)])
+def test_subscriber_that_has_missed_a_takeover_does_not_end_its_successor(environment, is_closed, takeover):
     first, successor = environment.connect_member(), environment.start_driver()
     send_messages(first, environment.group, 1)
     first.call("subscribe", shared=is_closed, takeover=True)
@@ -421,7 +421,7 @@ def test_subscriber_that_has_missed_a_takeover_does_not_end_its_successor(enviro
     disconnect_clients(environment, first)
     with closing(Proxy(environment.node)) as successor_proxy:
         get_result(successor.start_connect(address=successor_proxy.address, token=environment.node.token))
-        successor.call("subscribe", takeover=True)
+        successor.call("subscribe", takeover=takeover)
         assert receive_sequences(successor, 1) == [1]
         successor_proxy.is_accepting = False
         environment.node.stop()

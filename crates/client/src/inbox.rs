@@ -415,7 +415,7 @@ impl Inbox {
         if !self.has_started && !self.has_ended() {
             binary::encode_command(START_COMMAND_ID, &Command::Session, frame);
         } else if let Some(start_id) = self.start_id {
-            let takeover = self.has_requested_takeover && !self.has_ended();
+            let takeover = !self.has_ended();
             binary::encode_command(binary::NO_ID, &Command::Resume { start_id, takeover }, frame);
         }
     }

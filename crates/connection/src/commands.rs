@@ -154,7 +154,7 @@ impl<S: Stream> Dispatcher<S> {
                 let mut subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);
                 if let Some((start_id, takeover)) = resumption {
                     subscriber.start_id = Some(start_id);
-                    // They were disconnected during its takeover, or they would have ended.
+                    // They were disconnected at its start, so they have yet to learn of their end.
                     options.takeover |= takeover && self.subscribers.have_all_started_before(start_id);
                 }
                 self.subscribe(peer, now, subscriber, options, is_shared)?;

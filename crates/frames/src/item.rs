@@ -88,7 +88,7 @@ pub enum Command {
     Resume {
         /// The result of a [`Command::Session`] that directly preceded the subscription's start.
         start_id: SessionId,
-        /// Whether it started with a takeover. It then replaces the resumed subscriptions with a lower `start_id`.
+        /// Whether it replaces the resumed subscriptions with a lower `start_id`.
         takeover: bool,
     },
     /// A [`Command::FlushAcks`] that need not wait for the acks of other groups.

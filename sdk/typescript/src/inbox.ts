@@ -269,7 +269,7 @@ export class Inbox {
     if (!this.hasStarted && !this.isClosed) {
       connection.writeFrame(`{"op":"session","id":${START_COMMAND_ID}}`);
     } else if (this.#startId !== undefined) {
-      const takeover = this.hasRequestedTakeover && !this.isClosed;
+      const takeover = !this.isClosed;
       connection.writeFrame(JSON.stringify({ op: "resume", start_id: this.#startId, takeover }));
     }
   }

@@ -280,7 +280,7 @@ class Inbox:
         if not self.has_started and not self.is_closed:
             connection.write_frame(encode_command({"op": "session", "id": START_COMMAND_ID}))
         elif self._start_id is not None:
-            takeover = self.has_requested_takeover and not self.is_closed
+            takeover = not self.is_closed
             connection.write_frame(encode_command({"op": "resume", "start_id": self._start_id, "takeover": takeover}))
 
     def _write_subscribe(self, connection: Connection) -> None:
