@@ -194,6 +194,12 @@ impl Inbox {
         self.advance_handover(&fork_point.group);
     }
 
+    pub fn confirm_cursors(&mut self) {
+        if matches!(self.phase, Phase::Active) {
+            self.groups.values_mut().for_each(|progress| progress.is_cursor_confirmed = true);
+        }
+    }
+
     pub fn begin_release(&mut self, group: GroupName) {
         if matches!(self.phase, Phase::Active) || !self.draining_groups.is_empty() {
             self.discarded_groups.insert(group.clone());
@@ -387,8 +393,10 @@ impl Inbox {
     fn write_positions(&mut self, acks: &AckTable, frames: &mut VecDeque<Vec<u8>>) {
         self.history_id.clone_from(&acks.history_id);
         let positions = self.groups.iter_mut().chain(&mut self.earlier_groups).flat_map(|(group, progress)| {
-            let (sequence, is_cursor) =
-                (progress.get_read_sequence(), progress.get_read_sequence() > progress.verified_sequence);
+            let (sequence, is_cursor) = (
+                progress.get_read_sequence(),
+                progress.get_read_sequence() > progress.verified_sequence && !progress.is_cursor_confirmed,
+            );
             if is_cursor && progress.history_id.is_none() {
                 progress.history_id.clone_from(&acks.history_id);
             }

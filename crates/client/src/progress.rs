@@ -8,6 +8,8 @@ use tokio::time::Instant;
 pub(crate) struct GroupProgress {
     /// The last message or gap that the application has read, or the cursor that it gave.
     pub cursor: Option<Sequence>,
+    /// Whether the node has confirmed the cursor that the application gave.
+    pub is_cursor_confirmed: bool,
     /// The last membership event that it has read.
     pub event_id: u64,
     /// The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it.
@@ -46,6 +48,11 @@ impl GroupProgress {
     /// Exceeds `verified_sequence` only for a cursor that the application gave.
     pub fn get_read_sequence(&self) -> Sequence {
         self.cursor.unwrap_or(0)
+    }
+
+    /// Returns whether only a confirmed cursor shows that `sequence` exists.
+    pub fn is_skipped(&self, sequence: Sequence) -> bool {
+        self.is_cursor_confirmed && self.verified_sequence < sequence && sequence <= self.get_read_sequence()
     }
 
     pub fn get_undone_sequence(&self) -> Sequence {

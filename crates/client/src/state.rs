@@ -133,6 +133,12 @@ impl State {
     /// Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it.
     fn mark_delivered(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) -> bool {
         let Some(inbox) = &mut self.inbox else { return false };
+        if first_sequence == 0
+            && inbox.get_message_progress(group).is_some_and(|progress| progress.is_skipped(last_sequence))
+        {
+            self.record_ack(group, last_sequence, 0);
+            return true;
+        }
         let Some(progress) = inbox.get_message_progress(group).filter(|progress| {
             (1..=progress.verified_sequence.max(progress.get_undone_sequence())).contains(&last_sequence)
         }) else {
@@ -384,6 +390,7 @@ impl State {
                         self.handover_deadline = Some(now);
                     }
                 }
+                ServerItem::CursorsConfirmed => self.inbox.iter_mut().for_each(Inbox::confirm_cursors),
                 ServerItem::ForkPoint(fork_point) => {
                     self.acks.apply_fork_point(&fork_point);
                     self.inbox.iter_mut().for_each(|inbox| inbox.apply_fork_point(&fork_point, &self.acks));

@@ -383,6 +383,12 @@ impl<S: Stream> EventSink for Dispatcher<S> {
         }
     }
 
+    fn confirm_cursors(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.modify_connection(id).filter(|next| next.history.is_some()) {
+            connection.writer.push_item(ServerItem::CursorsConfirmed);
+        }
+    }
+
     fn push_fork_point(&mut self, id: ConnectionId, fork_point: HistoryPosition) {
         if let Some(connection) = self.modify_connection(id).filter(|next| !next.has_history_ended) {
             connection.writer.push_item(ServerItem::ForkPoint(fork_point));

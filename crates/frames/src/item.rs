@@ -174,6 +174,8 @@ pub enum ServerItem<Id> {
     },
     /// The last position of an earlier history that still holds. It precedes the group's events, and consumes no credit.
     ForkPoint(HistoryPosition),
+    /// All cursors of the subscription hold in the history of [`Command::History`]. It consumes no credit.
+    CursorsConfirmed,
 }
 
 impl<Id> ServerItem<Id> {
@@ -185,6 +187,7 @@ impl<Id> ServerItem<Id> {
             Self::Error { id, error } => ServerItem::Error { id: convert(id), error },
             Self::AckError { group, sequence, error } => ServerItem::AckError { group, sequence, error },
             Self::ForkPoint(position) => ServerItem::ForkPoint(position),
+            Self::CursorsConfirmed => ServerItem::CursorsConfirmed,
             Self::Release { group } => ServerItem::Release { group },
             Self::LeftConfirmed { group, event_id } => ServerItem::LeftConfirmed { group, event_id },
         }

@@ -90,6 +90,9 @@ pub trait EventSink {
 
     /// Tells a subscriber up to where the history of one of its positions still holds. It precedes the group's events.
     fn push_fork_point(&mut self, _subscriber: SubscriberId, _fork_point: HistoryPosition) {}
+
+    /// Tells a subscriber that all its cursors hold in the present history.
+    fn confirm_cursors(&mut self, _subscriber: SubscriberId) {}
 }
 
 /// A sink without a bound, for a driver that empties it after every flush.

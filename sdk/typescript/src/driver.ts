@@ -5,6 +5,7 @@ import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
 import {
   type AnswerFrame,
+  type CursorsConfirmed,
   decodeEvent,
   type EventFrame,
   type ForkPoint,
@@ -188,6 +189,11 @@ export class Driver {
     const inbox = this.#inbox;
     const progress = inbox?.earlierGroups.get(group) ?? inbox?.ackedGroups.get(group);
     if (!inbox || !progress || lastSequence <= 0) return false;
+    if (firstSequence === 0 && progress.isSkipped(lastSequence)) {
+      this.#acks.recordAck(group, lastSequence, 0, progress.historyId);
+      this.startAckTimer();
+      return true;
+    }
     if (lastSequence > Math.max(progress.verifiedSequence, progress.undoneSequence)) return false;
     // The message of a handler that has run through a restore may be undone.
     const validSequence = Math.min(lastSequence, progress.verifiedSequence);
@@ -358,13 +364,15 @@ export class Driver {
     this.#connection.writeFrame(`{"op":"session","id":${PROBE_ID}}`);
   }
 
-  #handleFrame(frame: EventFrame | ReleaseFrame | ForkPoint | AnswerFrame): void {
+  #handleFrame(frame: EventFrame | ReleaseFrame | ForkPoint | CursorsConfirmed | AnswerFrame): void {
     if (this.#finished.signal.aborted) return;
     if (frame.type === "release") {
       this.#inbox?.beginRelease(frame.group);
       // The timer starts the timeouts, in one pass for many releases.
       this.#startHandoverTimer(0);
       this.scheduleFlush();
+    } else if (frame.type === "cursors_confirmed") {
+      this.#inbox?.confirmCursors();
     } else if (frame.type === "fork_point") {
       this.#applyForkPoint(frame);
     } else if (frame.type !== "result" && frame.type !== "error") {

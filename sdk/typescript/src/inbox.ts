@@ -118,6 +118,10 @@ export class Inbox {
     if (this.#fields.shared) this.#discardEvents(({ group }) => group !== undefined);
   }
 
+  confirmCursors(): void {
+    if (this.#phase === "active") for (const progress of this.groups.values()) progress.isCursorConfirmed = true;
+  }
+
   beginRelease(group: string): void {
     if (this.#phase !== "active") return;
     this.#discardedGroups.add(group);
@@ -255,7 +259,7 @@ export class Inbox {
     };
     for (const [group, progress] of [...this.groups, ...this.earlierGroups]) {
       const { readSequence, verifiedSequence, eventId, undoneSequence, undoneHistoryId } = progress;
-      const isCursor = readSequence > verifiedSequence;
+      const isCursor = readSequence > verifiedSequence && !progress.isCursorConfirmed;
       if (isCursor) progress.historyId ??= this.#historyId;
       writePosition(progress.historyId, { group, sequence: readSequence, event_id: eventId, cursor: isCursor });
       if (undoneSequence > verifiedSequence) writePosition(undoneHistoryId, { group, sequence: undoneSequence });

@@ -3,6 +3,8 @@ import { RangeHeap } from "./range-heap.js";
 
 /** How far the application has read and processed one group. */
 export class GroupProgress {
+  /** Whether the node has confirmed the cursor that the application gave. */
+  isCursorConfirmed = false;
   /** The last membership event that the application has read. */
   eventId = 0;
   /** The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it. */
@@ -39,6 +41,11 @@ export class GroupProgress {
   /** Exceeds `verifiedSequence` only for a cursor that the application gave. */
   get readSequence(): number {
     return this.cursor ?? 0;
+  }
+
+  /** Returns whether only a confirmed cursor shows that `sequence` exists. */
+  isSkipped(sequence: number): boolean {
+    return this.isCursorConfirmed && this.verifiedSequence < sequence && sequence <= this.readSequence;
   }
 
   /** Moves from the history of the fork point to `historyId`, and forgets the events that followed that point. */

@@ -133,6 +133,7 @@ impl Inbox {
             let key = self.table.find_or_insert_key(&group);
             self.claim_position(key, cursor, None);
             self.table.entries[key].rewind(Some(cursor));
+            self.named.cursor_keys.push(key);
             self.mark_changed(key);
         }
     }
@@ -145,7 +146,7 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.buffers) = (subscriber, Default::default(), Default::default());
-        (self.holders, self.backpressure.ack_time) = Default::default();
+        (self.holders, self.backpressure.ack_time, self.named.cursor_keys) = Default::default();
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
@@ -347,10 +348,8 @@ impl Inbox {
             && membership.cursor_state == CursorState::Unverified
             && cursor > head
             && !membership.awaits_fork_point();
-        if let Some(subscriber) = self.subscriber.filter(|_| is_invalid) {
-            let error = acks::refuse_sequence("cursor", &membership.name, cursor, head);
-            self.notices.push_back(Notice::SubscriptionFailed { subscriber: subscriber.id, error });
-            self.replace_subscriber(None);
+        if is_invalid {
+            self.refuse_cursor(key, head);
         }
     }
 

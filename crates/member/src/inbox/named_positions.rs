@@ -30,6 +30,8 @@ pub(super) struct NamedPositions {
     /// What the sink has to get before any further event.
     fork_points: Vec<(SubscriberId, HistoryPosition)>,
     pub is_history_changed: bool,
+    /// The groups of the subscription's cursors that may be unchecked.
+    pub cursor_keys: Vec<Key>,
 }
 
 impl NamedPositions {
@@ -50,7 +52,7 @@ impl NamedPositions {
     }
 
     pub fn has_output(&self) -> bool {
-        self.is_history_changed || !self.fork_points.is_empty()
+        self.is_history_changed || !self.fork_points.is_empty() || !self.cursor_keys.is_empty()
     }
 }
 
@@ -163,6 +165,14 @@ impl Inbox {
         }
         for (subscriber, fork_point) in std::mem::take(&mut self.named.fork_points) {
             sink.push_fork_point(subscriber, fork_point);
+        }
+        let is_checked =
+            |key: &mut Key| self.table.entries.get(*key).is_none_or(|membership| !membership.has_earlier_position());
+        while self.named.cursor_keys.pop_if(is_checked).is_some() {
+            if let Some(subscriber) = self.subscriber.filter(|_| self.named.cursor_keys.is_empty()) {
+                self.named.cursor_keys = Vec::new();
+                sink.confirm_cursors(subscriber.id);
+            }
         }
     }
 }

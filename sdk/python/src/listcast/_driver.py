@@ -14,7 +14,16 @@ from ._calls import RETRY_DELAY, Call, CallKind, CallTable
 from ._clock import CLOCK_ID
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
-from ._frames import ErrorFrame, ForkPoint, Release, ResultFrame, decode_frame, decode_scalar_result, encode_command
+from ._frames import (
+    CursorsConfirmed,
+    ErrorFrame,
+    ForkPoint,
+    Release,
+    ResultFrame,
+    decode_frame,
+    decode_scalar_result,
+    encode_command,
+)
 from ._future import OperationFuture, Result
 from ._handshake import open_next_connection
 from ._inbox import START_COMMAND_ID, Inbox
@@ -222,6 +231,10 @@ class Driver:
         if (progress := inbox.earlier_groups.get(group) or inbox.acked_groups.get(group)) is None:
             return False
         if not 0 < last_sequence <= progress.verified_sequence:
+            if first_sequence == 0 and progress.is_skipped(last_sequence):
+                self._acks.record_ack(group, last_sequence, 0, progress.history_id)
+                self.start_ack_timer()
+                return True
             if not 0 < last_sequence <= progress.undone_sequence:
                 return False
             # The handler has run through a restore that has undone its message.
@@ -429,6 +442,8 @@ class Driver:
                 self._apply_fork_point(frame)
             elif self._inbox is None:
                 return
+            elif isinstance(frame, CursorsConfirmed):
+                self._inbox.confirm_cursors()
             elif isinstance(frame, Release):
                 self._inbox.begin_release(frame.group)
                 # The timer starts the timeouts, in one pass for many releases.

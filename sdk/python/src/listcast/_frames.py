@@ -48,6 +48,10 @@ class ForkPoint(Struct, tag="fork_point"):
     history_id: str
 
 
+class CursorsConfirmed(Struct, tag="cursors_confirmed"):
+    """All cursors of the subscription hold in the connection's history."""
+
+
 class FrameType(Struct):
     type: str
 
@@ -65,9 +69,20 @@ class ScalarResult(Struct, gc=False):
 
 
 FRAME_TYPES = frozenset(
-    ["result", "error", "message", "gap", "joined", "left", "left_confirmed", "release", "fork_point"]
+    [
+        "result",
+        "error",
+        "message",
+        "gap",
+        "joined",
+        "left",
+        "left_confirmed",
+        "release",
+        "fork_point",
+        "cursors_confirmed",
+    ]
 )
-Frame = Event | LeftConfirmed | Release | ForkPoint | ResultFrame | ErrorFrame
+Frame = Event | LeftConfirmed | Release | ForkPoint | CursorsConfirmed | ResultFrame | ErrorFrame
 FRAME_DECODER: json.Decoder[Frame] = json.Decoder(Frame)
 
 decode_scalar_result = json.Decoder(ScalarResult).decode

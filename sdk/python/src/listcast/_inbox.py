@@ -114,6 +114,11 @@ class Inbox:
         if self._is_shared:
             self._discard_group_events()
 
+    def confirm_cursors(self) -> None:
+        if self._phase == "active":
+            for progress in self.groups.values():
+                progress.is_cursor_confirmed = True
+
     def begin_release(self, group: str) -> None:
         if self._phase == "active":
             self._discarded_groups.add(group)
@@ -262,7 +267,7 @@ class Inbox:
         """Has the positions of earlier histories checked. A fork point answers each, before its group's events."""
         self._history_id = self._acks.history_id
         for group, progress in itertools.chain(self.groups.items(), self.earlier_groups.items()):
-            if is_cursor := progress.read_sequence > progress.verified_sequence:
+            if is_cursor := progress.read_sequence > progress.verified_sequence and not progress.is_cursor_confirmed:
                 progress.history_id = progress.history_id or self._history_id
             positions = [(progress.read_sequence, progress.event_id, progress.history_id, is_cursor)]
             if progress.undone_sequence > progress.verified_sequence:

@@ -10,6 +10,8 @@ from ._frames import ForkPoint
 class GroupProgress:
     # The last message or gap that the application has read, or the cursor that it gave.
     cursor: int | None = None
+    # Whether the node has confirmed the cursor that the application gave.
+    is_cursor_confirmed: bool = False
     # The last membership event that it has read.
     event_id: int = 0
     # The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it.
@@ -44,6 +46,10 @@ class GroupProgress:
     def read_sequence(self) -> int:
         """Exceeds `verified_sequence` only for a cursor that the application gave."""
         return self.cursor or 0
+
+    def is_skipped(self, sequence: int) -> bool:
+        """Returns whether only a confirmed cursor shows that `sequence` exists."""
+        return self.is_cursor_confirmed and self.verified_sequence < sequence <= self.read_sequence
 
     def apply_fork_point(self, fork_point: ForkPoint, history_id: str | None) -> None:
         """Moves from the history of `fork_point` to `history_id`, and forgets the events that followed that point."""
