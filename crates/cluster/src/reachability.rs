@@ -33,7 +33,7 @@ pub(crate) struct Reachability {
     targets: BTreeSet<Endpoint>,
     /// The target that has ended the last check. In an outage, it may be one of few with a quorum.
     last_witness: Option<Endpoint>,
-    /// While the directory lists no live controller, when the lack of a peer to ask starts to count as silence.
+    /// While this process has no quorum and knows no other live controller, when the lack of a peer to ask starts to count as silence.
     controller_deadline: Option<Time>,
     is_isolated: bool,
     /// The attempts since the start of the check, or since a target has answered without a quorum.
@@ -51,9 +51,9 @@ impl Reachability {
         self.is_isolated
     }
 
-    /// Returns whether not even an ordinary peer answers.
-    pub fn is_alone(&self) -> bool {
-        self.is_isolated && self.silent_attempt_count > ISOLATION_ATTEMPT_COUNT
+    /// Returns whether this process is isolated, and either lacks a quorum or gets no answer even from an ordinary peer.
+    pub fn is_alone(&self, has_quorum: bool) -> bool {
+        self.is_isolated && (!has_quorum || self.silent_attempt_count > ISOLATION_ATTEMPT_COUNT)
     }
 
     pub fn is_address_unconfirmed(&self) -> bool {
@@ -80,9 +80,10 @@ impl Reachability {
         }
     }
 
-    /// Starts a check if `directory` has long listed no live controller, because no probe of one can fail then.
-    pub fn review_controllers(&mut self, now: Time, directory: &Directory) {
-        if directory.controllers().iter().any(|&index| directory.get_live_endpoint(index).is_some()) {
+    /// Starts a check if `local` has long had no quorum while `directory` lists no other live controller, because no probe
+    /// of one can fail then.
+    pub fn review_controllers(&mut self, now: Time, directory: &Directory, local: Endpoint, has_quorum: bool) {
+        if has_quorum || iter_remote_controllers(directory, local).next().is_some() {
             self.controller_deadline = None;
         } else if *self.controller_deadline.get_or_insert(now + NO_CONTROLLER_TIMEOUT) <= now {
             self.start_check(now);
@@ -125,20 +126,18 @@ impl Reachability {
         *self = Self { next_check_time: now + CHECK_INTERVAL, last_witness, controller_deadline, ..Self::default() };
     }
 
-    pub fn flush(&mut self, now: Time, directory: &Directory, local: Endpoint, outbox: &mut Outbox) {
+    pub fn flush(&mut self, now: Time, directory: &Directory, local: Endpoint, has_quorum: bool, outbox: &mut Outbox) {
         let Some(attempt) = self.retry.poll_attempt(now, &mut outbox.random) else { return };
         self.retry.expedite_attempt(now + CHECK_INTERVAL);
         let shards = (0..SHARD_SAMPLE_COUNT).map(|_| directory.find_shard(outbox.random.random()));
         let primary = shards.filter_map(|shard| directory.get_primary(shard)).find(|&primary| primary != local);
         // Primaries come first, because a fleet has many more of them.
-        let controllers = directory.controllers().iter().filter_map(|&index| directory.get_live_endpoint(index));
         let rotation = (local.index.0 as usize + attempt as usize) % directory.controllers().len().max(1);
-        let controller = controllers.filter(|&controller| controller != local).cycle().nth(rotation);
+        let controller = iter_remote_controllers(directory, local).cycle().nth(rotation);
         let targets = [primary, controller.filter(|_| attempt >= 2 || primary.is_none())];
         if targets == [None, None] {
-            let is_primary = || directory.iter_shards().any(|(shard, _)| directory.get_primary(shard) == Some(local));
             let is_overdue = self.controller_deadline.is_some_and(|deadline| deadline <= now);
-            if !is_overdue || directory.controllers().contains(&local.index) || is_primary() {
+            if !is_overdue || has_quorum {
                 self.finish_check(now);
                 self.lacks_witness = true;
                 return;
@@ -171,6 +170,15 @@ impl Reachability {
     pub fn poll_timeout(&self) -> Option<Time> {
         self.retry.deadline()
     }
+}
+
+/// Returns the live controllers other than `local`.
+pub(crate) fn iter_remote_controllers(
+    directory: &Directory,
+    local: Endpoint,
+) -> impl Iterator<Item = Endpoint> + Clone {
+    let controllers = directory.controllers().iter().filter_map(|&index| directory.get_live_endpoint(index));
+    controllers.filter(move |&controller| controller != local)
 }
 
 /// Returns the primaries that `attempt` pings besides its random one.

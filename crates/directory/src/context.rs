@@ -35,7 +35,7 @@ impl Context<'_> {
 pub struct NetworkConditions {
     /// Whether no primary or controller answers this process, so that a new call could only time out.
     pub is_isolated: bool,
-    /// Whether no other peer answers either, so that its own shards have no backups.
+    /// Whether its own shards have no backups either: none of them commits, or no peer at all answers.
     pub is_alone: bool,
     /// Whether a running check has found no quorum for about a second, so that a new write would probably end as unknown.
     pub may_be_isolated: bool,

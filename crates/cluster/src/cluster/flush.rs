@@ -85,7 +85,7 @@ impl Cluster {
         let context = Context { now, directory, local, local_id: self.peer_id, network: &self.network };
         let (silent_peers, is_anchor_silent) = self.prober.flush(&context, &mut self.outbox);
         if is_new_round {
-            self.reachability.review_controllers(now, directory);
+            self.reachability.review_controllers(now, directory, local, self.has_quorum);
         }
         if is_anchor_silent {
             self.reachability.start_check(now);
@@ -112,9 +112,9 @@ impl Cluster {
 
     fn report_local_state(&mut self, now: Time, requests: &mut Requests) {
         let Some((local, directory)) = self.local.zip(self.follower.directory()) else { return };
-        self.reachability.flush(now, directory, local, &mut self.outbox);
+        self.reachability.flush(now, directory, local, self.has_quorum, &mut self.outbox);
         self.network.is_isolated = self.reachability.is_isolated();
-        self.network.is_alone = self.reachability.is_alone();
+        self.network.is_alone = self.reachability.is_alone(self.has_quorum);
         self.network.may_be_isolated = self.reachability.may_be_isolated();
         // Nobody answers a removed process, and only its request makes the leader say so.
         self.reporter.is_unreachable = self.network.is_isolated && directory.find_index(&self.peer_id).is_some();

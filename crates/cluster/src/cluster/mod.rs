@@ -12,7 +12,7 @@ use crate::obstacles::{Obstacle, Obstacles};
 use crate::outbox::Outbox;
 use crate::prober::Prober;
 use crate::queries::Queries;
-use crate::reachability::{ISOLATION_REASON, Reachability};
+use crate::reachability::{ISOLATION_REASON, Reachability, iter_remote_controllers};
 use crate::shard_relay::ShardRelay;
 use crate::snapshot_server::SnapshotServer;
 use crate::spreader::{Spreader, StandbyDeltas};
@@ -209,6 +209,12 @@ impl Cluster {
     /// Returns whether the process may depend on its seeds to reach the controllers.
     pub fn needs_seeds(&self) -> bool {
         self.is_searching || self.reachability.is_in_doubt() || self.may_be_unreachable()
+    }
+
+    /// Returns whether the next flush reads [`Self::has_quorum`], because there is no other live controller to ask.
+    pub fn needs_quorum_update(&self) -> bool {
+        (self.local.zip(self.follower.directory()))
+            .is_some_and(|(local, directory)| iter_remote_controllers(directory, local).next().is_none())
     }
 
     /// Returns whether the advertised address may be out of date. A cluster's only storage node stays ready if nobody answers.

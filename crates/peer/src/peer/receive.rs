@@ -164,7 +164,7 @@ impl Peer {
     }
 
     /// Tells the cluster role whether this process is part of a quorum, which its pongs report.
-    fn update_quorum(&mut self, now: Time) {
+    pub(super) fn update_quorum(&mut self, now: Time) {
         let has_leader = self.controller.has_leader();
         if let Some(context) = self.cluster.get_context(now).filter(|_| !has_leader) {
             self.unflushed.shards |= self.shards.refresh_quorum(&context);

@@ -152,7 +152,12 @@ impl Peer {
     }
 
     fn flush_cluster(&mut self, now: Time) {
-        self.has_status_input |= self.cluster.needs_flush(now);
+        if self.cluster.needs_flush(now) {
+            self.has_status_input = true;
+            if self.cluster.needs_quorum_update() {
+                self.update_quorum(now);
+            }
+        }
         self.cluster.flush(now);
         while let Some(output) = self.cluster.poll_output() {
             let directory = self.cluster.get_directory();

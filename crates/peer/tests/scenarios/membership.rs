@@ -226,3 +226,26 @@ fn idle_relay_sends_only_pings() {
     assert!(get_increase("transport_datagrams_sent") <= 600, "{before:?} {after:?}");
     println!("datagrams in 100 s: {}", get_increase("transport_datagrams_sent"));
 }
+
+#[test]
+fn last_storage_peer_is_not_ready_and_refuses_writes_until_the_drained_ones_return() {
+    let creation = Operation::Create { members: Vec::new(), is_open: true };
+    for node_count in [2, 3, 5] {
+        let mut network = Network::start_cluster(node_count, 1);
+        add_relay(&mut network);
+        (1..node_count).for_each(|index| network.call_peer(index, Peer::begin_drain));
+        network.wait_until("the drains end", 30, |network| {
+            (1..node_count).all(|index| network.get_peer(index).is_drained())
+        });
+        (1..node_count).for_each(|index| network.kill_node(index));
+        assert_eq!(network.get_peer(0).get_directory().unwrap().live_peer_count(), 2);
+        network.wait_until("the last storage peer is not ready", 30, |network| !network.get_peer(0).is_ready());
+        let start_time = network.now;
+        let error = network.run_operation(0, creation.clone()).unwrap_err();
+        assert_eq!((error.code, error.outcome), (ErrorCode::Unavailable, Outcome::Refused));
+        assert!(network.now - start_time < Duration::from_millis(10));
+        (1..node_count).for_each(|index| network.start_node(index));
+        network.wait_until("the peers rejoin", 10, |network| network.is_converged() && network.get_peer(0).is_ready());
+        network.run_operation(0, creation.clone()).unwrap();
+    }
+}
