@@ -1,9 +1,8 @@
 //! Which peers this peer watches while nothing else makes it talk to them.
 
 use listcast_directory::control::Recipient;
-use listcast_directory::{Directory, HostId};
+use listcast_directory::{Directory, HostId, PeerRecord};
 use listcast_wire::{Endpoint, PeerIndex, Time};
-use std::net::SocketAddr;
 
 /// The number of live peers that are examined in the search for one on another host.
 const MAX_SCANNED_PEERS: usize = 32;
@@ -37,17 +36,17 @@ pub(crate) fn sample_down_peer(now: Time, directory: &Directory, local: Endpoint
     Some(Recipient { address: record.address, endpoint: Some(record.get_endpoint(index)) })
 }
 
-/// Returns the address that `local` samples at `now` if it leads several controllers: that of a storage peer which has
+/// Returns the peer that `local` samples at `now` if it leads several controllers: a storage peer which has
 /// been absent since before their generation. An operator may have recovered that peer while they were stopped.
 /// See `journal/bug-144-absent-majority-resumes-lost-history.md`.
-pub(crate) fn sample_absent_storage_peer(now: Time, directory: &Directory, local: Endpoint) -> Option<SocketAddr> {
+pub(crate) fn sample_absent_storage_peer(now: Time, directory: &Directory, local: Endpoint) -> Option<PeerRecord> {
     let is_leader = matches!(directory.controllers(), [leader, _, ..] if *leader == local.index);
     let (generation_version, _) = directory.last_generation().filter(|_| is_leader)?;
     let records = directory.iter_peers().map(|(_, record)| record);
     let absent_records = Vec::from_iter(
         records.filter(|next| next.is_storage && !next.is_live() && next.incarnation < generation_version),
     );
-    Some(absent_records[((spread_number(now.0) >> 32) as usize).checked_rem(absent_records.len())?].address)
+    Some(absent_records[((spread_number(now.0) >> 32) as usize).checked_rem(absent_records.len())?])
 }
 
 /// Returns the primary, or else the controller, whose answers show `local` that the cluster hears it. Its ring neighbors

@@ -457,17 +457,14 @@ fn storage_peer_repeats_its_admission_to_a_silent_leader_before_a_recovery_gives
     }
 }
 
-/// Runs `cluster` for 30 s, in which each ping of a listed process is answered. Returns the addresses of its other pings.
-fn list_pinged_addresses(cluster: &mut Cluster, directory: &Directory) -> Vec<SocketAddr> {
-    let mut addresses = Vec::new();
+/// Runs `cluster` for 30 s, in which each ping of a listed process is answered. Returns its messages to addresses.
+fn list_address_messages(cluster: &mut Cluster, directory: &Directory) -> Vec<(SocketAddr, ClusterMessage)> {
+    let mut messages = Vec::new();
     while let Some(now) = cluster.poll_timeout().filter(|&now| now - Time(0) < Duration::from_secs(30)) {
         for output in take_outputs(cluster, now) {
-            let ClusterOutput::ToPeer { to, message: ClusterMessage::Ping { timestamp, version, is_reliable } } =
-                output
-            else {
-                continue;
-            };
-            addresses.extend(to.endpoint.is_none().then_some(to.address));
+            let ClusterOutput::ToPeer { to, message } = output else { continue };
+            messages.extend(to.endpoint.is_none().then(|| (to.address, message.clone())));
+            let ClusterMessage::Ping { timestamp, version, is_reliable } = message else { continue };
             if let Some(endpoint) = to.endpoint.filter(|&endpoint| directory.is_live(endpoint)) {
                 let (is_listed, is_isolated, has_quorum) = (true, false, true);
                 let pong = ClusterMessage::Pong { timestamp, version, is_reliable, is_listed, is_isolated, has_quorum };
@@ -476,7 +473,20 @@ fn list_pinged_addresses(cluster: &mut Cluster, directory: &Directory) -> Vec<So
         }
         cluster.flush(now);
     }
-    addresses
+    messages
+}
+
+/// Returns a directory with a final ID, in which peer 0 leads three controllers, and peer 4 has restarted.
+fn create_directory_with_lineage() -> Directory {
+    let changes = vec![
+        Change::StartGeneration { generation_id: 1 },
+        Change::SetFinalId { final_id: [8; 16] },
+        Change::SetControllers { controllers: (0..3).map(PeerIndex).collect() },
+        Change::Restart { index: PeerIndex(4), exchange_key: [8; 32] },
+    ];
+    let mut directory = create_directory(5);
+    directory.apply_changes(changes).unwrap();
+    directory
 }
 
 #[test]
@@ -487,13 +497,33 @@ fn leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controlle
         (vec![start_generation.clone(), Change::StopStorage { index }], false),
         (vec![start_generation, Change::Restart { index, exchange_key: [9; 32] }], false),
     ] {
-        let mut directory = create_directory(5);
-        let controllers = Change::SetControllers { controllers: (0..3).map(PeerIndex).collect() };
-        for change in changes.into_iter().chain([controllers, Change::SetState { index, state: PeerState::Down }]) {
+        let mut directory = create_directory_with_lineage();
+        for change in changes.into_iter().chain([Change::SetState { index, state: PeerState::Down }]) {
             directory.apply_changes(vec![change]).unwrap();
         }
-        let addresses = list_pinged_addresses(&mut admit_peer(0, Some(&directory)), &directory);
-        assert_eq!(addresses.contains(&create_sender(4).address), is_ping_expected);
+        let messages = list_address_messages(&mut admit_peer(0, Some(&directory)), &directory);
+        assert_eq!(messages.iter().any(|(address, _)| *address == create_sender(4).address), is_ping_expected);
+    }
+}
+
+#[test]
+fn recovered_copy_answers_the_leader_only_if_it_has_the_last_admission_of_the_absent_peer() {
+    let (index, backup) = (PeerIndex(4), create_directory_with_lineage());
+    let mut directory = backup.clone();
+    let restart = Change::Restart { index, exchange_key: [9; 32] };
+    directory.apply_changes(vec![Change::StartGeneration { generation_id: 2 }, restart]).unwrap();
+    let last_disk = directory.clone();
+    let exit = Change::SetState { index, state: PeerState::Down };
+    directory.apply_changes(vec![Change::StartGeneration { generation_id: 3 }, exit]).unwrap();
+    let mut messages = list_address_messages(&mut admit_peer(0, Some(&directory)), &directory);
+    messages.retain(|(address, _)| *address == create_sender(4).address);
+    for (mut recovered, is_answer_expected) in [(last_disk, true), (backup, false)] {
+        for generation_id in 4..8 {
+            recovered.apply_changes(vec![Change::StartGeneration { generation_id }]).unwrap();
+        }
+        let mut copy = admit_peer(3, Some(&recovered));
+        copy.handle_peer_message(Time(0), Sender { endpoint: None, ..create_sender(0) }, messages[0].1.clone());
+        assert_eq!(!take_outputs(&mut copy, Time(0)).is_empty(), is_answer_expected);
     }
 }
 
@@ -502,7 +532,7 @@ fn peer_without_a_live_controller_or_primary_becomes_isolated_and_asks_for_a_new
     let mut directory = create_directory(1000);
     directory.apply_changes(vec![Change::SetState { index: PeerIndex(0), state: PeerState::Down }]).unwrap();
     let mut cluster = admit_peer(2, Some(&directory));
-    list_pinged_addresses(&mut cluster, &directory);
+    list_address_messages(&mut cluster, &directory);
     assert!(!cluster.is_ready());
     assert!(cluster.statistics().catch_up_requests > 0);
 }

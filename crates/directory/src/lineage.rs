@@ -144,8 +144,13 @@ impl Directory {
 
     /// Returns the position of this directory, once the cluster has its final ID.
     pub fn get_position(&self) -> Option<DirectoryPosition> {
-        let generation_id = self.contents.lineage.find_generation_id(self.version())?;
-        Some(DirectoryPosition { final_id: self.final_id()?, generation_id, version: self.version() })
+        self.get_position_at(self.version())
+    }
+
+    /// Returns the position that this history had at `version`, if its generation is retained.
+    pub fn get_position_at(&self, version: DirectoryVersion) -> Option<DirectoryPosition> {
+        let generation_id = self.contents.lineage.find_generation_id(version)?;
+        Some(DirectoryPosition { final_id: self.final_id()?, generation_id, version })
     }
 
     /// Returns whether a peer at `position` may follow this directory: it is at that position or descends from it, or

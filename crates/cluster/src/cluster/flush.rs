@@ -1,9 +1,9 @@
 //! Runs the mechanisms after inputs and at their deadlines.
 
 use super::Cluster;
-use crate::ClusterOutput;
 use crate::outbox::create_address_recipient;
 use crate::ring::sample_absent_storage_peer;
+use crate::{ClusterMessage, ClusterOutput};
 use listcast_directory::Context;
 use listcast_directory::control::ToController;
 use listcast_wire::Time;
@@ -96,8 +96,12 @@ impl Cluster {
         if is_search_due {
             self.leader.ping_candidates(now, directory, &mut self.outbox);
         }
-        if is_new_round && let Some(address) = sample_absent_storage_peer(now, directory, local) {
-            self.outbox.send_ping(now, create_address_recipient(address), directory, false);
+        if is_new_round
+            && let Some(record) = sample_absent_storage_peer(now, directory, local)
+            && let Some(admission) = directory.get_position_at(record.incarnation)
+        {
+            self.outbox
+                .send_to_peer(create_address_recipient(record.address), ClusterMessage::FindSuccessor { admission });
         }
         for endpoint in silent_peers {
             self.suspect_peer(now, endpoint, self.prober.get_answer_delay(endpoint));

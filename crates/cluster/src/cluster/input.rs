@@ -42,6 +42,14 @@ impl Cluster {
                 self.handle_pong(now, from, now - Time(timestamp), is_listed, has_quorum || self.has_quorum);
                 self.expect_spread_version(now, version, Some(source));
             }
+            ClusterMessage::FindSuccessor { admission } => {
+                if let Some(directory) = self.follower.directory()
+                    && directory.final_id() == Some(admission.final_id)
+                    && directory.has_ancestor(admission.generation_id, admission.version)
+                {
+                    self.outbox.send_ping(now, source, directory, false);
+                }
+            }
             ClusterMessage::RequestDirectory { cluster_id, version, is_repeated } => {
                 if self.follower.cluster_id() == Some(cluster_id) {
                     let answer = self.snapshot_server.answer_request(
