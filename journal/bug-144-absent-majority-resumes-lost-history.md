@@ -34,7 +34,7 @@ The last send that the lost history saved, after the recovered nodes were starte
 **Second fix.** In each ring round, the leader pings the address of one peer that still counts as storage, and has been absent since before the controllers' generation. The recovered node is such a peer,
 because the operator recovers it while the others are stopped. A drained or decommissioned node is not, and neither is one that was admitted in the current generation.
 
-**Limit.** A rehearsal on such a peer's address, within reach of the cluster, replaces it: that is the run of this bug, with the same disks and messages.
+**Limit.** That ping caused [bug 158](bug-158-leader-contacts-rehearsed-restore.md), whose fix restricts who answers it.
 The sides stay apart if every recovered node has a new address, or if the absent nodes were only cut off and had admitted the recovered ones in their current generation.
 
 **Test.** `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` in crates/cluster. `resumed_lost_history_finds_the_recovered_cluster_after_a_partition` and

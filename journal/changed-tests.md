@@ -127,6 +127,7 @@ A model that had made none of them read the removed lines of tests, checkers and
 | The recipe's follower in examples/test_recipes.py, and the `#N/A` row of member files | Inputs that reach the bugs | | Stricter |
 | The mocks and mutations of the libraries, and the harnesses | The same with new commands and fields | | As strict |
 | `member_that_catches_up_slowly_receives_each_message_once` | The same with a limited downlink; the old set-up remains as `distant_member_that_catches_up_receives_each_message_once` | Its delay alone no longer makes the catch-up slow (841) |
+| `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` | Counts any message to that address, in a directory with a final ID | The ping became `FindSuccessor` (158) |
 
 ## The set-up of `sigterm_waits_for_name_lookup`
 
