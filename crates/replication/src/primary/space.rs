@@ -159,6 +159,24 @@ impl Primary {
         }
     }
 
+    /// Records the `working_spaces`, and returns those of the other holders, the emptiest first. Each is the last report,
+    /// plus this host's growth since. A holder that has never reported to this host is left out.
+    fn estimate_absent_spaces(&self, environment: &mut Environment, working_spaces: &[(Space, usize)]) -> Vec<Space> {
+        let live_bytes = environment.storage.get_live_record().map_or(0, |record| record.live_bytes);
+        let working = working_spaces.iter().map(|&(space, rank)| (self.followers[rank].endpoint.index, space));
+        let reports = &mut environment.host.reported_spaces;
+        reports.extend(working.clone().map(|(index, space)| (index, (space.get_lasting(), live_bytes))));
+        let holders = self.assignment.get_members().iter().chain(self.assignment.get_former_members());
+        let absent_holders = holders.filter(|holder| working.clone().all(|(index, _)| index != holder.index));
+        let add_growth = |&(space, earlier_bytes): &(Space, u64)| Space {
+            used_bytes: space.used_bytes.saturating_add(live_bytes).saturating_sub(earlier_bytes),
+            ..space
+        };
+        let mut spaces = Vec::from_iter(absent_holders.filter_map(|holder| reports.get(&holder.index)).map(add_growth));
+        spaces.sort_by_key(get_excess_bytes);
+        spaces
+    }
+
     /// Excludes the full followers that a write quorum of `quorum` needs and one of `min_quorum` does not. A member stays
     /// unless the latter has room. Returns the quorum by which data is admitted. `spaces` has the emptiest first.
     fn exclude_full_followers(
@@ -205,16 +223,24 @@ impl Primary {
         let host_count = directory.storage_host_count().max(1 + spaces.len());
         let target_count = self.assignment.get_replica_count(directory.settings()).min(host_count);
         let target_quorum = directory.settings().get_write_quorum(target_count).max(quorum);
-        // An absent replica counts as empty for dropping data, so it does for admitting data too, down to the floor.
-        let min_quorum = target_quorum.saturating_sub(target_count - replica_count).max(directory.get_replica_floor());
-        let quorum = self.exclude_full_followers(environment.context, &spaces, min_quorum, quorum);
+        // An absent replica with room takes the place of a fuller follower, down to the floor.
+        let mut absent_spaces = self.estimate_absent_spaces(environment, &spaces[..working_count]);
+        let fullest_bytes =
+            spaces.iter().take(quorum.saturating_sub(1)).map(|(space, _)| get_excess_bytes(space)).max();
+        absent_spaces.retain(|space| Some(get_excess_bytes(space)) < fullest_bytes);
+        absent_spaces.truncate(target_count - replica_count);
+        let min_quorum = target_quorum.saturating_sub(absent_spaces.len()).max(directory.get_replica_floor());
+        let admission_quorum = self.exclude_full_followers(environment.context, &spaces, min_quorum, quorum);
+        absent_spaces.retain(|_| admission_quorum < quorum);
+        let quorum = admission_quorum;
         let (needed, unneeded) = spaces.split_at(spaces.len().min(quorum.saturating_sub(1)));
         // While too few followers receive the log, new data waits for those that receive a snapshot.
         let joining_followers = self.followers.iter().filter(|follower| !is_counted(follower) && !follower.is_stalled);
         let mut awaited: SmallVec<[Space; 8]> = joining_followers.filter_map(|next| Some(next.disk?.space)).collect();
         awaited.sort_by_key(get_excess_bytes);
         awaited.truncate(quorum.saturating_sub(1 + needed.len()));
-        self.space.limit = needed.iter().map(|(space, _)| *space).chain(awaited).max_by_key(get_excess_bytes);
+        self.space.limit =
+            needed.iter().map(|(space, _)| *space).chain(awaited).chain(absent_spaces).max_by_key(get_excess_bytes);
         self.space.drop_conditions.write_quorum = target_quorum;
         self.space.lasting_spaces =
             spaces.iter().filter_map(|&(space, rank)| Some((space, self.followers[rank].disk?.live))).collect();

@@ -376,6 +376,19 @@ fn paused_replica_receives_no_log_when_the_remaining_ones_fill() -> TestResult {
 }
 
 #[test]
+fn absence_of_one_of_two_small_disks_raises_no_share() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    let small_peers = list_replicas(&simulation).split_off(3);
+    apply_faults(&mut simulation, small_peers.iter().map(|peer| Fault::SetQuota(*peer, SMALL_QUOTA_BYTES)))?;
+    assert_eq!(fill_backlog(&mut simulation, 100)?, 100);
+    simulation.apply_fault(Fault::Kill(small_peers[0]))?;
+    simulation.advance_time(SECOND * 10)?;
+    let saved_count = 100 + fill_backlog(&mut simulation, 900)?;
+    assert!((300..420).contains(&saved_count), "{saved_count} sends were saved");
+    simulation.check_convergence()
+}
+
+#[test]
 fn full_disk_that_the_floor_needs_refuses_sends_and_drops_no_history() -> TestResult {
     let (mut simulation, replicas) = start_with_outgrown_disk()?;
     apply_faults(&mut simulation, [replicas[2], replicas[3]].map(Fault::Kill))?;
