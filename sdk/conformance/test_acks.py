@@ -125,6 +125,23 @@ def test_handlers_acknowledge_after_their_client_has_subscribed_again_with_a_cur
     assert environment.get_cursor() == 2
 
 
+@pytest.mark.parametrize(("sequences", "expected_cursor"), [((1,), 2), ((1, 3), 3), ((1, 3, 4, 5), 5), ((5,), 5)])
+def test_earlier_handlers_stay_independent_after_the_next_subscription_delivers(
+    environment, sequences: tuple[int, ...], expected_cursor: int
+) -> None:
+    client = environment.connect_member()
+    send_messages(client, environment.group, 5)
+    client.call("subscribe")
+    assert receive_sequences(client, 4) == [1, 2, 3, 4]
+    ack_messages(client, 2)
+    client.call("unsubscribe")
+    client.call("subscribe", cursors={environment.group: 4})
+    assert client.call("receive", count=1)[0]["sequence"] == 5
+    ack_messages(client, *sequences)
+    client.call("close")
+    assert environment.get_cursor() == expected_cursor
+
+
 def test_ack_durably_lets_a_shared_group_move(environment):
     first, second = environment.connect_client(), environment.connect_client()
     groups = [environment.group, f"{environment.group}-other"]

@@ -151,6 +151,35 @@ def test_confirmed_cursor_and_its_ack_count_as_read_in_a_lost_history(environmen
     assert describe_sequences(events + receive_events(client, 6)) == [*["lost"] * 4, 6]
 
 
+def test_ack_of_a_confirmed_cursor_names_its_history_despite_earlier_handlers(environment) -> None:
+    client = start_reader(environment, False)
+    client.call("unsubscribe")
+    send_messages(environment, 1)
+    client.call("subscribe", cursors={environment.group: 6})
+    # The node's confirmation precedes this answer.
+    client.call("show", group=environment.group)
+    restore_cluster(environment)
+    client.call("ack", group=environment.group, sequence=6)
+    send_messages(environment, 6)
+    environment.proxy.is_accepting = True
+    assert describe_sequences(receive_events(client, 7)) == [*["lost"] * 5, 7]
+    client.call("close")
+    assert environment.get_cursor() == 1
+
+
+def test_reconnect_repeats_no_part_of_an_unacknowledged_gap(environment) -> None:
+    client = start_reader(environment, False)
+    restore_cluster(environment)
+    send_messages(environment, 2)
+    environment.proxy.is_accepting = True
+    events = receive_events(client, 3)
+    for last_sequence in (5, 7):
+        environment.proxy.disconnect()
+        send_messages(environment, 2)
+        events += receive_events(client, last_sequence)
+    assert describe_sequences(events) == [*["lost"] * 4, 6, 7]
+
+
 def test_gap_of_a_purge_includes_the_reused_sequences(environment):
     client = start_reader(environment, False)
     client.call("ack", group=environment.group, sequence=5)

@@ -140,9 +140,9 @@ impl Inbox {
         progress.or_else(|| self.previous_groups.get_mut(group)).or_else(|| self.earlier_groups.get_mut(group))
     }
 
-    /// Returns the progress that the ack of a message of `group` applies to.
-    pub fn get_message_progress(&mut self, group: &GroupName) -> Option<&mut GroupProgress> {
-        if self.earlier_groups.contains_key(group) {
+    /// Returns the progress that the ack of `sequence` in `group` applies to.
+    pub fn get_message_progress(&mut self, group: &GroupName, sequence: u64) -> Option<&mut GroupProgress> {
+        if self.earlier_groups.get(group).is_some_and(|progress| progress.has_delivered(sequence)) {
             self.earlier_groups.get_mut(group)
         } else {
             self.get_progress(group)
@@ -465,9 +465,6 @@ impl Inbox {
     /// Returns false for an event that the application has received already, and removes such sequences from a gap.
     fn record_event(&mut self, event: &mut Event) -> bool {
         let Some(group) = event.group() else { return true };
-        if !self.earlier_groups.is_empty() && matches!(*event, Event::Message { .. } | Event::Gap { .. }) {
-            self.earlier_groups.remove(group);
-        }
         let progress = match self.groups.get_mut(group) {
             Some(progress) => progress,
             None => self.groups.entry(group.clone()).or_default(),
@@ -479,16 +476,28 @@ impl Inbox {
         if progress.history_id != self.history_id {
             progress.history_id.clone_from(&self.history_id);
         }
+        if !self.earlier_groups.is_empty()
+            && let Event::Message { sequence, .. } | Event::Gap { first_sequence: sequence, .. } = *event
+            && let Some(earlier) = self.earlier_groups.remove(group)
+        {
+            progress.adopt_handlers(earlier, sequence.saturating_sub(1));
+        }
+        let drops_repeats = self.is_shared
+            || matches!(*event, Event::Gap { first_sequence, .. } if progress.is_gap_resumed(first_sequence));
         match *event {
             // After a reconnect, a shared subscription resumes behind the acks.
             Event::Message { sequence, .. } | Event::Gap { last_sequence: sequence, .. }
-                if self.is_shared && sequence <= progress.verified_sequence =>
+                if drops_repeats && sequence <= progress.verified_sequence =>
             {
                 return false;
             }
-            Event::Message { sequence, .. } => progress.record_delivery(sequence, sequence),
+            Event::Message { sequence, .. } => {
+                progress.record_delivery(sequence, sequence);
+                progress.message_sequence = sequence;
+            }
             Event::Gap { ref mut first_sequence, last_sequence, reason, .. } => {
-                let read_sequence = if self.is_shared { progress.verified_sequence } else { 0 };
+                let read_sequence = if drops_repeats { progress.verified_sequence } else { 0 };
+                progress.message_sequence = progress.message_sequence.min(first_sequence.saturating_sub(1));
                 progress.record_delivery(*first_sequence, last_sequence);
                 if reason == GapReason::Acknowledged {
                     progress.mark_processed(*first_sequence, last_sequence);

@@ -22,6 +22,10 @@ pub(crate) struct GroupProgress {
     pub undone_position: Option<(Sequence, HistoryId)>,
     /// No delivered message up to this sequence is unprocessed.
     pub processed_sequence: Sequence,
+    /// The application has read only gaps after this sequence.
+    pub message_sequence: Sequence,
+    /// The last sequence before the deliveries of a subscription that has adopted earlier handlers.
+    adopted_sequence: Sequence,
     /// Whether the last event that it has read is a membership event, and is unacknowledged.
     pub has_unprocessed_event: bool,
     /// Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
@@ -55,7 +59,26 @@ impl GroupProgress {
         self.is_cursor_confirmed && self.verified_sequence < sequence && sequence <= self.get_read_sequence()
     }
 
-    pub fn get_undone_sequence(&self) -> Sequence {
+    /// Returns whether an ack of `sequence` belongs to a message or gap that was delivered, in any history.
+    pub fn has_delivered(&self, sequence: Sequence) -> bool {
+        (1..=self.verified_sequence.max(self.get_undone_sequence())).contains(&sequence)
+    }
+
+    /// After a restore, the node resumes at the start of an unacknowledged gap.
+    pub fn is_gap_resumed(&self, first_sequence: Sequence) -> bool {
+        self.history_id.is_some() && self.message_sequence < first_sequence && first_sequence <= self.verified_sequence
+    }
+
+    /// Continues `earlier` up to `cursor`. The ack of the next sequence covers that cursor.
+    pub fn adopt_handlers(&mut self, earlier: Self, cursor: Sequence) {
+        if earlier.has_handlers() && earlier.processed_sequence < cursor && self.processed_sequence <= cursor {
+            (self.processed_sequence, self.ranges) = (earlier.processed_sequence, earlier.ranges);
+            (self.verified_sequence, self.adopted_sequence) = (cursor, cursor);
+            self.truncate_ranges(cursor);
+        }
+    }
+
+    fn get_undone_sequence(&self) -> Sequence {
         self.undone_position.as_ref().map_or(0, |position| position.0)
     }
 
@@ -73,8 +96,9 @@ impl GroupProgress {
                 self.mark_processed(self.verified_sequence + 1, sequence);
             }
             (self.cursor, self.verified_sequence) = (Some(sequence), sequence);
-            let ranges = self.ranges.drain().filter(|Reverse((first, _))| *first <= sequence);
-            self.ranges = ranges.map(|Reverse((first, last))| Reverse((first, last.min(sequence)))).collect();
+            self.message_sequence = sequence;
+            self.adopted_sequence = self.adopted_sequence.min(sequence);
+            self.truncate_ranges(sequence);
         }
         self.processed_sequence = self.processed_sequence.min(sequence);
         self.has_unprocessed_event &= self.event_id <= event_id;
@@ -95,7 +119,7 @@ impl GroupProgress {
 
     /// Returns the sequence to acknowledge, unless an earlier message is unprocessed.
     pub fn mark_processed(&mut self, first_sequence: Sequence, last_sequence: Sequence) -> Option<Sequence> {
-        if first_sequence.saturating_sub(1) > self.processed_sequence {
+        if first_sequence.saturating_sub(1) > self.processed_sequence && first_sequence - 1 != self.adopted_sequence {
             self.ranges.push(Reverse((first_sequence, last_sequence)));
             return None;
         }
@@ -107,5 +131,10 @@ impl GroupProgress {
             self.ranges.pop();
         }
         Some(self.processed_sequence)
+    }
+
+    fn truncate_ranges(&mut self, sequence: Sequence) {
+        let ranges = self.ranges.drain().filter(|Reverse((first, _))| *first <= sequence);
+        self.ranges = ranges.map(|Reverse((first, last))| Reverse((first, last.min(sequence)))).collect();
     }
 }

@@ -134,14 +134,16 @@ impl State {
     fn mark_delivered(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) -> bool {
         let Some(inbox) = &mut self.inbox else { return false };
         if first_sequence == 0
-            && inbox.get_message_progress(group).is_some_and(|progress| progress.is_skipped(last_sequence))
+            && inbox
+                .get_message_progress(group, last_sequence)
+                .is_some_and(|progress| progress.is_skipped(last_sequence))
         {
             self.record_ack(group, last_sequence, 0);
             return true;
         }
-        let Some(progress) = inbox.get_message_progress(group).filter(|progress| {
-            (1..=progress.verified_sequence.max(progress.get_undone_sequence())).contains(&last_sequence)
-        }) else {
+        let Some(progress) =
+            inbox.get_message_progress(group, last_sequence).filter(|progress| progress.has_delivered(last_sequence))
+        else {
             return false;
         };
         // The message of a handler that has run through a restore may be undone.
@@ -193,10 +195,9 @@ impl State {
     }
 
     pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
-        let progress =
-            self.inbox.as_mut().filter(|_| (sequence, event_id) != (0, 0)).and_then(|inbox| {
-                if sequence > 0 { inbox.get_message_progress(group) } else { inbox.get_progress(group) }
-            });
+        let progress = self.inbox.as_mut().filter(|_| (sequence, event_id) != (0, 0)).and_then(|inbox| {
+            if sequence > 0 { inbox.get_message_progress(group, sequence) } else { inbox.get_progress(group) }
+        });
         self.acks.record_ack(group, sequence, event_id, progress.and_then(|progress| progress.history_id.as_ref()));
         if self.ack_deadline.is_none() {
             self.schedule_acks(compute_aligned_deadline(self.options.ack_delay));

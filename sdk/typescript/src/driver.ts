@@ -187,14 +187,15 @@ export class Driver {
   /** Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it. */
   #markDelivered(group: string, firstSequence: number, lastSequence: number): boolean {
     const inbox = this.#inbox;
-    const progress = inbox?.earlierGroups.get(group) ?? inbox?.ackedGroups.get(group);
+    const earlier = inbox?.earlierGroups.get(group);
+    const progress = earlier?.hasDelivered(lastSequence) ? earlier : inbox?.ackedGroups.get(group);
     if (!inbox || !progress || lastSequence <= 0) return false;
     if (firstSequence === 0 && progress.isSkipped(lastSequence)) {
       this.#acks.recordAck(group, lastSequence, 0, progress.historyId);
       this.startAckTimer();
       return true;
     }
-    if (lastSequence > Math.max(progress.verifiedSequence, progress.undoneSequence)) return false;
+    if (!progress.hasDelivered(lastSequence)) return false;
     // The message of a handler that has run through a restore may be undone.
     const validSequence = Math.min(lastSequence, progress.verifiedSequence);
     if (validSequence < Math.max(firstSequence, 1)) return true;

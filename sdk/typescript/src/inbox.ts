@@ -320,17 +320,23 @@ export class Inbox {
     const progress = this.getOrCreateProgress(event.group);
     progress.historyId = this.#historyId;
     if (event.type === "message" || event.type === "gap") {
+      const firstSequence = event.type === "gap" ? event.firstSequence : event.sequence;
       const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
       // After a reconnect, a shared subscription resumes behind the acks.
-      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return undefined;
-      const firstSequence = progress.verifiedSequence + 1;
-      const isPartlyRead = this.#fields.shared && event.type === "gap" && event.firstSequence < firstSequence;
+      const dropsRepeats = this.#fields.shared || (event.type === "gap" && progress.isGapResumed(firstSequence));
+      if (dropsRepeats && lastSequence <= progress.verifiedSequence) return undefined;
+      const unreadSequence = progress.verifiedSequence + 1;
+      const isPartlyRead = dropsRepeats && event.type === "gap" && firstSequence < unreadSequence;
+      const earlier = this.earlierGroups.get(event.group);
+      if (earlier) progress.adoptHandlers(earlier, firstSequence - 1);
       this.earlierGroups.delete(event.group);
-      progress.recordDelivery(event.type === "gap" ? event.firstSequence : lastSequence, lastSequence);
+      progress.recordDelivery(firstSequence, lastSequence);
+      progress.messageSequence =
+        event.type === "gap" ? Math.min(progress.messageSequence, firstSequence - 1) : lastSequence;
       if (event.type === "gap" && event.reason === "acknowledged") {
         progress.markProcessed(event.firstSequence, lastSequence);
       }
-      return isPartlyRead ? { ...event, firstSequence } : event;
+      return isPartlyRead ? { ...event, firstSequence: unreadSequence } : event;
     }
     if (event.eventId <= progress.eventId) return undefined;
     progress.eventId = event.eventId;

@@ -18,6 +18,10 @@ export class GroupProgress {
   undoneHistoryId: string | undefined;
   /** No delivered message up to this sequence is unprocessed. */
   processedSequence = 0;
+  /** The application has read only gaps after this sequence. */
+  messageSequence = 0;
+  /** The last sequence before the deliveries of a subscription that has adopted earlier handlers. */
+  #adoptedSequence = 0;
   /** Whether the last event that the application has read is a membership event, and is unacknowledged. */
   hasUnprocessedEvent = false;
   /** Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release. */
@@ -48,6 +52,28 @@ export class GroupProgress {
     return this.isCursorConfirmed && this.verifiedSequence < sequence && sequence <= this.readSequence;
   }
 
+  /** Returns whether an ack of `sequence` belongs to a message or gap that was delivered, in any history. */
+  hasDelivered(sequence: number): boolean {
+    return sequence > 0 && sequence <= Math.max(this.verifiedSequence, this.undoneSequence);
+  }
+
+  /** After a restore, the node resumes at the start of an unacknowledged gap. */
+  isGapResumed(firstSequence: number): boolean {
+    return (
+      this.historyId !== undefined && this.messageSequence < firstSequence && firstSequence <= this.verifiedSequence
+    );
+  }
+
+  /** Continues `earlier` up to `cursor`. The ack of the next sequence covers that cursor. */
+  adoptHandlers(earlier: GroupProgress, cursor: number): void {
+    if (earlier.hasHandlers && earlier.processedSequence < cursor && this.processedSequence <= cursor) {
+      this.processedSequence = earlier.processedSequence;
+      this.verifiedSequence = this.#adoptedSequence = cursor;
+      this.#ranges = earlier.#ranges;
+      this.#ranges?.truncateRanges(cursor);
+    }
+  }
+
   /** Moves from the history of the fork point to `historyId`, and forgets the events that followed that point. */
   applyForkPoint({ sequence, event_id, history_id }: ForkPoint, historyId: string | undefined): void {
     if (this.historyId !== history_id) return;
@@ -60,6 +86,8 @@ export class GroupProgress {
       // The application's cursor has skipped these sequences, so no handler marks them.
       if (this.verifiedSequence < sequence) this.markProcessed(this.verifiedSequence + 1, sequence);
       this.cursor = this.verifiedSequence = sequence;
+      this.messageSequence = sequence;
+      this.#adoptedSequence = Math.min(this.#adoptedSequence, sequence);
       this.#ranges?.truncateRanges(sequence);
     }
     this.processedSequence = Math.min(this.processedSequence, sequence);
@@ -78,7 +106,7 @@ export class GroupProgress {
 
   /** Returns whether `processedSequence` now covers the range. A cumulative ack has `firstSequence` 0. */
   markProcessed(firstSequence: number, lastSequence: number): boolean {
-    if (firstSequence > this.processedSequence + 1) {
+    if (firstSequence > this.processedSequence + 1 && firstSequence !== this.#adoptedSequence + 1) {
       this.#ranges ??= new RangeHeap();
       this.#ranges.pushRange([firstSequence, lastSequence]);
       return false;

@@ -228,14 +228,16 @@ class Driver:
         """Marks a range as processed. Returns False, without an effect, if the subscription has not delivered it."""
         if (inbox := self._inbox) is None:
             return False
-        if (progress := inbox.earlier_groups.get(group) or inbox.acked_groups.get(group)) is None:
+        earlier = inbox.earlier_groups.get(group)
+        progress = earlier if earlier and earlier.has_delivered(last_sequence) else inbox.acked_groups.get(group)
+        if progress is None:
             return False
         if not 0 < last_sequence <= progress.verified_sequence:
             if first_sequence == 0 and progress.is_skipped(last_sequence):
                 self._acks.record_ack(group, last_sequence, 0, progress.history_id)
                 self.start_ack_timer()
                 return True
-            if not 0 < last_sequence <= progress.undone_sequence:
+            if not progress.has_delivered(last_sequence):
                 return False
             # The handler has run through a restore that has undone its message.
             if (last_sequence := progress.verified_sequence) < max(first_sequence, 1):

@@ -224,12 +224,18 @@ class Inbox:
                 else (event.sequence, event.sequence)
             )
             # After a reconnect, a shared subscription resumes behind the acks.
-            if self._is_shared and last_sequence <= progress.verified_sequence:
+            drops_repeats = self._is_shared or (isinstance(event, Gap) and progress.is_gap_resumed(first_sequence))
+            if drops_repeats and last_sequence <= progress.verified_sequence:
                 return None
-            if self._is_shared and isinstance(event, Gap) and first_sequence <= progress.verified_sequence:
+            if drops_repeats and isinstance(event, Gap) and first_sequence <= progress.verified_sequence:
                 event = replace(event, first_sequence=progress.verified_sequence + 1)
-            self.earlier_groups.pop(event.group, None)
+            if earlier := self.earlier_groups.pop(event.group, None):
+                progress.adopt_handlers(earlier, first_sequence - 1)
             progress.record_delivery(first_sequence, last_sequence)
+            if isinstance(event, Message):
+                progress.message_sequence = last_sequence
+            else:
+                progress.message_sequence = min(progress.message_sequence, first_sequence - 1)
             if isinstance(event, Gap) and event.reason == "acknowledged":
                 progress.mark_processed(first_sequence, last_sequence)
             return event

@@ -25,6 +25,10 @@ class GroupProgress:
     undone_history_id: str | None = None
     # No delivered message up to this sequence is unprocessed.
     processed_sequence: int = 0
+    # The application has read only gaps after this sequence.
+    message_sequence: int = 0
+    # The last sequence before the deliveries of a subscription that has adopted earlier handlers.
+    adopted_sequence: int = 0
     # Whether the last event that it has read is a membership event, and is unacknowledged.
     has_unprocessed_event: bool = False
     # Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
@@ -51,6 +55,21 @@ class GroupProgress:
         """Returns whether only a confirmed cursor shows that `sequence` exists."""
         return self.is_cursor_confirmed and self.verified_sequence < sequence <= self.read_sequence
 
+    def has_delivered(self, sequence: int) -> bool:
+        """Returns whether an ack of `sequence` belongs to a message or gap that was delivered, in any history."""
+        return 0 < sequence <= max(self.verified_sequence, self.undone_sequence)
+
+    def is_gap_resumed(self, first_sequence: int) -> bool:
+        """After a restore, the node resumes at the start of an unacknowledged gap."""
+        return self.history_id is not None and self.message_sequence < first_sequence <= self.verified_sequence
+
+    def adopt_handlers(self, earlier: "GroupProgress", cursor: int) -> None:
+        """Continues `earlier` up to `cursor`. The ack of the next sequence covers that cursor."""
+        if earlier.has_handlers and earlier.processed_sequence < cursor and self.processed_sequence <= cursor:
+            self.processed_sequence, self._ranges = earlier.processed_sequence, earlier._ranges
+            self.verified_sequence = self.adopted_sequence = cursor
+            self._truncate_ranges(cursor)
+
     def apply_fork_point(self, fork_point: ForkPoint, history_id: str | None) -> None:
         """Moves from the history of `fork_point` to `history_id`, and forgets the events that followed that point."""
         if self.history_id != fork_point.history_id:
@@ -63,9 +82,9 @@ class GroupProgress:
                 # The application's cursor has skipped these sequences, so no handler marks them.
                 self.mark_processed(self.verified_sequence + 1, sequence)
             self.cursor = self.verified_sequence = sequence
-            self._ranges = sorted(
-                (first, min(last, sequence)) for first, last in self._ranges or () if first <= sequence
-            )
+            self.message_sequence = sequence
+            self.adopted_sequence = min(self.adopted_sequence, sequence)
+            self._truncate_ranges(sequence)
         self.processed_sequence = min(self.processed_sequence, sequence)
         self.has_unprocessed_event &= self.event_id <= fork_point.event_id
         self.event_id = min(self.event_id, fork_point.event_id)
@@ -81,7 +100,7 @@ class GroupProgress:
 
     def mark_processed(self, first_sequence: int, last_sequence: int) -> bool:
         """Returns whether `processed_sequence` now covers the range."""
-        if first_sequence > self.processed_sequence + 1:
+        if first_sequence > self.processed_sequence + 1 and first_sequence != self.adopted_sequence + 1:
             self._ranges = self._ranges or []
             heapq.heappush(self._ranges, (first_sequence, last_sequence))
             return False
@@ -89,3 +108,6 @@ class GroupProgress:
         while self._ranges and self._ranges[0][0] <= self.processed_sequence + 1:
             self.processed_sequence = max(self.processed_sequence, heapq.heappop(self._ranges)[1])
         return True
+
+    def _truncate_ranges(self, sequence: int) -> None:
+        self._ranges = sorted((first, min(last, sequence)) for first, last in self._ranges or () if first <= sequence)
