@@ -8,7 +8,6 @@
 
 **Fix.** A shard's header has the mean length of those names, and the live size includes it once per archived former member. A mean, unlike a sum, stays valid in a split.
 
-**Cost.** One field in the header. Rows of earlier releases count without their names until they are dropped. A removal leaves the mean as it is, because a locator does not show its name.
-If only the rows with long names go, the live size is therefore too high by at most their names, and a disk that is three quarters full drops that much more history.
+**Cost.** One field in the header. Rows of earlier releases count without their names until they are dropped. The first form caused [bug 368](bug-368-churn-inflates-live-size.md).
 
 **Test.** `history_gives_way_to_archived_former_members_of_long_names` in crates/shard/tests/host/quotas.rs.

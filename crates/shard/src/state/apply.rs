@@ -279,6 +279,12 @@ impl ShardState {
 
     fn restore_recipients(&mut self, (storage, index): Target, mut recipients: Vec<(Locator, ArchivedRecipient)>) {
         recipients.retain(|(locator, archived)| locator.matches_recipient(archived) && self.archive.remove(*locator));
+        let former_members = recipients.iter().filter(|(locator, _)| !locator.is_member());
+        self.header.archived_name_length.remove_rows(
+            self.archive.get_former_member_count(),
+            former_members.clone().count(),
+            former_members.map(|(_, archived)| archived.group.as_str().len()).sum(),
+        );
         for (name, recipients) in
             &recipients.into_iter().map(|(_, archived)| archived).chunk_by(|archived| archived.group.clone())
         {

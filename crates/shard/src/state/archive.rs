@@ -172,7 +172,7 @@ impl LocatorSet {
 }
 
 /// The mean length of the group names in the rows of former members, with `FRACTION_BITS` fractional bits. A locator
-/// does not show its name, so a removal or a split leaves the mean as it is.
+/// does not show its name, so a lost row or a split leaves the mean as it is.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct MeanNameLength(u32);
 
@@ -184,6 +184,13 @@ impl MeanNameLength {
         let added_length = ((added_count * name.as_str().len()) as u64) << Self::FRACTION_BITS;
         let total_length = u64::from(self.0) * row_count as u64 + added_length;
         self.0 = (total_length / (row_count + added_count).max(1) as u64) as u32;
+    }
+
+    /// Removes `removed_count` rows whose names have `removed_bytes` in total, and leaves `row_count` others.
+    pub fn remove_rows(&mut self, row_count: usize, removed_count: usize, removed_bytes: usize) {
+        let total_length = u64::from(self.0) * (row_count + removed_count) as u64;
+        let remaining_length = total_length.saturating_sub((removed_bytes as u64) << Self::FRACTION_BITS);
+        self.0 = remaining_length.checked_div(row_count as u64).unwrap_or(0).try_into().unwrap_or(u32::MAX);
     }
 
     pub fn estimate_total_bytes(self, row_count: usize) -> u64 {

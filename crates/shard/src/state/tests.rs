@@ -121,6 +121,29 @@ fn row_of_a_deleted_name_does_not_depend_on_the_sequence_floor_of_the_replica() 
     }
 }
 
+#[test]
+fn repeated_archiving_under_a_long_name_does_not_raise_the_live_size() {
+    let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+    state.apply_entry(storage, 1, Entry::Upgrade);
+    let (long_name, peer) = ("x".repeat(255), PeerId([2; 16]));
+    let other_peers = (3..100).map(|number| PeerId([number; 16])).collect();
+    for (index, name, peers) in [(2, "room", other_peers), (5, long_name.as_str(), vec![peer])] {
+        let create = Effect::Create { members: peers.clone(), options: Box::default() };
+        apply_effect(&mut state, storage, index, name, 1, create);
+        apply_effect(&mut state, storage, index + 1, name, 0, Effect::Delete);
+        state.apply_entry(storage, index + 2, Entry::Archive { group: name.parse().unwrap(), peers });
+    }
+    let expected_bytes = state.estimate_stored_bytes();
+    for index in (8..100).step_by(2) {
+        let recipients = read_archived(&state, storage, peer);
+        state.apply_entry(storage, index, Entry::Restore(recipients));
+        assert_eq!(state.archive.len(), 97);
+        state.apply_entry(storage, index + 1, Entry::Archive { group: long_name.parse().unwrap(), peers: vec![peer] });
+    }
+    let actual_bytes = state.estimate_stored_bytes();
+    assert!(actual_bytes.abs_diff(expected_bytes) <= 1, "{actual_bytes} bytes, expected {expected_bytes}");
+}
+
 /// Returns a state that format version 2 has stored: peer 2 was sent message 1 of "room" at index 3, and `effects` followed.
 fn create_upgraded_state(effects: Vec<Effect>) -> (ShardState, GroupName) {
     let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));

@@ -329,23 +329,6 @@ fn history_gives_way_to_archived_former_members_of_long_names() {
 }
 
 #[test]
-fn repeated_archiving_under_a_long_name_displaces_no_history() {
-    let mut harness = create_history();
-    harness.disk.set_size_shift(6);
-    let expected_count = harness.describe_group("chat").retained_message_count;
-    for round in 0..150 {
-        let name = if round < 32 { round.to_string() } else { "x".repeat(255) };
-        let members = (0..500).map(create_absent_peer).collect();
-        for operation in [Operation::Create { members, is_open: false }, Operation::Delete] {
-            harness.call_group(&name, operation).unwrap_or_else(|code| panic!("round {round}: {code:?}"));
-        }
-        harness.advance_time(5 * SECOND);
-    }
-    assert!(harness.host.statistics().archived_recipients > 15_000);
-    assert_eq!(harness.describe_group("chat").retained_message_count, expected_count);
-}
-
-#[test]
 fn deleted_groups_make_room_for_a_refused_backlog() {
     for members in [Vec::new(), vec![CALLER_ID]] {
         let mut harness = Harness::new(DAY);
