@@ -14,9 +14,20 @@ For other forks, the answer to a probe has the log's commit index. Where the era
 
 **Failed.** The ranking alone passed on real processes, but lost a group in the simulator. A commit index is stored only with later batches, so no log showed that the last two had committed.
 
-**Limit.** By reading, that can still happen with an image of a sole voter from after an earlier forced recovery. Position then decides, as the absent nodes may have activated the other log.
-
 **Cost.** One more integer in that answer. A repeated first appointment of a shard sends empty snapshots.
 
 **Test.** `forced_recovery_prefers_intact_replicas_to_an_image_from_during_the_second_admission` in testing/sim/tests/scripted/histories.rs,
 and `later_era_wins_only_after_a_loss_and_with_the_last_known_commit` in crates/replication.
+
+## An image from after an earlier forced recovery
+
+**How it showed.** Predicted by reading, and reproduced in the simulator only. Four of five hosts are lost, and the fifth is recovered and copied while it is the sole voter. The cluster grows again, and the scenario above follows with that image.
+A saved message was lost in 3 of 36 variants: its shard had kept the image's primary, and no log had stored a commit beyond the configuration's start.
+
+**Cause.** Such a shard has served, so its log cannot be dropped. The image appended the first entry of an epoch that it could never activate.
+
+**Fix.** If shards need two replicas, a primary extends no existing log while the directory lists one controller. The image's log then stays a prefix of the real one.
+
+**Cost.** After a recovery on one host, the shards start only once the second host is a voter.
+
+**Test.** `forced_recovery_prefers_intact_replicas_to_an_image_from_after_an_earlier_forced_recovery`.

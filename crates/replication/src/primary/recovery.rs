@@ -207,13 +207,19 @@ impl Primary {
     }
 
     /// Starts the epoch on the local log, extended by `suffix`. The log is created if the shard has never served.
+    ///
+    /// No existing log is extended under a sole voter. That may be an old image, whose entry would outrank the real
+    /// cluster's later ones after an accepted loss. A second host, which the shard needs anyway, becomes a voter.
     fn adopt_log<M: StateMachine>(
         &mut self,
         environment: &mut Environment,
         copy: &mut Option<ShardCopy<M>>,
         suffix: Vec<Batch>,
     ) {
-        let (shard, now) = (self.assignment.shard, environment.context.now);
+        let (shard, now, directory) = (self.assignment.shard, environment.context.now, environment.context.directory);
+        if copy.is_some() && directory.controllers().len() == 1 && directory.settings().get_min_replica_count() > 1 {
+            return;
+        }
         copy.take_if(|copy| copy.is_damaged);
         let copy = copy.get_or_insert_with(|| {
             delete_keys(environment.storage, get_shard_keys(shard));

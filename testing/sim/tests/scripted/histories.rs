@@ -153,6 +153,47 @@ fn forced_recovery_prefers_intact_replicas_to_an_image_from_during_the_second_ad
 }
 
 #[test]
+fn forced_recovery_prefers_intact_replicas_to_an_image_from_after_an_earlier_forced_recovery() -> TestResult {
+    let mut simulation = Simulation::start(RunConfiguration::new(1, STORAGE_PEERS.len(), 0))?;
+    (SENDER..=RECEIVER).try_for_each(|_| simulation.add_peer(false).map(drop))?;
+    simulation.advance_time(SECOND * 10)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.skip(1).map(Fault::Retire))?;
+    simulation.advance_time(SECOND * 20)?;
+    // `recover_cluster` would wait for a second host.
+    let mut needs_restore = true;
+    for _ in 0..8 {
+        let status = simulation.query_cluster_status(0)?.unwrap();
+        for command in status.plan_recovery(true, true, needs_restore, simulation.get_wall_time()) {
+            needs_restore &= !matches!(command, OperatorCommand::Restore { .. });
+            simulation.submit_command(0, command);
+        }
+        simulation.advance_time(SECOND * 5)?;
+    }
+    assert!(!needs_restore);
+    let image = simulation.copy_image(0);
+    let second_peer = simulation.add_peer(true)?;
+    simulation.advance_time(SECOND * 2)?;
+    (0..3).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+    simulation.advance_time(SECOND * 20)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    // The last group is the only one of a shard that peer 0 still leads, so no later batch stores its commit index.
+    let mut saved = Vec::new();
+    for group in 0..28 {
+        simulation.complete_call(SENDER, group, Action::Create { members: vec![RECEIVER], is_open: true })?;
+        saved.push(save_messages(&mut simulation, group, 1)?);
+    }
+    apply_faults(&mut simulation, [SENDER].into_iter().chain(second_peer..second_peer + 4).map(Fault::Kill))?;
+    simulation.restore_image(0, &image)?;
+    let isolation = start_without_network(&mut simulation, 0)?;
+    simulation.apply_fault(Fault::RemovePartition(isolation))?;
+    apply_faults(&mut simulation, [second_peer, second_peer + 1].map(Fault::Start))?;
+    simulation.advance_time(SECOND * 4)?;
+    simulation.recover_cluster(second_peer)?;
+    (0..).zip(&saved).for_each(|(group, messages)| assert_delivery(&mut simulation, group, messages));
+    Ok(())
+}
+
+#[test]
 fn image_of_a_sole_voter_with_the_final_id_rejoins_the_cluster_that_has_grown() -> TestResult {
     for (seed, start_count) in [(1, 1), (2, 1), (3, 3)] {
         let mut simulation = Simulation::start(RunConfiguration::new(seed, 2, 0))?;
