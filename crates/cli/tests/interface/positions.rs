@@ -25,6 +25,13 @@ impl Fixture {
         fixture
     }
 
+    /// Keeps the member without storage. Otherwise it would become the second voter, and its next stop would end the quorum.
+    async fn restart_member(&self) {
+        self.cluster.kill_node(MEMBER).await.unwrap();
+        self.cluster.spawn_node_with_arguments(MEMBER, &["--no-storage"]).unwrap();
+        self.cluster.wait_until_ready(MEMBER).await.unwrap();
+    }
+
     async fn call_for_groups(&mut self, numbers: impl IntoIterator<Item = usize>, mut request: Value) {
         for numbers in numbers.into_iter().collect::<Vec<_>>().chunks(1000) {
             for number in numbers {
@@ -74,7 +81,7 @@ async fn unread_events_of_memberships_without_messages_survive_a_restart_and_a_t
     wait_until(async || fixture.get_cursor("0").await == 1).await;
     for is_restarted in [false, true] {
         if is_restarted {
-            fixture.cluster.restart_node(MEMBER).await.unwrap();
+            fixture.restart_member().await;
         }
         let (mut subscriber, mut types) = (fixture.subscribe(json!({})).await, vec![Vec::new(); GROUP_COUNT]);
         for _ in 0..2 * GROUP_COUNT {
@@ -118,7 +125,7 @@ async fn ack_beyond_the_last_sequence_is_an_error_and_drops_no_later_message() {
     let mut socket = JsonSocket::connect(&fixture.cluster, MEMBER).await;
     assert_refused(&socket.call(json!({"op": "ack", "group": "0", "sequence": 10})).await, "invalid_request");
     fixture.send_messages([0; 9]).await;
-    fixture.cluster.restart_node(MEMBER).await.unwrap();
+    fixture.restart_member().await;
     assert_eq!(fixture.subscribe(json!({})).await.read_message().await["sequence"], 1);
 }
 
@@ -142,7 +149,7 @@ async fn acks_are_saved_at_sigterm_and_their_repetition_costs_no_log_entry_per_g
         let added_count = fixture.get_counter(0, "shard_entry_count").await - entry_count;
         assert!(added_count < 150, "{added_count} log entries; is_repetition: {is_repetition}");
         assert_eq!(fixture.get_cursor(acks[GROUP_COUNT - 1]["group"].as_str().unwrap()).await, 1);
-        fixture.cluster.restart_node(MEMBER).await.unwrap();
+        fixture.restart_member().await;
         subscriber = JsonSocket::connect(&fixture.cluster, MEMBER).await;
     }
 }
@@ -190,7 +197,7 @@ async fn member_of_200_000_groups_that_returns_in_time_and_acks_steadily_gets_no
     let return_time = tokio::time::Instant::now() + retention * 7 / 8;
     fixture.send_messages(0..GROUP_COUNT).await;
     tokio::time::sleep_until(return_time).await;
-    fixture.cluster.restart_node(MEMBER).await.unwrap();
+    fixture.restart_member().await;
     let mut subscriber = fixture.subscribe(json!({})).await;
     let mut ticks = tokio::time::interval(retention * 2 / (GROUP_COUNT / 100) as u32);
     for _ in 0..GROUP_COUNT / 100 {
@@ -209,7 +216,7 @@ async fn restarted_member_of_a_million_groups_resumes_from_its_cursors() {
     let mut fixture = Fixture::start(GROUP_COUNT, 1, None).await;
     fixture.cluster.kill_node(MEMBER).await.unwrap();
     fixture.send_messages((0..GROUP_COUNT).step_by(1000)).await;
-    fixture.cluster.restart_node(MEMBER).await.unwrap();
+    fixture.restart_member().await;
     let (mut subscriber, start_time) = (JsonSocket::connect(&fixture.cluster, MEMBER).await, std::time::Instant::now());
     for first in (0..GROUP_COUNT).step_by(1000) {
         let cursors: Value = (first..first + 1000).map(|number| (number.to_string(), 1)).collect();
