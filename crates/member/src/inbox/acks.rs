@@ -41,8 +41,10 @@ pub(super) struct UnsavedAcks {
     late_targets: FxHashMap<Key, Position>,
     /// For each waiting token, whether its round has started.
     flushes: FxHashMap<u64, bool>,
-    /// For each token of a flush of some groups, those whose `targets` it may still wait for.
-    group_flushes: FxHashMap<u64, Vec<Key>>,
+    /// For each token of a flush of some groups, the positions that it waits for. That of unverified acks is unknown.
+    group_flushes: FxHashMap<u64, Vec<(Key, Option<Position>)>>,
+    /// The groups of those flushes, while they have an unsaved ack.
+    flushed_groups: FxHashSet<Key>,
     deadlines: Timers<u64>,
     pub is_draining: bool,
 }
@@ -60,7 +62,10 @@ impl UnsavedAcks {
 
     /// Returns whether the group's ack must be sent with a fetch, so that the answer confirms it.
     pub fn needs_confirmation(&self, key: Key) -> bool {
-        self.targets.contains_key(&key) || self.ended_groups.contains(&key) || self.late_targets.contains_key(&key)
+        self.targets.contains_key(&key)
+            || self.flushed_groups.contains(&key)
+            || self.ended_groups.contains(&key)
+            || self.late_targets.contains_key(&key)
     }
 
     /// Stops waiting for the confirmation of the acks after `position`, which a restore has undone.
@@ -230,6 +235,9 @@ impl Inbox {
             self.acks.ended_groups.remove(&key);
         }
         let is_unsaved = membership.saved < membership.acknowledged;
+        if !is_unsaved {
+            self.acks.flushed_groups.remove(&key);
+        }
         self.acks.set_unsaved(&mut self.table.entries[key], is_unsaved);
     }
 
@@ -253,18 +261,45 @@ impl Inbox {
         self.acks.deadlines.set(token, deadline);
     }
 
-    /// Adds the unsaved acks of `groups` to the current round, and waits only for those.
+    /// Waits for the present acks of `groups`, independently of the rounds and of later flushes.
     pub fn flush_group_acks(&mut self, token: u64, deadline: Time, groups: &[GroupName]) {
-        let keys = groups.iter().filter_map(|group| self.table.find_key(group.as_str()));
-        let keys = Vec::from_iter(keys.filter(|&key| self.table.entries[key].is_unsaved));
-        keys.iter().for_each(|&key| self.set_target(key));
-        self.acks.group_flushes.insert(token, keys);
+        let mut targets = Vec::new();
+        for group in groups {
+            if let Some(key) = self.table.find_key(group.as_str()).filter(|&key| self.table.entries[key].is_unsaved) {
+                targets.push((
+                    key,
+                    (!self.acks.unverified.contains_key(&key)).then_some(self.table.entries[key].acknowledged),
+                ));
+                self.acks.flushed_groups.insert(key);
+                self.mark_changed(key);
+            }
+        }
+        self.acks.group_flushes.insert(token, targets);
         self.acks.deadlines.set(token, deadline);
     }
 
-    fn set_target(&mut self, key: Key) {
-        self.acks.targets.insert(key, self.table.entries[key].acknowledged);
-        self.mark_changed(key);
+    fn advance_group_flushes(&mut self) {
+        let is_saved = |(key, target): &mut (Key, Option<Position>)| {
+            let Some(membership) = self.table.entries.get(*key).filter(|_| self.acks.flushed_groups.contains(key))
+            else {
+                return true;
+            };
+            if !self.acks.unverified.contains_key(key) {
+                target.get_or_insert(membership.acknowledged);
+            }
+            target.is_some_and(|target| target <= membership.saved)
+        };
+        let is_complete = |_: &u64, targets: &mut Vec<_>| {
+            while targets.pop_if(is_saved).is_some() {}
+            targets.is_empty() && !self.absence.has_unsaved_acks()
+        };
+        for (token, _) in self.acks.group_flushes.extract_if(is_complete) {
+            self.acks.deadlines.cancel(&token);
+            self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
+        }
+        if self.acks.group_flushes.is_empty() {
+            self.acks.flushed_groups.clear();
+        }
     }
 
     pub fn begin_drain(&mut self) {
@@ -313,24 +348,25 @@ impl Inbox {
                 self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
             }
         }
-        let is_saved = |_: &u64, keys: &mut Vec<Key>| {
-            while keys.pop_if(|key| !self.acks.targets.contains_key(key)).is_some() {}
-            keys.is_empty() && !self.absence.has_unsaved_acks()
-        };
-        for (token, _) in self.acks.group_flushes.extract_if(is_saved) {
-            self.acks.deadlines.cancel(&token);
-            self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
-        }
+        self.advance_group_flushes();
         // While one shard holds up a round, the acks of the others are still saved at a drain.
         if self.acks.is_draining || (self.acks.targets.is_empty() && !self.acks.flushes.is_empty()) {
             self.start_round();
         }
         while let Some(token) = self.acks.deadlines.pop_due(context.now) {
             self.acks.flushes.remove(&token);
-            self.acks.group_flushes.remove(&token);
+            let keys: Vec<Key> = match self.acks.group_flushes.remove(&token) {
+                Some(targets) => targets
+                    .into_iter()
+                    .map(|(key, _)| key)
+                    .filter(|key| self.acks.flushed_groups.contains(key))
+                    .collect(),
+                None => self.acks.targets.keys().copied().collect(),
+            };
             let absence_group = self.absence.has_unsaved_acks().then(get_absence_ack_group);
-            let group_count = self.acks.targets.len() + usize::from(absence_group.is_some());
-            let mut groups = self.acks.targets.keys().map(|&key| &self.table.entries[key].name).chain(&absence_group);
+            let group_count = keys.len() + usize::from(absence_group.is_some());
+            let mut groups =
+                keys.iter().filter_map(|&key| Some(&self.table.entries.get(key)?.name)).chain(&absence_group);
             let example = groups.next().map(|group| format!(", such as {group:?},")).unwrap_or_default();
             let message = format!("the acks of {group_count} groups{example} were not confirmed in time");
             let result = Err(OperationError::unknown(ErrorCode::Unavailable, message));
@@ -346,7 +382,8 @@ impl Inbox {
             let unsaved =
                 self.table.entries.iter().filter(|(key, next)| next.is_unsaved && !self.acks.targets.contains_key(key));
             for key in unsaved.map(|(key, _)| key).collect::<Vec<_>>() {
-                self.set_target(key);
+                self.acks.targets.insert(key, self.table.entries[key].acknowledged);
+                self.mark_changed(key);
             }
         }
     }

@@ -297,3 +297,22 @@ fn time_without_room_and_without_an_ack_adds_up_across_subscriptions() {
     let reports = [(); 3].map(|()| run_subscription(&mut harness));
     assert_eq!(reports, [(false, false), (false, false), (true, false)]);
 }
+
+#[test]
+fn later_flush_of_a_group_delays_no_earlier_flush() {
+    let (mut harness, groups) = (Harness::new(), vec![crate::harness::get_group(0)]);
+    harness.set_status(0, 2, &[Interval::open(1, 10)]);
+    harness.push_statuses();
+    harness.read_events();
+    harness.ack(0, 1, 0);
+    harness.call_member(|member, context, _| member.flush_group_acks(context, 1, SECOND, groups.clone()));
+    harness.call_member(|member, context, _| member.flush_acks(context, 2, SECOND));
+    harness.ack(0, 2, 0);
+    harness.call_member(|member, context, _| member.flush_group_acks(context, 3, SECOND, groups));
+    for expected_tokens in [&[1, 2][..], &[3]] {
+        harness.answer_fetches();
+        let notices = Vec::from_iter(std::iter::from_fn(|| harness.member.poll_notice()));
+        assert_eq!(notices.len(), expected_tokens.len());
+        assert!(expected_tokens.iter().all(|&token| notices.contains(&Notice::AcksFlushed { token, result: Ok(()) })));
+    }
+}
