@@ -284,11 +284,16 @@ impl Inbox {
                 self.history.mark_checked();
             }
         } else if let Some(version) = fields.named_version {
+            // A shard that skips before it first serves has a fork point above every position of the lost history.
+            let follows_skip =
+                version <= context.directory.restored_version() && exact_point.event_id >= self.history.index_floor;
+            let last_leave = status.intervals.last().and_then(|interval| interval.get_leave_position());
+            let intact_end = if follows_skip { last_leave.unwrap_or_default() } else { exact_point };
             // A restored peer has no record of its own. A reused range shows that this loss has been reported.
             if is_undone
                 && membership.get_reused_range().is_none()
                 && !self.absence.is_due()
-                && self.named.has_event_after(key, version, exact_point)
+                && self.named.has_event_after(key, version, intact_end)
             {
                 self.report_undone_join(context.now);
             }

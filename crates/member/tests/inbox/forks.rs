@@ -434,3 +434,32 @@ fn leave_after_a_checked_loss_gives_the_next_process_no_long_absence() {
     harness.read_events();
     assert!(!harness.member.is_absence_notice_due());
 }
+
+#[test]
+fn named_position_of_an_undone_join_gives_long_absence_if_the_fork_point_follows_the_skip() {
+    let ended_interval = crate::harness::create_closed_interval((1, JOIN_INDEX), (2, JOIN_INDEX + 5));
+    for (intervals, is_after_recovery, is_undone) in
+        [(&[][..], false, true), (&[ended_interval], false, false), (&[], true, false)]
+    {
+        let mut harness = create_reader(0);
+        let mut history_id = harness.member.get_history_id().unwrap();
+        restart_shard(&mut harness, 0, 0);
+        accept_loss(&mut harness);
+        let floor = harness.directory.get_index_floor();
+        if is_after_recovery {
+            harness.publish_directory();
+            history_id = harness.member.get_history_id().unwrap();
+            restart_shard(&mut harness, 0, 0);
+        }
+        harness.set_status(0, floor, intervals).log_index = floor + 1;
+        harness.fork_point = Position { sequence: floor, event_id: floor + 1 };
+        restart_process(&mut harness, false);
+        let position =
+            listcast_group::HistoryPosition { group: get_group(0), sequence: 2, event_id: JOIN_INDEX, history_id };
+        harness.call_member(|member, context, _| {
+            member.claim_named_position(context, WORKER, position, PositionKind::Read).unwrap()
+        });
+        harness.read_events();
+        assert_eq!(harness.member.is_absence_notice_due(), is_undone);
+    }
+}

@@ -1,0 +1,14 @@
+# Bug 156: A member on a restored node got no notice if other peers kept running
+
+**Found by.** A model that tested the fix of bug 150.
+
+**How it showed.** As [150](bug-150-restored-member-gets-no-notice.md), with one idle peer that ran through the restore.
+
+**Cause.** That peer keeps the shards from serving before `cluster recover`. They then skip first, so their fork points are above every position.
+
+**Fix.** For a history from before such a recovery, the position is compared with the end of the peer's last membership instead.
+A new client with stored cursors names no history, and gets no notice: a regular leave leaves the same state.
+
+**Cost.** A needless notice after a restore, if the client had missed the confirmation of a regular leave.
+
+**Test.** `named_position_of_an_undone_join_gives_long_absence_if_the_fork_point_follows_the_skip` in crates/member.
