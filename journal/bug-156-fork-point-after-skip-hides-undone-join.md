@@ -12,3 +12,4 @@ A new client with stored cursors names no history, and gets no notice: a regular
 **Cost.** A needless notice after a restore, if the client had missed the confirmation of a regular leave.
 
 **Test.** `named_position_of_an_undone_join_gives_long_absence_if_the_fork_point_follows_the_skip` in crates/member.
+tests/known_bugs/recoveries/new_client_of_restored_member_gets_no_notice.py shows the rest, and is expected to fail.
