@@ -19,8 +19,13 @@ use std::time::Duration;
 
 /// A member that lacks fewer messages is answered directly.
 const MIN_LAG_COUNT: u64 = 16;
-/// A member is classified whenever its fetches have taken this time. It shares answers once it is not [`RateClass::Fast`].
+/// A member's rate is measured whenever its fetches have taken this time. It excludes the waits for a turn, and is relative
+/// to the rate at which the group saves messages.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A member shares answers once its rate is lower.
+const MIN_DIRECT_RATE: f32 = 1.5;
+/// Rates that differ by less than this factor may be those of one bottleneck.
+const MIN_RATE_RATIO: f32 = 1.5;
 /// A member is forgotten after this time without a fetch, which exceeds its longest backoff.
 const READER_LIFETIME: Duration = Duration::from_secs(30);
 /// A member that shares answers and is further behind discards live messages.
@@ -35,24 +40,22 @@ const STRAGGLER_DELAY: Duration = Duration::from_millis(25);
 const MIN_TURN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TURN_TIMEOUT: Duration = Duration::from_secs(16);
 
-/// A member's rate while it does not wait for a turn, relative to the rate at which its group saves messages. Members take
-/// turns only within a class, so none that could catch up waits for one that cannot.
+/// Members take turns only within a class, so that they do not wait for one with a slower link. The classes' batches compete
+/// for a common bottleneck, so its members must have one class, however low their rate is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum RateClass {
-    /// Under 0.5.
     VerySlow,
-    /// Under 1, as while a congestion window grows.
     Slow,
-    /// Under 1.5. The rearmost members reach the others, because their rates are similar.
     Medium,
-    /// The rearmost members gain on the group even with only their part of the time.
     Fast,
 }
+
+const DESCENDING_CLASSES: [RateClass; 4] = [RateClass::Fast, RateClass::Medium, RateClass::Slow, RateClass::VerySlow];
 
 pub(super) type SiteKey = (GroupName, SiteId, RateClass);
 
 /// The start of a measurement of a member's rate.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct RateSample {
     start_time: Time,
     after: Sequence,
@@ -62,18 +65,15 @@ struct RateSample {
 }
 
 impl RateSample {
-    /// Returns the class that the member has had until `next`, unless the sample is too short.
-    fn classify_rate(&self, next: &Self) -> Option<RateClass> {
+    /// Returns the rate that the member has had until `next`, unless the sample is too short.
+    fn measure_rate(&self, next: &Self) -> Option<f32> {
         let duration = next.start_time - self.start_time;
         let fetch_duration = duration.saturating_sub(self.wait_duration);
         let saved_count =
             next.last_sequence.saturating_sub(self.last_sequence) as f32 * fetch_duration.div_duration_f32(duration);
-        (fetch_duration >= SAMPLE_INTERVAL).then(|| match next.after.saturating_sub(self.after) as f32 {
-            count if count < 0.5 * saved_count => RateClass::VerySlow,
-            count if count < saved_count => RateClass::Slow,
-            count if count < 1.5 * saved_count => RateClass::Medium,
-            _ => RateClass::Fast,
-        })
+        let fetched_count = next.after.saturating_sub(self.after) as f32;
+        let rate = if saved_count > 0.0 { fetched_count / saved_count } else { f32::INFINITY };
+        (fetch_duration >= SAMPLE_INTERVAL).then_some(rate)
     }
 }
 
@@ -82,6 +82,8 @@ impl RateSample {
 struct Reader {
     sample: RateSample,
     is_sharing: bool,
+    /// Its latest rate since `is_sharing`, or 0.
+    rate: f32,
     fetch_time: Time,
     /// The `after`, `through` and `max_bytes` of its unanswered fetch.
     request: Option<(Sequence, Sequence, u32)>,
@@ -126,15 +128,20 @@ pub(super) struct SharedAnswers {
 }
 
 impl Reader {
-    /// Starts `sample` and returns the result of the previous one, if that is complete. A repeated fetch completes none,
-    /// because a part of its answer may have arrived.
-    fn update_class(&mut self, sample: RateSample) -> Option<RateClass> {
-        let class = self.sample.classify_rate(&sample).filter(|_| !self.is_sharing || sample.after != self.position)?;
-        self.sample = sample;
-        // Direct answers compete for the link, so their rate says nothing about that of shared ones.
-        let was_sharing = self.is_sharing;
-        self.is_sharing |= class != RateClass::Fast;
-        was_sharing.then_some(class)
+    /// Returns the result of the running sample, if `next` completes it. A repeated fetch completes none, because a part of
+    /// its answer may have arrived.
+    fn measure_rate(&self, next: &RateSample) -> Option<f32> {
+        self.sample.measure_rate(next).filter(|_| !self.is_sharing || next.after != self.position)
+    }
+
+    fn record_rate(&mut self, rate: f32, next: RateSample) {
+        match self.is_sharing {
+            // A member that has almost caught up is limited by its group, not by its link.
+            true if next.after >= self.sample.last_sequence => self.rate = self.rate.max(rate),
+            true => self.rate = rate,
+            false => self.is_sharing = rate < MIN_DIRECT_RATE,
+        }
+        self.sample = next;
     }
 }
 
@@ -237,10 +244,15 @@ impl SharedAnswers {
     ) -> bool {
         let create_key = |class| (fetch.report.group.clone(), site, class);
         let has_peer = |key: &SiteKey| self.sites.get(key).is_some_and(|site| site.readers.contains_key(&peer));
-        let key = [RateClass::VerySlow, RateClass::Slow, RateClass::Medium].into_iter().map(create_key).find(has_peer);
+        let key = DESCENDING_CLASSES.into_iter().map(create_key).find(has_peer);
         let mut key = key.unwrap_or_else(|| create_key(RateClass::Fast));
         let sample = RateSample { start_time: now, after: fetch.after, last_sequence, wait_duration: Duration::ZERO };
-        let (has_capacity, old_class, mut moved) = (self.reader_count < MAX_READER_COUNT, key.2, None);
+        let reader = self.sites.get(&key).and_then(|site| site.readers.get(&peer)).filter(|_| through.is_some());
+        let rate = reader.and_then(|reader| reader.measure_rate(&sample));
+        // Direct answers compete for the link, so their rate says nothing about that of shared ones.
+        let shared_rate = rate.filter(|_| reader.is_some_and(|reader| reader.is_sharing));
+        let class = shared_rate.map_or(key.2, |rate| self.classify_rate(create_key, peer, rate));
+        let (has_capacity, mut moved) = (self.reader_count < MAX_READER_COUNT, None);
         let fetch = &Fetch { through: through.unwrap_or(fetch.through), ..fetch.clone() };
         let insert_reader = |site: &mut SiteReaders, reader| {
             let is_shared = site.insert_reader(now, peer, reader, fetch);
@@ -250,15 +262,16 @@ impl SharedAnswers {
             if site.turn.as_mut().is_some_and(|turn| turn.record_fetch(now, peer, fetch)) && !fetch.needs_commit {
                 return (true, false);
             }
-            let reader = if fetch.max_bytes > 0 { site.remove_reader(peer) } else { None };
+            let mut reader = if fetch.max_bytes > 0 { site.remove_reader(peer) } else { None };
+            if let Some((reader, rate)) = reader.as_mut().zip(rate) {
+                reader.record_rate(rate, sample);
+            }
             match reader {
-                Some(mut reader) if through.is_some() => match reader.update_class(sample) {
-                    Some(class) if class != old_class => {
-                        // The timeout may have been measured on this reader.
-                        (moved, site.turn_timeout) = (Some((class, reader)), Duration::ZERO);
-                    }
-                    _ => return insert_reader(site, reader),
-                },
+                Some(reader) if class != key.2 => {
+                    // The timeout may have been measured on this reader.
+                    (moved, site.turn_timeout) = (Some(reader), Duration::ZERO);
+                }
+                Some(reader) if through.is_some() => return insert_reader(site, reader),
                 None if through.is_some() && has_capacity => {
                     return insert_reader(site, Reader { sample, ..Reader::default() });
                 }
@@ -266,9 +279,19 @@ impl SharedAnswers {
             }
             (false, false)
         });
-        let Some((class, reader)) = moved else { return is_shared };
+        let Some(reader) = moved else { return is_shared };
         key.2 = class;
         self.update_site(now, &key, |site| insert_reader(site, reader))
+    }
+
+    /// Returns the highest class in which no other member exceeds the `rate` of `peer` by [`MIN_RATE_RATIO`].
+    fn classify_rate(&self, create_key: impl Fn(RateClass) -> SiteKey, peer: PeerId, rate: f32) -> RateClass {
+        let get_max_rate = |class| {
+            let readers = self.sites.get(&create_key(class)).into_iter().flat_map(|site| &site.readers);
+            readers.filter(|&(&other, _)| other != peer).map(|(_, reader)| reader.rate).fold(0.0, f32::max)
+        };
+        let is_suitable = |&class: &RateClass| rate >= 1.0 || get_max_rate(class) <= MIN_RATE_RATIO * rate;
+        DESCENDING_CLASSES.into_iter().find(is_suitable).unwrap_or(RateClass::VerySlow)
     }
 
     /// Applies `change` to the readers of `key`, and keeps `reader_count` and the timer true.
@@ -398,16 +421,18 @@ mod tests {
         times.map(|time| time.as_secs())
     }
 
-    #[test]
-    fn member_catches_up_beside_one_that_cannot() {
-        // The group saves 400 messages a second. Each member takes its duration for a batch of 250.
-        let (durations, mut positions) = ([900, 200].map(Duration::from_millis), [0, 1]);
-        let (mut shared, mut answers) = (SharedAnswers::default(), [0, 1].map(|after| Some((Time(0), after))));
+    /// Returns the members' `positions` after 40 s, in which their group grows from 4,000 to 20,000 messages. `get_duration`
+    /// maps the time, a member's index and the number of batches in flight to the duration of a batch of 250.
+    fn simulate_fetches<const COUNT: usize>(
+        mut positions: [Sequence; COUNT],
+        get_duration: impl Fn(Time, usize, u32) -> Duration,
+    ) -> [Sequence; COUNT] {
+        let (mut shared, mut answers) = (SharedAnswers::default(), positions.map(|after| Some((Time(0), after))));
         for now in (0..4000).map(|step| Time(step * 10_000)) {
             let last_sequence = 4000 + now.0 / 2500;
-            // Both links are slow at first, so both members share answers.
-            let get_arrival_time = |index: usize| now + durations[if now < Time(2_000_000) { 0 } else { index }];
-            for index in 0..2 {
+            let batch_count = BTreeSet::from_iter(answers.iter().flatten()).len() as u32;
+            let get_arrival_time = |index| now + get_duration(now, index, batch_count.max(1));
+            for index in 0..COUNT {
                 let Some((_, after)) = answers[index].take_if(|(time, _)| *time <= now) else { continue };
                 let report = Report {
                     group: "room".parse().unwrap(),
@@ -451,7 +476,24 @@ mod tests {
                 });
             }
         }
+        positions
+    }
+
+    #[test]
+    fn member_catches_up_beside_one_that_cannot() {
+        // Both links are slow at first, so both members share answers.
+        let positions = simulate_fetches([0, 1], |now, index, _| {
+            Duration::from_millis(if now < Time(2_000_000) || index == 0 { 900 } else { 200 })
+        });
         assert!(positions[0] < 12_000 && positions[1] > 19_500, "{positions:?} of 20,000");
+    }
+
+    #[test]
+    fn members_of_one_bottleneck_converge_although_their_rates_differ() {
+        // With two batches in flight, the rates are 0.87 and 1.12.
+        let positions =
+            simulate_fetches([0, 1], |_, index, batch_count| Duration::from_millis([360, 280][index]) * batch_count);
+        assert!(positions.iter().all(|&position| position > 19_500), "{positions:?} of 20,000");
     }
 
     #[test]
