@@ -8,7 +8,7 @@
 That part was a regression. The causes of [845](bug-845-distant-limited-link-never-catches-up.md) added to it, and 11f5469 failed in 1 of 3 further runs.
 
 **Fix.** The primary measures each member's rate while it does not wait for a turn, relative to the group's rate. Members take turns only within their class: under 0.5, under 1, under 1.5, or more.
-Members behind one bottleneck have similar rates, so they still merge. Shared answers now use the bulk lane, like direct ones.
+These fixed bounds caused [856](bug-856-paused-site-never-catches-up.md), and are now relative. Shared answers now use the bulk lane, like direct ones.
 
 **Tried.** With one class for all rates under 1, a member whose congestion window was still growing waited for the slow one, which kept the window small.
 

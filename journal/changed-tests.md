@@ -128,6 +128,7 @@ A model that had made none of them read the removed lines of tests, checkers and
 | The mocks and mutations of the libraries, and the harnesses | The same with new commands and fields | | As strict |
 | `member_that_catches_up_slowly_receives_each_message_once` | The same with a limited downlink; the old set-up remains as `distant_member_that_catches_up_receives_each_message_once` | Its delay alone no longer makes the catch-up slow (841) |
 | `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` | Counts any message to that address, in a directory with a final ID | The ping became `FindSuccessor` (158) |
+| cli: the tests in interface/positions.rs that restart their member | It keeps `--no-storage` | It became the second voter by mistake ([bug 253](bug-253-test-restarts-member-with-storage.md)) |
 
 ## The set-up of `sigterm_waits_for_name_lookup`
 
@@ -172,3 +173,11 @@ A script that passes was run once, in its form of 995cfca0, on a build with the 
 |---|---|---|
 | `cold_backup_is_restored_while_a_peer_without_storage_runs` | One restored controller starts first, and the status is checked before and after the others start | It timed out in 1 of 14 runs, because it assumed that the peer reaches the controllers before they elect a leader. Nothing promises that. The tests of bug 126 have the other order |
 | `backlog_yields_to_late_multicasts_only_on_a_congested_link` | The first answers take 100 ms instead of no time | An answer without a duration can have delayed no multicast (855) |
+
+A model that had made neither change reviewed them.
+
+- **The first is as strict, and its reason is true** (from the code). Every assertion and timeout remains, and the refusal must still show with all three controllers. Controllers learn of a later version only from a peer,
+  so they can elect a leader first. The documents promise only that the peer refuses them. The test of that order is `sends_before_the_recovery_of_restored_nodes_are_delivered_or_within_a_gap`, not that of 126, whose directory is unchanged.
+  It runs the recovery on a storage node, so a recovery through the refusing peer after an election is not covered by either.
+- **The second is as strict, and its reason is true.** Its congestion also lasts 1 s instead of 1 µs, to include the later multicast. It fails with each of five mutations: a pause without congestion, no pause, a pause of 2.5 s,
+  no extra buffer, and no kept turn. `long_backlog_that_yields_to_multicasts_takes_turns_with_other_groups` got a similar set-up, and still fails without the fix of 853.

@@ -1,0 +1,20 @@
+# 856: After a pause, the members of one group on a shared link never caught up
+
+**Who found it.** A model that attacked the fix of [bug 846](bug-846-slow-member-delays-fast-members.md), which caused it.
+
+**How it showed.** Eight members share a link that their group fills to 46%. After a pause of 3 s, their lag grew to 29 to 39 s within 80 s. Nothing was lost.
+
+**Cause.** The rate classes had fixed bounds, so noise divided the members of one bottleneck. Each class had its own batch in flight, which lowered all rates and divided the members again.
+
+**Fix.** Classes are relative. A member is in the highest one unless its rate is under the group's. Then it is in the highest one in which no other member is 1.5 times as fast.
+The script passed in 2 of 2 runs, its variants with 20 members at 30% load, with and without a throttled one, in one run each, and the script of 846 in 2 of 2.
+
+**Tried.** With only two classes, a member whose congestion window was growing waited for the slowest one, and `distant_members_catch_up_beside_one_whose_link_is_too_slow` failed.
+With fixed bounds and a move to any higher class of a similar rate, the members still lagged by 16 s or more after a minute.
+
+**Cost.** One pass over the site's readers per sample of a rate under 1. A member can wait for one that has two thirds of its rate.
+
+**Limit.** 20 members with 150 sends per second on that link did not catch up beside one that is stopped 90% of the time. Their median lag was 46 to 58 s after 72 s. 995cfca does not catch up either, but lags by only 19 to 31 s.
+Without that member, the lag fell to 2 to 4 s and then rose again. Both are listed with [851](bug-851-site-with-few-busy-groups-never-catches-up.md).
+
+**Test.** `members_of_one_bottleneck_converge_although_their_rates_differ` in `crates/shard/src/service/reconciler/shared_answers.rs`.
