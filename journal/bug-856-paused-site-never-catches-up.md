@@ -14,7 +14,6 @@ With fixed bounds and a move to any higher class of a similar rate, the members 
 
 **Cost.** One pass over the site's readers per sample of a rate under 1. A member can wait for one that has two thirds of its rate.
 
-**Limit.** 20 members with 150 sends per second on that link did not catch up beside one that is stopped 90% of the time. Their median lag was 46 to 58 s after 72 s. 995cfca does not catch up either, but lags by only 19 to 31 s.
-Without that member, the lag fell to 2 to 4 s and then rose again. Both are listed with [851](bug-851-site-with-few-busy-groups-never-catches-up.md).
+**Limit.** See [858](bug-858-stalling-member-blocks-site.md).
 
 **Test.** `members_of_one_bottleneck_converge_although_their_rates_differ` in `crates/shard/src/service/reconciler/shared_answers.rs`.

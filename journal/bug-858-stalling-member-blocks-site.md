@@ -1,0 +1,12 @@
+# 858: A large site on a busy link does not catch up beside a stalling member (open)
+
+**Who found it.** The model that fixed [856](bug-856-paused-site-never-catches-up.md), of which this is the rest.
+
+**How it shows.** 20 members share a link that their group fills to 46%, and are paused for 3 to 9 s. One stays stopped for 90% of the time. The median lag was 46 and 58 s after 72 s. Nothing is lost.
+995cfca does not catch up either, but lags by only 19 and 31 s. Without the stalling member, the lag fell to 2 to 4 s and then rose again.
+
+**Cause (not confirmed).** The stalling member has its own rate class, whose batches take a part of the link. The others' rate then falls under 1, where noise can divide them further.
+
+**Tried.** With two classes, the median lag ended at 4, 5 and 66 s in three variants, but [846](bug-846-slow-member-delays-fast-members.md) returned in the simulator.
+
+**Test.** `tests/known_bugs/routes/stalling_member_blocks_site_catch_up.py`, expected to fail.
