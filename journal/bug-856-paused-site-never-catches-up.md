@@ -7,7 +7,7 @@
 **Cause.** The rate classes had fixed bounds, so noise divided the members of one bottleneck. Each class had its own batch in flight, which lowered all rates and divided the members again.
 
 **Fix.** Classes are relative. A member is in the highest one unless its rate is under the group's. Then it is in the highest one in which no other member is 1.5 times as fast.
-The script passed in 2 of 2 runs, its variants with 20 members at 30% load, with and without a throttled one, in one run each, and the script of 846 in 2 of 2.
+The script passed in 2 of 2 runs, its variant with 20 members at 30% load in 1 of 1, that with a throttled member in 1 of 2, and the script of 846 in 2 of 2.
 
 **Tried.** With only two classes, a member whose congestion window was growing waited for the slowest one, and `distant_members_catch_up_beside_one_whose_link_is_too_slow` failed.
 With fixed bounds and a move to any higher class of a similar rate, the members still lagged by 16 s or more after a minute.

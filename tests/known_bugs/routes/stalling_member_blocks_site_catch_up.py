@@ -1,13 +1,13 @@
 """Members that share a link must catch up after a pause, although one of them stays stopped for 90% of the time.
 
-20 members share 12 Mbit/s, and their group has 150 sends of 4 KiB per second. `--control` has 100.
+20 members share 12 Mbit/s, and their group has 150 sends of 4 KiB per second. `--control` stops no member.
 """
 
 import asyncio
 
 from support import IS_CONTROL, limit_bandwidth, run_script, send_steadily
 
-SEND_RATE = 100 if IS_CONTROL else 150
+SEND_RATE = 150
 MAX_LAG_S = 2
 
 
@@ -20,10 +20,10 @@ async def main(cluster) -> bool:
     load = asyncio.ensure_future(send_steadily(sender, "room", SEND_RATE))
     await asyncio.sleep(3)
     for index, node in enumerate(members):
-        node.set_paused(True)
+        node.set_paused(not IS_CONTROL)
         asyncio.get_running_loop().call_later(3 + index * 0.3, node.set_paused, False)
     for _ in range(80):
-        for is_paused, duration_s in [(True, 0.9), (False, 0.1)]:
+        for is_paused, duration_s in [(not IS_CONTROL, 0.9), (False, 0.1)]:
             members[0].set_paused(is_paused)
             await asyncio.sleep(duration_s)
     lags = sorted((max(cluster.saved["room"]) - node.cursors["room"]) / SEND_RATE for node in members)
