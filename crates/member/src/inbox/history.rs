@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 const MAX_SAMPLE_COUNT: usize = 16;
+/// The sequences from before this many restores are checked against the first one.
+const MAX_LATER_HISTORY_COUNT: usize = 64;
 
 /// The history from which the application last received events. The driver stores it for the next process. It need not be
 /// durable or recent: its age matters only after a restore.
@@ -32,8 +34,9 @@ pub struct DeliveryRecord {
     followed_ids: Vec<u64>,
     /// Their index floor, if they follow a restore of that history.
     followed_floor: Option<u64>,
-    /// Such a floor, and the last generations before a further restore. Only that one concerns the sequences from the floor on.
-    later_history: Option<(u64, Vec<u64>)>,
+    /// Each such floor in ascending order, and the last generations before the next restore. No earlier restore concerns
+    /// the sequences from that floor on.
+    later_histories: Vec<(u64, Vec<u64>)>,
     /// The version of the last accepted loss for which the memberships have been marked.
     pub(super) loss_version: DirectoryVersion,
 }
@@ -52,8 +55,8 @@ pub(super) struct History {
     /// The first version of the generation that followed the application's history. It outlasts the update of `record`,
     /// because another client may yet return with a position.
     pub fork_version: Option<DirectoryVersion>,
-    /// The floor and the fork version of the record's `later_history`.
-    later_fork: Option<(u64, DirectoryVersion)>,
+    /// The floor and the fork version of each of the record's `later_histories`.
+    later_forks: Vec<(u64, DirectoryVersion)>,
     is_restored: bool,
     is_undone: bool,
 }
@@ -82,8 +85,13 @@ impl History {
             let followed_ids = std::mem::take(&mut record.followed_ids);
             match record.followed_floor {
                 None => record.generation_ids = followed_ids,
-                Some(floor) if record.later_history.as_ref().is_some_and(|later| later.0 == floor) => {}
-                Some(floor) => record.later_history = Some((floor, followed_ids)),
+                Some(floor) if record.later_histories.last().is_some_and(|later| later.0 >= floor) => {}
+                Some(floor) => {
+                    record
+                        .later_histories
+                        .drain(..record.later_histories.len().saturating_sub(MAX_LATER_HISTORY_COUNT - 1));
+                    record.later_histories.push((floor, followed_ids));
+                }
             }
             self.has_record_changed = true;
         }
@@ -101,7 +109,12 @@ impl History {
 
     /// Returns the version whose fork point a cursor or an ack of `sequence` must not exceed.
     pub fn get_claim_version(&self, sequence: Sequence) -> Option<DirectoryVersion> {
-        self.later_fork.filter(|&(floor, _)| floor <= sequence).map(|(_, version)| version).or(self.fork_version)
+        self.later_forks
+            .iter()
+            .copied()
+            .rfind(|&(floor, _)| floor <= sequence)
+            .map(|(_, version)| version)
+            .or(self.fork_version)
     }
 
     /// Returns the first version of the generations that this process has yet to follow.
@@ -114,11 +127,12 @@ impl History {
         if fork_version.is_some() || !(self.is_undone || self.is_restored) {
             (self.fork_version, self.is_undone) = (fork_version, self.record.is_undone);
         }
-        self.later_fork = self
+        self.later_forks = self
             .record
-            .later_history
-            .as_ref()
-            .and_then(|(floor, ids)| Some((*floor, directory.find_fork_version(ids)?)));
+            .later_histories
+            .iter()
+            .filter_map(|(floor, ids)| Some((*floor, directory.find_fork_version(ids)?)))
+            .collect();
         self.is_restored = self.index_floor > self.record.index_floor;
         self.is_record_outdated = self.record.generation_ids.last() != self.generation_ids.last() || self.is_restored;
         directory.find_fork_version(&previous_ids)

@@ -408,14 +408,18 @@ fn sequence_from_after_a_recovery_is_checked_only_against_the_next_restore() {
     let first_version = harness.directory.version();
     accept_loss(&mut harness);
     restart_process(&mut harness, false);
-    let (backup, floor) = (harness.directory.clone(), harness.directory.get_index_floor());
-    start_generation(&mut harness, 100);
-    harness.publish_directory();
-    harness.directory = backup;
-    restart_shard(&mut harness, floor + 4, floor + 4);
-    let second_version = harness.directory.version();
-    accept_loss(&mut harness);
-    for (sequence, expected_version) in [(floor + 4, second_version), (4, first_version)] {
+    let mut cases = vec![(4, first_version)];
+    for generation_id in [100, 101] {
+        let (backup, floor) = (harness.directory.clone(), harness.directory.get_index_floor());
+        start_generation(&mut harness, generation_id);
+        harness.publish_directory();
+        harness.directory = backup;
+        restart_shard(&mut harness, floor + 4, floor + 4);
+        cases.push((floor + 4, harness.directory.version()));
+        accept_loss(&mut harness);
+        restart_process(&mut harness, true);
+    }
+    for (sequence, expected_version) in cases {
         restart_process(&mut harness, true);
         assert_eq!(submit_ack(&mut harness, sequence), Some(ErrorCode::Unavailable));
         assert_eq!(harness.fetches.last().unwrap().fork_version, Some(expected_version));
