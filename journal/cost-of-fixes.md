@@ -16,6 +16,18 @@ listcast bench --nodes 64 --groups 10000 --rate 10000 --duration 15s
 
 Every send was acknowledged, and every delivery was right. The median CPU is 2.8% higher, which is inside the old build's range. This load is far from saturation, which was not measured.
 
+The same on later code. The host was busy during the first runs, as the time for which the virtual CPUs waited shows:
+
+| | 11f5469 | a239080 |
+|---|---|---|
+| Node CPU per send, us | 1,199; 1,154; 1,140 | 1,263; 1,241; 1,223 |
+| Delivery p99, ms | 10.24; 6.78; 6.01 | 19.45; 8.45; 6.14 |
+| Wait of the virtual CPUs, s | 34.9; 7.7; 2.5 | 63.6; 22.2; 0.9 |
+| Datagram bytes per send | 6,108; 6,140; 6,149 | 6,170; 6,218; 6,274 |
+| Largest node, MiB | 25.1; 25.5; 24.8 | 28.0; 27.3; 26.5 |
+
+Every send was acknowledged, and every delivery was right. The median CPU is 7.6% higher, which is above the old build's range.
+
 A killed shared worker's groups now move after 2 s instead of milliseconds, because the node waits for its acks in case it reconnects. Each `bug-*.md` file has the other costs.
 
 ## Under churn
