@@ -25,8 +25,6 @@ const MAX_SHARE_BYTES: usize = 256 << 10;
 const ANSWER_ROUND_TRIP_COUNT: u32 = 10;
 /// A confirmation of acks can wait for two answers.
 const MAX_ANSWER_DURATION: Duration = Duration::from_secs(2);
-/// While fetches yield, other groups wait for a backlog that ends within this many answers.
-const TURN_ANSWER_COUNT: u64 = 4;
 /// With more in the buffers, a group with a backlog declines multicasts. Shared answers evict them from `WINDOW_BYTES` on.
 const MAX_LIVE_BYTES: usize = WINDOW_BYTES - MAX_SHARE_BYTES;
 /// While any backlog makes answers this late, every small group that fetches declines multicasts. They would wait at their
@@ -441,9 +439,9 @@ impl Inbox {
         let queue = &mut self.fetches;
         // An answer has at least one message, whatever its limit.
         let message_bytes = WINDOW_BYTES.min(context.directory.settings().max_payload_bytes as usize);
-        let share_count = if queue.live_priority.is_yielding() { 1 } else { queue.pending.len() };
         let max_share_bytes = MAX_SHARE_BYTES + queue.extra_share_bytes;
-        let share_bytes = (WINDOW_BYTES / share_count).clamp(MIN_SHARE_BYTES, max_share_bytes).max(message_bytes);
+        let share_bytes =
+            (WINDOW_BYTES / queue.pending.len()).clamp(MIN_SHARE_BYTES, max_share_bytes).max(message_bytes);
         let max_bytes = (through - after).saturating_mul((message_bytes + STATUS_BYTES) as u64).min(share_bytes as u64);
         let is_backlog = !need.is_hole && max_bytes == share_bytes as u64;
         let max_live_bytes = MAX_LIVE_BYTES + queue.live_priority.get_extra_buffer_bytes();
@@ -517,20 +515,6 @@ impl Inbox {
             self.back_off(context, key);
         } else {
             self.fetches.cancel_fetch(key);
-            self.continue_backlog(key, requested);
-        }
-    }
-
-    /// While fetches yield, lets a group keep its turn if a few more answers like that to `requested` end its backlog. Only a
-    /// group without a backlog needs no buffer for its multicasts.
-    fn continue_backlog(&mut self, key: Key, requested: Need) {
-        if self.fetches.live_priority.is_yielding()
-            && let Some(((old_first, old_last), (first, last))) = requested.range.zip(self.find_missing_range(key))
-            && first <= old_last
-            && (last - first) / TURN_ANSWER_COUNT < (old_last - old_first).saturating_sub(last - first)
-        {
-            self.fetches.set_phase(key, Phase::Queued, None);
-            self.fetches.backlogs.push_front(key);
         }
     }
 

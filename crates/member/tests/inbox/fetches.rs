@@ -210,13 +210,11 @@ fn backlog_yields_to_late_multicasts_only_on_a_congested_link() {
                 harness.set_status(number, 220, &[Interval::open(1, 1)]);
             }
             harness.advance_time(SECOND / 4);
-            let mut groups = Vec::new();
             while let [fetch, ..] = &harness.fetches[..] {
                 assert!(fetch.through <= 200 && !fetch.declines_multicasts, "{fetch:?}");
-                groups.push(fetch.report.group.clone());
                 harness.answer_fetches();
             }
-            assert_eq!((&groups[0], harness.sink.events.len()), (&groups[1], 100 * 220));
+            assert_eq!(harness.sink.events.len(), 100 * 220);
         }
     }
 }
@@ -236,6 +234,22 @@ fn long_backlog_that_yields_to_multicasts_takes_turns_with_other_groups() {
         harness.answer_fetches();
     }
     assert_eq!(groups.len(), 3);
+}
+
+#[test]
+fn many_backlogs_that_yield_to_multicasts_all_advance_within_one_window() {
+    let mut harness = create_backlogs(50, 1000, usize::MAX);
+    harness.advance_time(SECOND / 10);
+    harness.network.congested_until = Time(u64::MAX);
+    harness.deliver_multicast(2, 1, 6, BehindMask::ALL);
+    harness.answer_fetches();
+    harness.advance_time(SECOND / 4);
+    let mut groups = std::collections::BTreeSet::new();
+    for _ in 0..4 {
+        groups.extend(harness.fetches.iter().map(|fetch| fetch.report.group.to_string()));
+        harness.answer_fetches();
+    }
+    assert_eq!(groups.len(), 50);
 }
 
 #[test]
