@@ -9,7 +9,7 @@
 **Tried.** Dropping [late multicasts](bug-833-late-multicasts-prevent-catch-up.md) also on the hop into a site left the lag at 61 s after 80 s, because the fetches alone exceed the link.
 
 **Fix.** Fetches yield to the live traffic (`member/src/inbox/live_priority.rs`). If a multicast arrives after its primary's reminder, and reminders wait in a queue of the network, the member fetches no backlog for 250 ms.
-Only a multicast that waits for no other message counts, so a member never pauses without progress. For the next 30 s it finishes short backlogs one after another, and buffers up to 16 MiB of live messages.
+Only a multicast that waits for no other message counts, so a member never pauses without progress. For the next 30 s it buffers up to 16 MiB of live messages.
 The script's member catches up in 50 s, and the two others stay within about 1 s.
 
 **Cost.** Up to 13 MiB more memory at a member that yields. Its backlog gets only what the live traffic leaves.

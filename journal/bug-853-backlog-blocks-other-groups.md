@@ -6,7 +6,7 @@
 
 **Cause.** While fetches yielded, a group kept its turn for as long as its backlog shrank. Any other group that lacked one message waited behind it.
 
-**Fix.** A group keeps its turn only if four more such answers end its backlog. The script's longest stall is then 2 s, in two runs, and the script of 842 still passes.
+**Fix.** A group keeps its turn only if four more such answers end its backlog. The script's longest stall is then 2 s, in two runs, and the script of 842 still passes. The fix of [bug 857](bug-857-many-backlogs-block-other-groups.md) has replaced this one.
 
 **Cost.** Several long backlogs advance together, so each buffers its multicasts for longer.
 
