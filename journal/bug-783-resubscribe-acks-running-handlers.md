@@ -14,3 +14,4 @@ The library cannot tell that handler from one that has failed and whose message 
 **Cost.** One integer per group.
 
 **Test.** `test_earlier_handlers_stay_independent_after_the_next_subscription_delivers` in sdk/conformance.
+tests/known_bugs/retries/ack_after_cursor_covers_running_handlers.py shows the limit, and is expected to fail.
