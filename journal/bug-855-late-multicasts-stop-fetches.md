@@ -12,3 +12,13 @@ The script then passes in two of two runs, and that of 842 in three of three.
 **Cost.** On a link that the live traffic fills further, fetches delay the multicasts again. Beside such a sender, a backlog still moves more slowly than without it.
 
 **Test.** `multicasts_that_stay_late_without_fetches_do_not_stop_a_backlog` in `crates/member/tests/inbox/fetches.rs`.
+
+## What stays open
+
+Since the fix of [bug 857](bug-857-many-backlogs-block-other-groups.md), the backlog shares its window with the groups whose multicasts are late. It keeps moving, but the script gets only about 3,000 of its 5,000 messages in 40 s, in three of four runs. 11f5469 needs 5 s.
+
+- Dividing the window only among the queued groups gave under 2,000, on a busy machine.
+- Keeping the whole window of 1 MiB passed twice, but the script of 842 then failed in two of three runs.
+
+The fix of 842 stays, because that lag grew without bound. Left to try: pause only if the queueing delay explains a multicast's lateness.
+`tests/known_bugs/routes/distant_sender_slows_backlog.py` is expected to fail.
