@@ -78,10 +78,11 @@ impl EventLoop<'_> {
             }
             Command::CompleteQuery(token, result) => dispatcher.complete_command(now, token, result),
             Command::SetAddresses { resolved_seeds, new_address } => {
+                let has_lost_readiness = std::mem::take(&mut self.has_lost_readiness);
                 self.is_resolving_seeds = false;
                 let current_address = self.supervisor.peer_options.advertised_address;
-                self.new_address =
-                    new_address.filter(|&address| address != current_address && peer.may_be_unreachable());
+                self.new_address = new_address
+                    .filter(|&address| address != current_address && (has_lost_readiness || peer.may_be_unreachable()));
                 peer.set_seeds(resolved_seeds.addresses);
                 peer.set_given_seed_count(resolved_seeds.given_count);
                 self.supervisor.update_source_ip();

@@ -47,6 +47,8 @@ pub(crate) struct EventLoop<'a> {
     pub(crate) callers: Callers,
     pub(crate) counters: Counters,
     pub(crate) is_resolving_seeds: bool,
+    /// Whether readiness has ended since the last check of the address. A node that can still send regains it at once.
+    pub(crate) has_lost_readiness: bool,
     pub(crate) new_address: Option<std::net::SocketAddr>,
     hint_writer: HintWriter,
     hint_deadline: Option<Time>,
@@ -77,6 +79,7 @@ impl<'a> EventLoop<'a> {
             instance,
             callers: Callers::default(),
             is_resolving_seeds: false,
+            has_lost_readiness: false,
             new_address: None,
             command_batch: Vec::new(),
             hint_deadline: None,
@@ -250,6 +253,7 @@ impl<'a> EventLoop<'a> {
         let is_ready = self.instance.peer.is_ready();
         if is_ready != self.is_ready {
             self.is_ready = is_ready;
+            self.has_lost_readiness |= !is_ready;
             tracing::info!(is_ready, "the peer's readiness changed");
             self.supervisor.lifecycle.send_replace(if is_ready { Lifecycle::Ready } else { Lifecycle::NotReady });
         }
