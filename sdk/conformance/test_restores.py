@@ -180,6 +180,46 @@ def test_reconnect_repeats_no_part_of_an_unacknowledged_gap(environment) -> None
     assert describe_sequences(events) == [*["lost"] * 4, 6, 7]
 
 
+def leave_group(environment, client) -> None:
+    """Returns once the library of `start_reader` has handled the `left_confirmed` of its group."""
+    node, other_group = environment.node, f"{environment.group}-other"
+    event_count = node.get_metric("stream_events_total")
+    client.call("ack", group=environment.group, sequence=5)
+    client.call("leave", group=environment.group)
+    assert client.call("receive", count=1)[0]["type"] == "left"
+    wait_until(lambda: node.get_metric("stream_events_total") >= event_count + 2, "the node to confirm the leave")
+    client.call("create", group=other_group, members=[node.peer_id], open=False)
+    assert client.call("receive", count=1)[0]["group"] == other_group
+
+
+@IS_SHARED
+def test_undone_leave_repeats_no_message_and_a_late_ack_skips_none(environment, is_shared: bool) -> None:
+    client = start_reader(environment, is_shared)
+    leave_group(environment, client)
+    restore_cluster(environment)
+    client.call("ack", group=environment.group, sequence=5)
+    send_messages(environment, 5)
+    environment.proxy.is_accepting = True
+    events = [event for event in receive_events(client, 6) if event["type"] != "long_absence"]
+    assert describe_sequences(events) == [*["lost"] * 4, 6]
+    wait_until(lambda: environment.get_cursor() > 0, "the repeated ack")
+    assert environment.get_cursor() == 1
+
+
+def test_late_ack_of_a_released_group_skips_no_message(environment) -> None:
+    client = start_reader(environment, True)
+    client.call("ack", group=environment.group, sequence=5)
+    # A node that stops in order asks for all groups.
+    environment.node.stop(signal.SIGTERM)
+    restore_cluster(environment)
+    client.call("ack", group=environment.group, sequence=5)
+    send_messages(environment, 5)
+    environment.proxy.is_accepting = True
+    wait_until(lambda: environment.get_cursor() > 0, "the repeated ack")
+    assert environment.get_cursor() == 1
+    assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
+
+
 def test_gap_of_a_purge_includes_the_reused_sequences(environment):
     client = start_reader(environment, False)
     client.call("ack", group=environment.group, sequence=5)

@@ -185,13 +185,13 @@ impl Inbox {
         }
     }
 
-    pub fn apply_fork_point(&mut self, fork_point: &HistoryPosition, acks: &AckTable) {
+    pub fn apply_fork_point(&mut self, fork_point: &HistoryPosition, acks: &mut AckTable) {
         for groups in [&mut self.groups, &mut self.previous_groups, &mut self.earlier_groups] {
             if let Some(progress) = groups.get_mut(&fork_point.group) {
                 progress.apply_fork_point(fork_point, acks.history_id.clone());
             }
         }
-        self.advance_handover(&fork_point.group);
+        self.advance_handover(&fork_point.group, acks);
     }
 
     pub fn confirm_cursors(&mut self) {
@@ -200,11 +200,11 @@ impl Inbox {
         }
     }
 
-    pub fn begin_release(&mut self, group: GroupName) {
+    pub fn begin_release(&mut self, group: GroupName, acks: &mut AckTable) {
         if matches!(self.phase, Phase::Active) || !self.draining_groups.is_empty() {
             self.discarded_groups.insert(group.clone());
             self.releasing_groups.insert(group.clone());
-            self.try_release(&group);
+            self.try_release(&group, acks);
         }
     }
 
@@ -243,19 +243,19 @@ impl Inbox {
     }
 
     /// Must follow an ack of `group`. Returns whether a release or the `unsubscribe` may have become due.
-    pub fn advance_handover(&mut self, group: &GroupName) -> bool {
+    pub fn advance_handover(&mut self, group: &GroupName, acks: &mut AckTable) -> bool {
         let is_drained = self.draining_groups.contains(group)
             && self.groups.get(group).is_none_or(GroupProgress::is_processed)
             && self.draining_groups.remove(group);
-        self.try_release(group) || is_drained
+        self.try_release(group, acks) || is_drained
     }
 
     /// Returns whether a release of `group` has become due.
-    fn try_release(&mut self, group: &GroupName) -> bool {
+    fn try_release(&mut self, group: &GroupName, acks: &mut AckTable) -> bool {
         let is_due =
             self.releasing_groups.contains(group) && self.groups.get(group).is_none_or(GroupProgress::is_processed);
         if is_due {
-            self.groups.remove(group);
+            acks.record_final_ack(group, self.groups.remove(group).unwrap_or_default());
             self.unsent_releases.extend(self.releasing_groups.take(group));
         }
         is_due
@@ -374,9 +374,10 @@ impl Inbox {
             } else if let Event::Left { group, event_id, .. } = event
                 && self.groups.get(&group).is_none_or(|progress| progress.event_id <= event_id)
             {
-                self.groups.remove(&group);
-                self.earlier_groups.remove(&group);
-                acks.remove_group(&group);
+                if let Some(earlier) = self.earlier_groups.remove(&group) {
+                    acks.record_final_ack(&group, earlier);
+                }
+                acks.end_membership(&group, self.groups.remove(&group).unwrap_or_default());
             }
         }
     }

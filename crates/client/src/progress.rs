@@ -54,6 +54,17 @@ impl GroupProgress {
         self.cursor.unwrap_or(0)
     }
 
+    /// Returns the last sequence that a membership has passed. A cursor of a group without events may have any value.
+    pub fn get_passed_sequence(&self) -> Sequence {
+        if self.is_cursor_confirmed && self.event_id > 0 { self.get_read_sequence() } else { self.verified_sequence }
+    }
+
+    /// Returns the highest sequence that was delivered in any history, or that a confirmed cursor has skipped.
+    pub fn get_known_sequence(&self) -> Sequence {
+        let sequence = if self.is_cursor_confirmed { self.get_read_sequence() } else { self.verified_sequence };
+        sequence.max(self.get_undone_sequence())
+    }
+
     /// Returns whether only a confirmed cursor shows that `sequence` exists.
     pub fn is_skipped(&self, sequence: Sequence) -> bool {
         self.is_cursor_confirmed && self.verified_sequence < sequence && sequence <= self.get_read_sequence()

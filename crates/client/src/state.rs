@@ -165,7 +165,7 @@ impl State {
 
     /// Must follow [`Self::record_ack`], because a release drops the progress that names the ack's history.
     fn advance_handover(&mut self, group: &GroupName) {
-        if self.inbox.as_mut().is_some_and(|inbox| inbox.advance_handover(group)) {
+        if self.inbox.as_mut().is_some_and(|inbox| inbox.advance_handover(group, &mut self.acks)) {
             self.driver_waker.wake_by_ref();
         }
     }
@@ -386,7 +386,7 @@ impl State {
                 }),
                 ServerItem::Release { group } => {
                     if let Some(inbox) = &mut self.inbox {
-                        inbox.begin_release(group);
+                        inbox.begin_release(group, &mut self.acks);
                         // The next write starts the timeouts, in one pass for many releases.
                         self.handover_deadline = Some(now);
                     }
@@ -394,7 +394,7 @@ impl State {
                 ServerItem::CursorsConfirmed => self.inbox.iter_mut().for_each(Inbox::confirm_cursors),
                 ServerItem::ForkPoint(fork_point) => {
                     self.acks.apply_fork_point(&fork_point);
-                    self.inbox.iter_mut().for_each(|inbox| inbox.apply_fork_point(&fork_point, &self.acks));
+                    self.inbox.iter_mut().for_each(|inbox| inbox.apply_fork_point(&fork_point, &mut self.acks));
                 }
                 ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
                 ServerItem::Error { id, error } => self.handle_result(now, id, Err(error))?,
@@ -480,7 +480,7 @@ impl State {
             self.handle_probe_result(now, result);
         } else if id == HISTORY_COMMAND_ID {
             match result {
-                Ok(Reply::History(history_id)) => self.acks.history_id = Some(history_id),
+                Ok(Reply::History(history_id)) => self.acks.set_history(history_id),
                 // The history has ended. The next connection has the positions checked.
                 Err(error) if self.acks.history_id.is_some() => return Err(error),
                 result => self.history_error = result.err().filter(|error| error.code == ErrorCode::Unavailable),

@@ -1,9 +1,11 @@
 import type { Connection } from "./connection.js";
 import { RefusedError } from "./errors.js";
 import type { AnswerFrame, ErrorFrame, ForkPoint } from "./frames.js";
+import type { GroupProgress } from "./progress.js";
 
 const MAX_ACK_REQUESTS = 1024;
 const MAX_FLUSH_GROUP_COUNT = 10_000;
+const MAX_FINAL_ACK_COUNT = 16_384;
 const RETRYABLE_CODES = new Set(["unavailable", "overloaded"]);
 
 interface Ack {
@@ -12,6 +14,15 @@ interface Ack {
   historyId?: string | undefined;
   /** The number of `flush_acks` commands that were written before it. */
   flushCount: number;
+}
+
+/** The position at which a group was left or released. It is repeated in each new history, which may lack it. */
+interface FinalAck {
+  sequence: number;
+  eventId: number;
+  historyId: string | undefined;
+  /** The highest sequence that was read in any history. An ack up to it adds nothing. */
+  readSequence: number;
 }
 
 /**
@@ -28,6 +39,8 @@ export class AckTable {
   historyId: string | undefined;
   readonly #allocateId: () => number;
   readonly #acks = new Map<string, Ack>();
+  /** Oldest first. */
+  readonly #finalAcks = new Map<string, FinalAck>();
   #unsentAcks = new Map<string, Ack>();
   readonly #unsentRequests = new Map<string, number>();
   readonly #requests = new Map<number, [group: string, sequence: number]>();
@@ -70,6 +83,35 @@ export class AckTable {
     this.#unsentAcks.set(group, ack);
   }
 
+  setHistory(historyId: string): void {
+    this.historyId = historyId;
+    for (const group of this.#finalAcks.keys()) this.#repeatFinalAck(group);
+  }
+
+  /** Replaces the ack of `group` with a final one, which includes `progress`. */
+  endMembership(group: string, progress: GroupProgress | undefined): void {
+    this.recordFinalAck(group, progress);
+    if (!this.#repeatFinalAck(group)) this.removeGroup(group);
+  }
+
+  /** Takes a `progress` that the subscription drops, and whose events are all acknowledged. */
+  recordFinalAck(group: string, progress: GroupProgress | undefined): void {
+    if (progress?.historyId !== undefined && (progress.knownSequence > 0 || progress.eventId > 0)) {
+      const previous = this.#finalAcks.get(group);
+      this.#finalAcks.delete(group);
+      this.#finalAcks.set(group, {
+        sequence: Math.max(previous?.sequence ?? 0, progress.passedSequence),
+        eventId: Math.max(previous?.eventId ?? 0, progress.eventId),
+        historyId: progress.historyId,
+        readSequence: Math.max(previous?.readSequence ?? 0, progress.knownSequence),
+      });
+      for (const oldestGroup of this.#finalAcks.keys()) {
+        if (this.#finalAcks.size <= MAX_FINAL_ACK_COUNT) break;
+        this.#finalAcks.delete(oldestGroup);
+      }
+    }
+  }
+
   /** Returns whether a position of `historyId` has to name it on the current connection. */
   isEarlierHistory(historyId: string | undefined): boolean {
     return historyId !== this.historyId && historyId !== undefined && this.historyId !== undefined;
@@ -77,14 +119,17 @@ export class AckTable {
 
   /** Limits an ack as the node has limited it. */
   applyForkPoint({ group, sequence, event_id, history_id }: ForkPoint): void {
-    const ack = this.#acks.get(group);
-    if (ack?.historyId !== history_id) return;
-    ack.sequence = Math.min(ack.sequence, sequence);
-    ack.eventId = Math.min(ack.eventId, event_id);
-    ack.historyId = this.historyId;
+    for (const ack of [this.#acks.get(group), this.#finalAcks.get(group)]) {
+      if (ack?.historyId !== history_id) continue;
+      ack.sequence = Math.min(ack.sequence, sequence);
+      ack.eventId = Math.min(ack.eventId, event_id);
+      ack.historyId = this.historyId;
+    }
   }
 
   recordRequest(group: string, sequence: number): void {
+    // A request names no history, so it could cover the messages that have got the sequences of an undone one.
+    if (sequence <= (this.#finalAcks.get(group)?.readSequence ?? 0)) return;
     if (sequence > (this.#unsentRequests.get(group) ?? 0)) this.#unsentRequests.set(group, sequence);
   }
 
@@ -160,6 +205,16 @@ export class AckTable {
   handleRefusal(group: string, frame: ErrorFrame): void {
     if (this.#acks.get(group)?.sequence === frame.sequence) this.removeGroup(group);
     this.#recordError(frame);
+  }
+
+  /** Queues the final ack of `group` if it is of an earlier history, and returns whether it is. */
+  #repeatFinalAck(group: string): boolean {
+    const ack = this.#finalAcks.get(group);
+    if (!ack || (ack.sequence === 0 && ack.eventId === 0) || !this.isEarlierHistory(ack.historyId)) return false;
+    this.recordAck(group, ack.sequence, ack.eventId, ack.historyId);
+    // Without a flush, each later connection would repeat it too.
+    this.isFlushDue = true;
+    return true;
   }
 
   #handleFlushAnswer(frame: AnswerFrame): boolean {

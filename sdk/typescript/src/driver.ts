@@ -415,7 +415,7 @@ export class Driver {
   }
 
   #handleHistoryAnswer(frame: AnswerFrame): void {
-    if (frame.type === "result") this.#acks.historyId = frame.history_id as string;
+    if (frame.type === "result") this.#acks.setHistory(frame.history_id as string);
     // The history has ended. The next connection has the positions checked.
     else if (this.#acks.historyId !== undefined) this.#connection?.abort(frame.message);
     else if (frame.code === "unavailable") this.#historyError = frame;

@@ -245,6 +245,7 @@ export class Inbox {
     for (const group of this.releasingGroups) {
       if (this.groups.get(group)?.isProcessed === false) continue;
       this.releasingGroups.delete(group);
+      this.#acks.recordFinalAck(group, this.groups.get(group));
       this.groups.delete(group);
       connection.writeFrame(JSON.stringify({ op: "release", group }));
     }
@@ -304,9 +305,10 @@ export class Inbox {
 
   #removeGroup({ group, event_id }: LeftConfirmed): void {
     if ((this.groups.get(group)?.eventId ?? 0) > event_id) return;
+    this.#acks.recordFinalAck(group, this.earlierGroups.get(group));
+    this.#acks.endMembership(group, this.groups.get(group));
     this.groups.delete(group);
     this.earlierGroups.delete(group);
-    this.#acks.removeGroup(group);
   }
 
   /** Returns the part of `event` that the application has not received yet. */

@@ -47,6 +47,16 @@ export class GroupProgress {
     return this.cursor ?? 0;
   }
 
+  /** The last sequence that a membership has passed. A cursor of a group without events may have any value. */
+  get passedSequence(): number {
+    return this.isCursorConfirmed && this.eventId > 0 ? this.readSequence : this.verifiedSequence;
+  }
+
+  /** The highest sequence that was delivered in any history, or that a confirmed cursor has skipped. */
+  get knownSequence(): number {
+    return Math.max(this.isCursorConfirmed ? this.readSequence : this.verifiedSequence, this.undoneSequence);
+  }
+
   /** Returns whether only a confirmed cursor shows that `sequence` exists. */
   isSkipped(sequence: number): boolean {
     return this.isCursorConfirmed && this.verifiedSequence < sequence && sequence <= this.readSequence;

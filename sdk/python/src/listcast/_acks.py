@@ -8,9 +8,11 @@ from dataclasses import dataclass
 from ._connection import Connection
 from ._errors import RefusedError
 from ._frames import ErrorFrame, ForkPoint, encode_command
+from ._progress import GroupProgress
 
 MAX_ACK_REQUESTS = 1024
 MAX_FLUSH_GROUP_COUNT = 10_000
+MAX_FINAL_ACK_COUNT = 16_384
 RETRYABLE_CODES = frozenset(["unavailable", "overloaded"])
 LOGGER = logging.getLogger("listcast")
 
@@ -22,6 +24,17 @@ class Ack:
     history_id: str | None = None
     # The number of `flush_acks` commands that were written before it.
     flush_count: int = 0
+
+
+@dataclass(slots=True)
+class FinalAck:
+    """The position at which a group was left or released. It is repeated in each new history, which may lack it."""
+
+    sequence: int = 0
+    event_id: int = 0
+    history_id: str | None = None
+    # The highest sequence that was read in any history. An ack up to it adds nothing.
+    read_sequence: int = 0
 
 
 class AckTable:
@@ -39,6 +52,8 @@ class AckTable:
         self.history_id: str | None = None
         self._ids = ids
         self._acks: dict[str, Ack] = {}
+        # Oldest first.
+        self._final_acks: OrderedDict[str, FinalAck] = OrderedDict()
         self._unsent_groups: set[str] = set()
         self._unsent_requests: OrderedDict[str, int] = OrderedDict()
         self._requests: dict[int, tuple[str, int]] = {}
@@ -71,18 +86,42 @@ class AckTable:
         ack.history_id = history_id or ack.history_id
         self._unsent_groups.add(group)
 
+    def set_history(self, history_id: str | None) -> None:
+        self.history_id = history_id
+        for group in self._final_acks:
+            self._repeat_final_ack(group)
+
+    def end_membership(self, group: str, progress: GroupProgress) -> None:
+        """Replaces the ack of `group` with a final one, which includes `progress`."""
+        self.record_final_ack(group, progress)
+        if not self._repeat_final_ack(group):
+            self.remove_group(group)
+
+    def record_final_ack(self, group: str, progress: GroupProgress) -> None:
+        """Takes a `progress` that the subscription drops, and whose events are all acknowledged."""
+        if progress.history_id is not None and (progress.known_sequence or progress.event_id):
+            ack = self._final_acks[group] = self._final_acks.pop(group, FinalAck())
+            ack.sequence = max(ack.sequence, progress.passed_sequence)
+            ack.event_id, ack.history_id = max(ack.event_id, progress.event_id), progress.history_id
+            ack.read_sequence = max(ack.read_sequence, progress.known_sequence)
+            if len(self._final_acks) > MAX_FINAL_ACK_COUNT:
+                self._final_acks.popitem(last=False)
+
     def is_earlier_history(self, history_id: str | None) -> bool:
         """Returns whether a position of `history_id` has to name it on the current connection."""
         return history_id != self.history_id and None not in (history_id, self.history_id)
 
     def apply_fork_point(self, fork_point: ForkPoint) -> None:
         """Limits an ack as the node has limited it."""
-        if (ack := self._acks.get(fork_point.group)) is not None and ack.history_id == fork_point.history_id:
-            ack.sequence, ack.event_id = min(ack.sequence, fork_point.sequence), min(ack.event_id, fork_point.event_id)
-            ack.history_id = self.history_id
+        for ack in (self._acks.get(fork_point.group), self._final_acks.get(fork_point.group)):
+            if ack is not None and ack.history_id == fork_point.history_id:
+                ack.sequence = min(ack.sequence, fork_point.sequence)
+                ack.event_id, ack.history_id = min(ack.event_id, fork_point.event_id), self.history_id
 
     def record_request(self, group: str, sequence: int) -> None:
-        if sequence > self._unsent_requests.get(group, 0):
+        # A request names no history, so it could cover the messages that have got the sequences of an undone one.
+        read_sequence = ack.read_sequence if (ack := self._final_acks.get(group)) else 0
+        if sequence > max(self._unsent_requests.get(group, 0), read_sequence):
             self._unsent_requests[group] = sequence
 
     def remove_group(self, group: str) -> None:
@@ -161,6 +200,16 @@ class AckTable:
         if (ack := self._acks.get(error.group)) is not None and ack.sequence == error.sequence:
             self.remove_group(error.group)
         self._record_error(error)
+
+    def _repeat_final_ack(self, group: str) -> bool:
+        """Queues the final ack of `group` if it is of an earlier history, and returns whether it is."""
+        ack = self._final_acks.get(group)
+        if ack is None or ack.sequence == ack.event_id == 0 or not self.is_earlier_history(ack.history_id):
+            return False
+        self.record_ack(group, ack.sequence, ack.event_id, ack.history_id)
+        # Without a flush, each later connection would repeat it too.
+        self.is_flush_due = True
+        return True
 
     def _record_error(self, frame: ErrorFrame) -> None:
         LOGGER.error("an ack was refused: %s", frame.message)

@@ -493,7 +493,7 @@ class Driver:
 
     def _handle_history_answer(self, text: bytes, error: ErrorFrame | None) -> None:
         if error is None:
-            self._acks.history_id = decode_scalar_result(text).history_id
+            self._acks.set_history(decode_scalar_result(text).history_id)
         elif self._acks.history_id is not None and self._connection is not None:
             # The history has ended. The next connection has the positions checked.
             self._connection.abort(error.message)

@@ -242,8 +242,9 @@ class Inbox:
         if isinstance(event, LeftConfirmed):
             if progress.event_id <= event.event_id:
                 del self.groups[event.group]
-                self.earlier_groups.pop(event.group, None)
-                self._acks.remove_group(event.group)
+                if earlier := self.earlier_groups.pop(event.group, None):
+                    self._acks.record_final_ack(event.group, earlier)
+                self._acks.end_membership(event.group, progress)
             return None
         if event.event_id <= progress.event_id:
             return None
@@ -266,7 +267,7 @@ class Inbox:
         for group in list(self.releasing_groups):
             if self.groups[group].is_processed:
                 self.releasing_groups.remove(group)
-                del self.groups[group]
+                self._acks.record_final_ack(group, self.groups.pop(group))
                 connection.write_frame(encode_command({"op": "release", "group": group}))
 
     def _write_positions(self, connection: Connection) -> None:

@@ -51,6 +51,16 @@ class GroupProgress:
         """Exceeds `verified_sequence` only for a cursor that the application gave."""
         return self.cursor or 0
 
+    @property
+    def passed_sequence(self) -> int:
+        """The last sequence that a membership has passed. A cursor of a group without events may have any value."""
+        return self.read_sequence if self.is_cursor_confirmed and self.event_id else self.verified_sequence
+
+    @property
+    def known_sequence(self) -> int:
+        """The highest sequence that was delivered in any history, or that a confirmed cursor has skipped."""
+        return max(self.read_sequence if self.is_cursor_confirmed else self.verified_sequence, self.undone_sequence)
+
     def is_skipped(self, sequence: int) -> bool:
         """Returns whether only a confirmed cursor shows that `sequence` exists."""
         return self.is_cursor_confirmed and self.verified_sequence < sequence <= self.read_sequence
