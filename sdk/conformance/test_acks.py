@@ -142,6 +142,21 @@ def test_earlier_handlers_stay_independent_after_the_next_subscription_delivers(
     assert environment.get_cursor() == expected_cursor
 
 
+@pytest.mark.parametrize("sequence", [2, 3])
+def test_ack_after_a_cursor_covers_it_although_the_client_has_subscribed_again(environment, sequence: int) -> None:
+    client = environment.connect_member()
+    send_messages(client, environment.group, 3)
+    client.call("subscribe")
+    assert receive_sequences(client, 1) == [1]
+    for cursor in (1, 2):
+        client.call("unsubscribe")
+        client.call("subscribe", cursors={environment.group: cursor})
+        assert client.call("receive", count=1)[0]["sequence"] == cursor + 1
+    ack_messages(client, sequence)
+    client.call("close")
+    assert environment.get_cursor() == sequence
+
+
 def test_ack_durably_lets_a_shared_group_move(environment):
     first, second = environment.connect_client(), environment.connect_client()
     groups = [environment.group, f"{environment.group}-other"]

@@ -206,11 +206,19 @@ def test_undone_leave_repeats_no_message_and_a_late_ack_skips_none(environment, 
     assert environment.get_cursor() == 1
 
 
-def test_late_ack_of_a_released_group_skips_no_message(environment) -> None:
+@pytest.mark.parametrize("is_flushed", [False, True])
+def test_late_ack_of_a_released_group_skips_no_message(environment, is_flushed: bool) -> None:
     client = start_reader(environment, True)
     client.call("ack", group=environment.group, sequence=5)
     # A node that stops in order asks for all groups.
     environment.node.stop(signal.SIGTERM)
+    if is_flushed:
+        environment.node.start()
+        client.call("unsubscribe")
+        client.call("subscribe", shared=True)
+        # These commits follow that of the flush.
+        for _ in range(2):
+            get_result(client.start_send(environment.group, ""))
     restore_cluster(environment)
     client.call("ack", group=environment.group, sequence=5)
     send_messages(environment, 5)
@@ -218,6 +226,8 @@ def test_late_ack_of_a_released_group_skips_no_message(environment) -> None:
     wait_until(lambda: environment.get_cursor() > 0, "the repeated ack")
     assert environment.get_cursor() == 1
     assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
+    client.call("ack", group=environment.group, sequence=6)
+    client.call("close")
 
 
 def test_gap_of_a_purge_includes_the_reused_sequences(environment):

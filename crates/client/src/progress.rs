@@ -24,8 +24,8 @@ pub(crate) struct GroupProgress {
     pub processed_sequence: Sequence,
     /// The application has read only gaps after this sequence.
     pub message_sequence: Sequence,
-    /// The last sequence before the deliveries of a subscription that has adopted earlier handlers.
-    adopted_sequence: Sequence,
+    /// The last sequence before the deliveries of each subscription that has adopted earlier handlers.
+    adopted_sequences: Vec<Sequence>,
     /// Whether the last event that it has read is a membership event, and is unacknowledged.
     pub has_unprocessed_event: bool,
     /// Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
@@ -84,7 +84,9 @@ impl GroupProgress {
     pub fn adopt_handlers(&mut self, earlier: Self, cursor: Sequence) {
         if earlier.has_handlers() && earlier.processed_sequence < cursor && self.processed_sequence <= cursor {
             (self.processed_sequence, self.ranges) = (earlier.processed_sequence, earlier.ranges);
-            (self.verified_sequence, self.adopted_sequence) = (cursor, cursor);
+            (self.verified_sequence, self.adopted_sequences) = (cursor, earlier.adopted_sequences);
+            self.adopted_sequences.retain(|&sequence| self.processed_sequence < sequence && sequence < cursor);
+            self.adopted_sequences.push(cursor);
             self.truncate_ranges(cursor);
         }
     }
@@ -108,7 +110,7 @@ impl GroupProgress {
             }
             (self.cursor, self.verified_sequence) = (Some(sequence), sequence);
             self.message_sequence = sequence;
-            self.adopted_sequence = self.adopted_sequence.min(sequence);
+            self.adopted_sequences.iter_mut().for_each(|cursor| *cursor = sequence.min(*cursor));
             self.truncate_ranges(sequence);
         }
         self.processed_sequence = self.processed_sequence.min(sequence);
@@ -130,7 +132,9 @@ impl GroupProgress {
 
     /// Returns the sequence to acknowledge, unless an earlier message is unprocessed.
     pub fn mark_processed(&mut self, first_sequence: Sequence, last_sequence: Sequence) -> Option<Sequence> {
-        if first_sequence.saturating_sub(1) > self.processed_sequence && first_sequence - 1 != self.adopted_sequence {
+        if first_sequence.saturating_sub(1) > self.processed_sequence
+            && !self.adopted_sequences.contains(&(first_sequence - 1))
+        {
             self.ranges.push(Reverse((first_sequence, last_sequence)));
             return None;
         }

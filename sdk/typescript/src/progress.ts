@@ -20,8 +20,8 @@ export class GroupProgress {
   processedSequence = 0;
   /** The application has read only gaps after this sequence. */
   messageSequence = 0;
-  /** The last sequence before the deliveries of a subscription that has adopted earlier handlers. */
-  #adoptedSequence = 0;
+  /** The last sequence before the deliveries of each subscription that has adopted earlier handlers. */
+  #adoptedSequences: number[] | undefined;
   /** Whether the last event that the application has read is a membership event, and is unacknowledged. */
   hasUnprocessedEvent = false;
   /** Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release. */
@@ -78,7 +78,9 @@ export class GroupProgress {
   adoptHandlers(earlier: GroupProgress, cursor: number): void {
     if (earlier.hasHandlers && earlier.processedSequence < cursor && this.processedSequence <= cursor) {
       this.processedSequence = earlier.processedSequence;
-      this.verifiedSequence = this.#adoptedSequence = cursor;
+      this.verifiedSequence = cursor;
+      const isUnprocessed = (sequence: number) => this.processedSequence < sequence && sequence < cursor;
+      this.#adoptedSequences = [...(earlier.#adoptedSequences ?? []).filter(isUnprocessed), cursor];
       this.#ranges = earlier.#ranges;
       this.#ranges?.truncateRanges(cursor);
     }
@@ -97,7 +99,7 @@ export class GroupProgress {
       if (this.verifiedSequence < sequence) this.markProcessed(this.verifiedSequence + 1, sequence);
       this.cursor = this.verifiedSequence = sequence;
       this.messageSequence = sequence;
-      this.#adoptedSequence = Math.min(this.#adoptedSequence, sequence);
+      this.#adoptedSequences = this.#adoptedSequences?.map((cursor) => Math.min(cursor, sequence));
       this.#ranges?.truncateRanges(sequence);
     }
     this.processedSequence = Math.min(this.processedSequence, sequence);
@@ -116,7 +118,7 @@ export class GroupProgress {
 
   /** Returns whether `processedSequence` now covers the range. A cumulative ack has `firstSequence` 0. */
   markProcessed(firstSequence: number, lastSequence: number): boolean {
-    if (firstSequence > this.processedSequence + 1 && firstSequence !== this.#adoptedSequence + 1) {
+    if (firstSequence > this.processedSequence + 1 && !this.#adoptedSequences?.includes(firstSequence - 1)) {
       this.#ranges ??= new RangeHeap();
       this.#ranges.pushRange([firstSequence, lastSequence]);
       return false;

@@ -27,8 +27,8 @@ class GroupProgress:
     processed_sequence: int = 0
     # The application has read only gaps after this sequence.
     message_sequence: int = 0
-    # The last sequence before the deliveries of a subscription that has adopted earlier handlers.
-    adopted_sequence: int = 0
+    # The last sequence before the deliveries of each subscription that has adopted earlier handlers.
+    adopted_sequences: frozenset[int] = frozenset()
     # Whether the last event that it has read is a membership event, and is unacknowledged.
     has_unprocessed_event: bool = False
     # Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
@@ -77,7 +77,11 @@ class GroupProgress:
         """Continues `earlier` up to `cursor`. The ack of the next sequence covers that cursor."""
         if earlier.has_handlers and earlier.processed_sequence < cursor and self.processed_sequence <= cursor:
             self.processed_sequence, self._ranges = earlier.processed_sequence, earlier._ranges
-            self.verified_sequence = self.adopted_sequence = cursor
+            self.verified_sequence = cursor
+            earlier_cursors = (
+                sequence for sequence in earlier.adopted_sequences if self.processed_sequence < sequence < cursor
+            )
+            self.adopted_sequences = frozenset((*earlier_cursors, cursor))
             self._truncate_ranges(cursor)
 
     def apply_fork_point(self, fork_point: ForkPoint, history_id: str | None) -> None:
@@ -93,7 +97,7 @@ class GroupProgress:
                 self.mark_processed(self.verified_sequence + 1, sequence)
             self.cursor = self.verified_sequence = sequence
             self.message_sequence = sequence
-            self.adopted_sequence = min(self.adopted_sequence, sequence)
+            self.adopted_sequences = frozenset(min(cursor, sequence) for cursor in self.adopted_sequences)
             self._truncate_ranges(sequence)
         self.processed_sequence = min(self.processed_sequence, sequence)
         self.has_unprocessed_event &= self.event_id <= fork_point.event_id
@@ -110,7 +114,7 @@ class GroupProgress:
 
     def mark_processed(self, first_sequence: int, last_sequence: int) -> bool:
         """Returns whether `processed_sequence` now covers the range."""
-        if first_sequence > self.processed_sequence + 1 and first_sequence != self.adopted_sequence + 1:
+        if first_sequence > self.processed_sequence + 1 and first_sequence - 1 not in self.adopted_sequences:
             self._ranges = self._ranges or []
             heapq.heappush(self._ranges, (first_sequence, last_sequence))
             return False
