@@ -27,6 +27,7 @@ mod ring;
 mod shard_relay;
 mod snapshot_server;
 mod spreader;
+mod successors;
 mod suspicions;
 
 pub use admission::FatalError;

@@ -527,6 +527,81 @@ fn recovered_copy_answers_the_leader_only_if_it_has_the_last_admission_of_the_ab
     }
 }
 
+fn extend_directory(directory: &Directory, changes: impl IntoIterator<Item = Change>) -> Directory {
+    let mut result = directory.clone();
+    changes.into_iter().for_each(|change| drop(result.apply_changes(vec![change]).unwrap()));
+    result
+}
+
+fn create_exit(index: u32) -> Change {
+    Change::SetState { index: PeerIndex(index), state: PeerState::Down }
+}
+
+/// Returns `directory` after a forced recovery that has dropped peer 1.
+fn restore_without_peer(directory: &Directory) -> Directory {
+    let mut result = directory.clone();
+    let changes = vec![
+        Change::Restore,
+        Change::StartGeneration { generation_id: 9 },
+        create_exit(1),
+        Change::StopStorage { index: PeerIndex(1) },
+    ];
+    result.apply_delta(&Delta { version: 1000, ..result.create_delta(changes) }).unwrap();
+    result
+}
+
+/// Passes `messages` to `cluster` as unlisted ones of `sender`, and returns its answers.
+fn collect_answers(cluster: &mut Cluster, sender: Sender, messages: Vec<ClusterMessage>) -> Vec<ClusterMessage> {
+    for message in messages {
+        cluster.handle_peer_message(Time(30_000_000), Sender { endpoint: None, ..sender }, message);
+    }
+    let get_answer = |output| match output {
+        ClusterOutput::ToPeer { to, message } if to.address == sender.address => Some(message),
+        _ => None,
+    };
+    std::iter::from_fn(|| cluster.poll_output()).filter_map(get_answer).collect()
+}
+
+#[test]
+fn moved_recovered_node_shows_its_version_only_to_a_history_that_lacks_it_since_its_last_disk() {
+    let disk = create_directory_with_lineage();
+    let recovered = restore_without_peer(&disk);
+    let start_generation = |generation_id| Change::StartGeneration { generation_id };
+    let restart = Change::Restart { index: PeerIndex(4), exchange_key: [9; 32] };
+    let moved_sender = Sender { address: create_sender(99).address, exchange_key: [99; 32], ..create_sender(4) };
+    for (changes, is_ping_expected) in [
+        (vec![start_generation(2), create_exit(4)], true),
+        (vec![create_exit(4)], false),
+        (vec![start_generation(2), restart.clone()], false),
+        (vec![start_generation(2), restart, create_exit(4), start_generation(3)], false),
+        (vec![start_generation(2), create_exit(4), Change::StopStorage { index: PeerIndex(4) }], false),
+    ] {
+        let mut moved_node = admit_peer(2, Some(&recovered));
+        let later = extend_directory(&recovered, [Change::Decommission { peer_id: create_sender(1).peer_id }]);
+        moved_node.offer_directory(Time(0), &later);
+        let messages = list_address_messages(&mut moved_node, &later).into_iter();
+        let announcements = Vec::from_iter(
+            messages.filter_map(|(address, message)| (address == create_sender(1).address).then_some(message)),
+        );
+        let mut dropped_node = admit_peer(1, Some(&extend_directory(&disk, changes.clone())));
+        let requests = collect_answers(&mut dropped_node, moved_sender, announcements.clone());
+        let answers = collect_answers(&mut moved_node, create_sender(1), requests);
+        let shows_version = |message| !matches!(message, &ClusterMessage::FindSuccessor { .. });
+        assert_eq!(announcements.iter().chain(&answers).any(shows_version), is_ping_expected, "{changes:?}");
+    }
+}
+
+#[test]
+fn recovered_copy_does_not_answer_a_leader_of_which_it_runs_a_copy() {
+    let disk = create_directory_with_lineage();
+    let request = ClusterMessage::FindSuccessor { admission: disk.get_position().unwrap() };
+    let restart = Change::Restart { index: PeerIndex(0), exchange_key: [9; 32] };
+    for (change, is_answer_expected) in [(create_exit(0), true), (restart, false)] {
+        let mut copy = admit_peer(3, Some(&extend_directory(&restore_without_peer(&disk), [change])));
+        assert_eq!(!collect_answers(&mut copy, create_sender(0), vec![request.clone()]).is_empty(), is_answer_expected);
+    }
+}
+
 #[test]
 fn peer_without_a_live_controller_or_primary_becomes_isolated_and_asks_for_a_newer_directory() {
     let mut directory = create_directory(1000);

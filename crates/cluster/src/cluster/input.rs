@@ -5,6 +5,7 @@ use crate::ClusterMessage;
 use crate::condition::Condition;
 use crate::outbox::{create_address_recipient, find_recipient};
 use crate::spreader::get_spread_interval;
+use crate::successors::handle_position;
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender, ToController};
 use listcast_directory::{Context, Delta, Directory, DirectoryUpdate};
 use listcast_wire::{DirectoryVersion, Endpoint, Time};
@@ -43,11 +44,9 @@ impl Cluster {
                 self.expect_spread_version(now, version, Some(source));
             }
             ClusterMessage::FindSuccessor { admission } => {
-                if let Some(directory) = self.follower.directory()
-                    && directory.final_id() == Some(admission.final_id)
-                    && directory.has_ancestor(admission.generation_id, admission.version)
-                {
-                    self.outbox.send_ping(now, source, directory, false);
+                if let Some(directory) = self.follower.directory() {
+                    let is_storage = self.admission.request().is_storage;
+                    handle_position(now, directory, is_storage, from, admission, &mut self.outbox);
                 }
             }
             ClusterMessage::RequestDirectory { cluster_id, version, is_repeated } => {
