@@ -8,9 +8,12 @@
 
 **Fix.** The record names the directory's last restore. After another one, a different retention is only a warning, as on a [new disk](bug-216-unchanged-configuration-stops-node.md).
 
-**Cost.** An edit of the retention, which has no effect, is not fatal at the first start after a forced recovery.
+**Second fix.** If no other peer runs, the restored nodes are admitted before `cluster recover`. So a record whose file was created after its last modification also counts as restored, for one start.
+`cp -a`, `tar` and `rsync -a` leave such a file.
 
-**Still open.** If no other peer runs, the restored nodes are admitted before `cluster recover`. Their disks and files then equal those of a stopped cluster whose configuration was edited, which must be an error.
-So the manual includes the configuration in the backup.
+**Cost.** An edit of the retention, which has no effect, is not fatal at the first start after a forced recovery or a copy of the data directory.
 
-**Test.** `retention_that_a_restore_has_undone_is_no_edit` in crates/cli. tests/known_bugs/restore/restore_without_running_peer_stops_nodes.py is expected to fail.
+**No fix exists for the rest.** After the rollback of a snapshot, the disks and files equal those of a stopped cluster whose configuration was edited, which must be an error.
+The same holds for a copy that drops file times, and on a file system without creation times. So the manual includes the configuration in the backup.
+
+**Test.** `retention_that_a_restore_has_undone_is_no_edit` and `copied_record_accepts_another_retention_only_at_the_first_start` in crates/cli. tests/known_bugs/restore/restore_without_running_peer_stops_nodes.py is expected to fail.

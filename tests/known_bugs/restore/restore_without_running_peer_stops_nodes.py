@@ -1,6 +1,6 @@
 """Without another running peer, restored nodes exit if the retention was changed after the backup.
 
-`--control` changes the retention before the backup.
+The restore drops the file times. `--control` preserves them.
 """
 
 import time
@@ -21,14 +21,13 @@ def main():
         configuration_file.write_text('retention = "24h"\n')
         for node in cluster.nodes:
             node.arguments = ["--config", configuration_file]
-        if IS_CONTROL:
-            change_retention(cluster, configuration_file)
         back_up_nodes(cluster, cluster.storage_nodes)
-        if not IS_CONTROL:
-            change_retention(cluster, configuration_file)
+        change_retention(cluster, configuration_file)
         cluster.stop_nodes(cluster.nodes)
         for node in cluster.nodes:
             replace_directory(node, f"{node.directory}.backup")
+            if not IS_CONTROL:
+                (node.directory / "settings.json").touch()
             node.start_process()
         time.sleep(8)
         exit_codes = [node.process.poll() for node in cluster.nodes]
