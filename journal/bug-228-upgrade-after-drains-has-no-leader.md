@@ -10,6 +10,9 @@
 The three stop, and the disk of c goes back to its earlier state, which the fault model allows. The disks of a, b and c are now the same in both runs. If they served by themselves in the first run,
 they would in the second, and lose saved sends. Only the operator can rule that out, which is what `cluster recover` asserts.
 
+The second run was confirmed with processes of 11f5469: c, d and e saved a send without a and b. It needs no return of a drained disk, which the manual has the operator delete.
+It also succeeds if d and e only got SIGTERM, and in both cases the directory lists them as storage peers that are down.
+
 **What to do.** The upgrade's first step decommissions drained peers. If it was left out, `cluster recover` loses nothing.
 
 **Test.** tests/known_bugs/restore/upgrade_after_drains_has_no_leader.py, which is expected to fail.
