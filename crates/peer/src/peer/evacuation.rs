@@ -113,7 +113,8 @@ impl Peer {
         let reason = match shortage.or(self.evacuation.error) {
             _ if shortage.is_none() && remaining_shard_count > 0 => {
                 format!(
-                    "shards with fewer than {required_copy_count} complete copies elsewhere: {remaining_shard_count}"
+                    "shards with fewer than {required_copy_count} complete copies elsewhere: {remaining_shard_count} \
+                     (each copy needs a disk with enough free space)"
                 )
             }
             None | Some(QueryError::Refused(CommandError::Conflict)) => {
