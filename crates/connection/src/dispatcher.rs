@@ -130,6 +130,7 @@ impl<S: Stream> Dispatcher<S> {
     pub fn flush(&mut self, peer: &mut Peer, now: Time) {
         self.resume_time = None;
         self.apply_handover_record(peer, now);
+        self.repeat_local_acks(peer, now);
         if !self.input_queue.is_empty() {
             for id in mem::take(&mut self.input_queue) {
                 if let Some(resume_time) = self.read_commands(peer, now, id) {
@@ -222,6 +223,7 @@ impl<S: Stream> Dispatcher<S> {
     /// Ends everything that waits for a peer which has stopped. The connections may go on with its replacement.
     pub fn handle_peer_stopped(&mut self, peer: &Peer, now: Time) {
         self.create_handover_record(peer, now);
+        self.requests.local_acks.handle_peer_stopped(peer);
         self.end_subscriptions(OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted"));
         self.interrupt_requests(now);
         self.requests.refused_acks.remove_covered_acks(peer, LOCAL_ID);

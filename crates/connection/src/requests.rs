@@ -1,5 +1,6 @@
 //! The one table of commands in flight, and the return of their results.
 
+use crate::local_acks::LocalAcks;
 use crate::order::ChangeLog;
 use crate::refused_acks::RefusedAcks;
 use crate::window::Target;
@@ -49,6 +50,7 @@ pub(crate) struct Requests {
     pub queries: VecDeque<(u64, Command)>,
     observer: Option<RequestObserver>,
     local_ack_error: Option<OperationError>,
+    pub local_acks: LocalAcks,
     pub refused_acks: RefusedAcks,
     pub changes: ChangeLog,
     /// The number of unanswered requests for the summary of each group, by its hash.
@@ -129,7 +131,9 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Returns whether an embedded application's next flush would fail for a refused or lost ack.
     pub fn has_unreported_ack_error(&self) -> bool {
-        self.requests.local_ack_error.is_some() || self.requests.refused_acks.find_error(LOCAL_ID).is_some()
+        self.requests.local_ack_error.is_some()
+            || !self.requests.local_acks.is_empty()
+            || self.requests.refused_acks.find_error(LOCAL_ID).is_some()
     }
 
     /// Makes the next flush of the embedded application and of each connection fail.
@@ -142,12 +146,20 @@ impl<S: Stream> Dispatcher<S> {
     pub fn ack_locally(&mut self, peer: &mut Peer, now: Time, group: &GroupName, sequence: Sequence, event_id: u64) {
         self.subscribers.observe_ack(peer, group, sequence, event_id);
         self.requests.refused_acks.observe_ack(LOCAL_ID, group, sequence, event_id);
-        peer.record_ack(now, LOCAL_ID, group, sequence, event_id);
+        self.requests.local_acks.record_ack(peer, now, group, sequence, event_id);
+    }
+
+    /// Must precede a flush of the embedded application, and each delivery.
+    pub(crate) fn repeat_local_acks(&mut self, peer: &mut Peer, now: Time) {
+        if !self.requests.local_acks.repeat_acks(peer, now) {
+            self.requests.local_ack_error = Some(create_lost_acks_error());
+        }
     }
 
     /// Calls `callback` once every earlier ack is replicated, or with an error.
     pub fn flush_acks_locally(&mut self, peer: &mut Peer, now: Time, timeout: Duration, callback: Callback) {
         let token = self.requests.add_caller(Caller::Local(callback));
+        self.repeat_local_acks(peer, now);
         self.requests.refused_acks.observe_flush(peer, LOCAL_ID, token);
         peer.flush_acks(now, token, timeout);
     }

@@ -353,6 +353,16 @@ impl Member {
         self.inbox.list_unsaved_acks().into_iter().chain(calls).collect()
     }
 
+    /// Returns the unsaved acks whose history is known, as arguments of [`Self::claim_named_position`].
+    pub fn list_verified_acks(&self) -> Vec<HistoryPosition> {
+        self.inbox.list_verified_acks()
+    }
+
+    /// Returns the acks of `subscriber` that wait for the status of their group, as arguments of [`Self::ack`].
+    pub fn list_unverified_acks(&self, subscriber: SubscriberId) -> Vec<(GroupName, Sequence, EventId)> {
+        self.inbox.list_unverified_acks(subscriber)
+    }
+
     /// Returns the state of `long_absence`, which the driver writes to the subscribers.
     pub fn get_absence_state(&mut self) -> &mut AbsenceState {
         &mut self.inbox.absence

@@ -89,6 +89,27 @@ fn each_next_flush_reports_the_acks_that_a_restart_of_the_peer_has_discarded() {
 }
 
 #[test]
+fn repeated_local_flush_succeeds_only_with_the_acks_from_before_an_admission() {
+    for (restart_count_before, restart_count_after) in [(0, 1), (0, 2), (1, 0), (1, 1)] {
+        let (mut node, _client) = start_with_stalled_disk();
+        (0..restart_count_before).for_each(|_| node.restart_peer());
+        node.dispatcher.ack_locally(&mut node.peer, node.now, &"room".parse().unwrap(), 2, 0);
+        (0..restart_count_after).for_each(|_| node.restart_peer());
+        let is_flushed = (0..3).any(|_| {
+            let (sender, receiver) = mpsc::channel();
+            let callback = Box::new(move |result| sender.send(result).unwrap());
+            node.dispatcher.flush_acks_locally(&mut node.peer, node.now, SECOND, callback);
+            node.run_for(10 * SECOND);
+            receiver.try_recv().unwrap().is_ok()
+        });
+        assert!(is_flushed && !node.dispatcher.has_unreported_ack_error());
+        node.restart();
+        let sequences = node.subscribe(json!({})).take_fields("message", "sequence");
+        assert_eq!(sequences, [3], "{restart_count_before} restarts before the ack, {restart_count_after} after it");
+    }
+}
+
+#[test]
 fn only_an_ack_with_an_id_of_a_left_covers_the_messages_that_the_cursor_has_skipped() {
     for (cursor, has_id) in [(3, true), (3, false), (2, true), (2, false)] {
         let mut node = Node::start();

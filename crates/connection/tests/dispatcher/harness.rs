@@ -178,6 +178,16 @@ impl Node {
         *self = Self::open(self.now, PeerOptions { random_seed, ..self.options.clone() }, shards, controller, record);
     }
 
+    /// Replaces the peer with one that has what the disks have synced, and is not admitted yet. The dispatcher stays.
+    pub fn restart_peer(&mut self) {
+        self.dispatcher.handle_peer_stopped(&self.peer, self.now);
+        let shards = MemoryStorage::open(self.disk.capture_image(CrashOutcome::default()));
+        let controller = MemoryStorage::open_automatic(self.controller_disk.capture_image(CrashOutcome::default()));
+        (self.disk, self.controller_disk, self.is_disk_stalled) = (shards.get_disk(), controller.get_disk(), false);
+        self.options.random_seed[0] += 1;
+        self.peer = Peer::new(self.now, self.options.clone(), Box::new(shards), Box::new(controller)).unwrap();
+    }
+
     pub fn connect(&mut self) -> Client {
         self.connect_with(Protocol::Json, Role::Application)
     }

@@ -339,6 +339,15 @@ impl Inbox {
         acks
     }
 
+    pub fn list_unverified_acks(&self, subscriber: SubscriberId) -> Vec<(GroupName, Sequence, EventId)> {
+        let groups = self.acks.unverified.iter().filter(|(_, acks)| acks.subscriber == subscriber);
+        let acks = groups.filter_map(|(&key, acks)| {
+            let group = &self.table.entries.get(key)?.name;
+            Some(acks.sequences.map(|sequence| (group.clone(), sequence, acks.event_id)))
+        });
+        acks.flatten().filter(|&(_, sequence, event_id)| (sequence, event_id) != (0, 0)).collect()
+    }
+
     /// Ends the flushes whose round is complete or whose timeout has passed, and starts the next round.
     pub(super) fn advance_flushes(&mut self, context: &Context) {
         if self.acks.targets.is_empty() && !self.absence.has_unsaved_acks() {

@@ -9,7 +9,9 @@ use super::table::Key;
 use super::{Inbox, Notice};
 use listcast_directory::Context;
 use listcast_group::delivery::GroupStatus;
-use listcast_group::{ErrorCode, EventId, GroupName, MessagePage, OperationError, Position, Sequence, SubscriberId};
+use listcast_group::{
+    ErrorCode, EventId, GroupName, HistoryId, MessagePage, OperationError, Position, Sequence, SubscriberId,
+};
 use listcast_wire::{DirectoryVersion, Time};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -24,6 +26,8 @@ const MAX_CLAIMED_CALL_COUNT: usize = 1 << 16;
 pub(super) struct ForkChecks {
     /// The number of memberships with an `unchecked_version`.
     unchecked_count: usize,
+    /// The history that the positions of each `unchecked_version` belong to.
+    pub unchecked_histories: FxHashMap<DirectoryVersion, HistoryId>,
     proof_deadline: Time,
     /// The memberships that may hold back the update of the [`DeliveryRecord`].
     unresolved_keys: BTreeSet<Key>,
@@ -94,9 +98,14 @@ impl Inbox {
         // An unchecked position may yet prove an earlier loss.
         if self.forks.unchecked_count == 0 {
             self.history.locate_restore(context.directory);
+            self.forks.unchecked_histories.clear();
         }
         let is_first_generation = !self.history.has_generation();
+        let previous_id = self.get_history_id();
         let missed_version = self.history.follow_directory(context.directory);
+        if let Some((version, history_id)) = missed_version.zip(previous_id) {
+            self.forks.unchecked_histories.entry(version).or_insert(history_id);
+        }
         let version = if is_first_generation { self.history.fork_version } else { missed_version };
         self.fetches.cancel_all();
         self.named.is_history_changed = true;

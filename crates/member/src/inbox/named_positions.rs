@@ -61,6 +61,20 @@ impl Inbox {
         self.history.id.clone()
     }
 
+    pub fn list_verified_acks(&self) -> Vec<HistoryPosition> {
+        let unsaved = self.table.entries.iter().filter(|(_, membership)| membership.saved < membership.acknowledged);
+        let applied_acks = unsaved.filter_map(|(_, membership)| {
+            let history_id = match membership.get_rare_fields().unchecked_version {
+                Some(version) => self.forks.unchecked_histories.get(&version)?.clone(),
+                None => self.get_history_id()?,
+            };
+            let Position { sequence, event_id } = membership.acknowledged;
+            Some(HistoryPosition { group: membership.name.clone(), sequence, event_id, history_id })
+        });
+        let claims = self.named.claims.values().flatten().filter(|claim| claim.kind == PositionKind::Ack);
+        claims.map(|claim| claim.position.clone()).chain(applied_acks).collect()
+    }
+
     /// See [`crate::Member::claim_named_position`].
     pub fn claim_named_position(
         &mut self,

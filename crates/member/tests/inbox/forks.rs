@@ -467,3 +467,20 @@ fn named_position_of_an_undone_join_gives_long_absence_if_the_fork_point_follows
         assert_eq!(harness.member.is_absence_notice_due(), is_undone);
     }
 }
+
+#[test]
+fn unsaved_ack_keeps_its_history_through_restarts_before_its_check() {
+    let mut harness = create_reader(3);
+    harness.ack(0, 3, 0);
+    restart_shard(&mut harness, 1, 4);
+    harness.publish_directory();
+    for _ in 0..2 {
+        let [position] = harness.member.list_verified_acks().try_into().unwrap();
+        restart_process(&mut harness, false);
+        harness.call_member(|member, context, _| {
+            member.claim_named_position(context, SUBSCRIBER, position, PositionKind::Ack).unwrap()
+        });
+    }
+    assert_eq!(get_saved_ack(&mut harness), 1);
+    assert_eq!(read_from_cursor(&mut harness, None), ["Lost 2..=3", "4"]);
+}

@@ -157,6 +157,21 @@ impl Peer {
         self.member.list_unsaved_acks()
     }
 
+    /// See [`listcast_member::Member::list_verified_acks`].
+    pub fn list_verified_acks(&self) -> Vec<HistoryPosition> {
+        self.member.list_verified_acks()
+    }
+
+    /// See [`listcast_member::Member::list_unverified_acks`].
+    pub fn list_unverified_acks(&self, subscriber: SubscriberId) -> Vec<(GroupName, Sequence, EventId)> {
+        self.member.list_unverified_acks(subscriber)
+    }
+
+    /// Returns whether [`Self::record_ack`] and [`Self::flush_acks`] reach the member.
+    pub fn is_admitted(&self) -> bool {
+        self.cluster.get_context(Time::default()).is_some()
+    }
+
     /// Returns the next result of an ack or a subscription.
     pub fn poll_notice(&mut self) -> Option<Notice> {
         self.notices.pop_front().or_else(|| self.member.poll_notice())
