@@ -8,6 +8,6 @@
 
 **Fix.** It joins only the groups without a stored cursor, and reports a group that is missing or closed without exiting.
 
-**Cost.** It does not join a recreated group by itself.
+**Cost.** It does not join a recreated group by itself. That caused [bug 789](bug-789-consumer-never-joins-on-new-node.md), whose fix joins every group again.
 
 **Test.** `test_consumer_applies_the_deposits_of_a_deleted_group` in examples.

@@ -14,6 +14,7 @@ import sys
 
 import listcast
 
+RETRY_DELAY = 1.0
 SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -67,6 +68,15 @@ def record_gap(database: sqlite3.Connection, gap: listcast.Gap) -> bool:
         return database.execute(ADD_GAP, row).rowcount == 1
 
 
+def record_join(database: sqlite3.Connection, joined: listcast.Joined) -> bool:
+    """Returns True if it has recorded a gap between the stored cursor and the new membership."""
+    with database:
+        row = database.execute("SELECT sequence + 1 FROM cursors WHERE group_name = ?", (joined.group,)).fetchone()
+        if row is None or row[0] >= joined.first_sequence:
+            return False
+        return database.execute(ADD_GAP, (joined.group, row[0], joined.first_sequence - 1, "not_member")).rowcount == 1
+
+
 def read_cursors(database: sqlite3.Connection) -> dict[str, int]:
     return dict(database.execute("SELECT group_name, sequence FROM cursors"))
 
@@ -80,13 +90,19 @@ def load_cluster_id(database: sqlite3.Connection, client: listcast.Client) -> st
 
 
 async def join_group(client: listcast.Client, group: str) -> None:
-    try:
-        await client.join(group)
-    except listcast.RefusedError as error:
-        if error.code not in ("group_not_found", "forbidden"):
-            raise
-        # A membership that has ended may still be owed deposits.
-        print(f"cannot join {group!r}: {error.message}", file=sys.stderr)
+    while True:
+        try:
+            await client.join(group)
+            return
+        except listcast.OperationError as error:
+            is_transient = error.outcome == "unknown" or error.code == "unavailable"
+            if not is_transient and error.code not in ("group_not_found", "forbidden"):
+                raise
+            print(f"cannot join {group!r}: {error.message}", file=sys.stderr)
+            # A membership that has ended may still be owed deposits.
+            if not is_transient:
+                return
+        await asyncio.sleep(RETRY_DELAY)
 
 
 async def consume_deposits(
@@ -94,9 +110,9 @@ async def consume_deposits(
 ) -> None:
     limits = listcast.Limits(acks_membership_events=False)
     async with await listcast.connect(data_directory=data_directory, limits=limits) as client:
+        # A stored cursor proves no membership: the node may have been replaced, or the group created again.
+        await asyncio.gather(*(join_group(client, group) for group in groups))
         cursors = read_cursors(database)
-        # A group with a cursor has been joined, and a second join would undo a removal.
-        await asyncio.gather(*(join_group(client, group) for group in groups if group not in cursors))
         cluster_id = load_cluster_id(database, client)
         if is_shared:
             subscription = await client.subscribe(cluster_id=cluster_id, shared=True)
@@ -112,6 +128,8 @@ async def consume_deposits(
                 client.ack_message(event)
             if event.group not in groups:
                 continue
+            if isinstance(event, listcast.Joined) and record_join(database, event):
+                print(f"missed deposits of {event.group!r} before sequence {event.first_sequence}", file=sys.stderr)
             if isinstance(event, listcast.Left):
                 print(f"the membership in {event.group!r} has ended", file=sys.stderr)
             if isinstance(event, listcast.Gap) and record_gap(database, event):
