@@ -16,9 +16,16 @@ try {
   if (!(error instanceof RefusedError && error.code === "group_exists")) throw error;
 }
 await client.join(room);
-const printing = printEvents(await client.subscribe());
+const subscription = await client.subscribe();
+const printing = printEvents(subscription);
+const inputLines = createInterface({ input: process.stdin });
+process.stdout.on("error", (error) => {
+  console.error(`cannot print: ${error.message}`);
+  process.exitCode = 1;
+  inputLines.close();
+});
 
-for await (const line of createInterface({ input: process.stdin })) {
+for await (const line of inputLines) {
   if (line === "/leave") {
     await client.leave(room);
     break;
@@ -27,15 +34,18 @@ for await (const line of createInterface({ input: process.stdin })) {
   client.send(room, `${userName}: ${line}`).catch((error) => console.error(`${error.outcome}: ${error.message}`));
 }
 process.stdin.destroy();
-await client.close();
+subscription.close();
 await printing;
+await client.close();
 
 async function printEvents(subscription: Subscription): Promise<void> {
   for await (const event of subscription) {
     // A subscription covers all groups of the peer. The events of the others stay unacknowledged.
     if (event.group !== undefined && event.group !== room) continue;
     // Control characters of other users must not reach the terminal.
-    console.log(formatEvent(event).replace(/\p{Cc}/gu, "\uFFFD"));
+    const line = formatEvent(event).replace(/\p{Cc}/gu, "\uFFFD");
+    const writeError = await new Promise((resolve) => process.stdout.write(`${line}\n`, resolve));
+    if (writeError) return;
     client.ackMessage(event);
   }
 }
