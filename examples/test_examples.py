@@ -463,3 +463,69 @@ def test_gateway_finishes_a_catch_up_and_reports_a_gap_after_a_restore(cluster):
         node.run_command("send", "room", "recovered")
         alice.read_until(lambda: "recovered" in alice.messages)
     assert alice.messages[3:] == [node.get_json("/v1/groups/room")["last_sequence"] - 4, "recovered"]
+
+
+@pytest.mark.parametrize("is_node_replaced", [True, False])
+def test_consumer_with_a_cursor_joins_on_a_new_node_or_in_a_recreated_group(cluster, tmp_path, is_node_replaced):
+    node, database_path = cluster.nodes[0], tmp_path / "ledger.db"
+    command = sys.executable, REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    deposit = '{"account": "a", "amount": 1}'
+    node.run_command("group", "create", "deposits", "--open", "--member", "self")
+    node.run_command("send", "deposits", deposit)
+    with start_process(*command, node.data_directory, "deposits", database_path) as consumer:
+        assert read_lines(consumer, 1) == ["applied 1"]
+    if is_node_replaced:
+        node = cluster.nodes[1]
+    else:
+        node.run_command("group", "delete", "deposits")
+        node.run_command("group", "create", "deposits", "--open")
+    cluster.nodes[0].run_command("send", "deposits", deposit)
+    with start_process(*command, node.data_directory, "deposits", database_path) as consumer:
+        wait_until(lambda: node.peer_id in node.call_route("GET", "/v1/groups/deposits/members"), "the join")
+        node.run_command("send", "deposits", deposit)
+        assert read_lines(consumer, 1) == ["applied 3"]
+    with closing(sqlite3.connect(database_path)) as database:
+        assert list(database.execute("SELECT * FROM gaps")) == [("deposits", 2, 2, "not_member")]
+
+
+def test_chat_acknowledges_no_message_that_it_cannot_print(cluster):
+    node = cluster.nodes[0]
+    command = "node", REPOSITORY / "examples/chat/dist/chat.js", node.data_directory, "lobby", "ada"
+    node.run_command("group", "create", "lobby", "--member", "self")
+    node.run_command("send", "lobby", "hello")
+    with open("/dev/full", "wb") as output, subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output) as chat:
+        assert chat.wait(TIMEOUT) == 1
+    with start_process(*command) as chat:
+        assert read_lines(chat, 2) == ["* joined lobby", "#1 hello"]
+
+
+# Runs the script of its first argument. Each operation is refused, then takes effect as unknown, and then is answered.
+FAULT_INJECTOR = """
+import itertools, runpy, sys, listcast
+
+def inject_faults(name):
+    method, outcomes = getattr(listcast.Client, name), itertools.cycle(["refused", "unknown", "acknowledged"])
+
+    async def call_method(*arguments, **options):
+        if (outcome := next(outcomes)) == "refused":
+            raise listcast.RefusedError("unavailable", name)
+        result = await method(*arguments, **options)
+        if outcome == "unknown" and name in ("replace_admins", "leave", "send"):
+            raise listcast.UnknownOutcomeError("unavailable", name)
+        return result
+
+    setattr(listcast.Client, name, call_method)
+
+for name in ("list_members", "subscribe", "describe_group", "replace_admins", "leave", "send"):
+    inject_faults(name)
+runpy.run_path(sys.argv.pop(1), run_name="__main__")
+"""
+
+
+def test_standby_takes_over_although_each_operation_times_out(cluster):
+    script, (host_node, node, _) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
+    host_node.run_command("group", "create", "match", "--member", f"self,{node.peer_id}", "--admin", node.peer_id)
+    arguments = script, node.data_directory, "match", "--standby"
+    with start_process(sys.executable, "-c", FAULT_INJECTOR, *arguments) as standby:
+        assert read_lines(standby, 2) == ["sent tick 1", "sent tick 2"]
+    assert [member["peer_id"] for member in node.get_json("/v1/groups/match/members")["members"]] == [node.peer_id]

@@ -7,13 +7,32 @@ sent with its expected sequence, so a host never builds on a state that it has n
 import argparse
 import asyncio
 import itertools
+import secrets
 import sys
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
+from typing import TypeVar
 
 import listcast
 
 TICK_INTERVAL = 0.05
 HOST_TIMEOUT = 1.0
+RETRY_DELAY = 0.1
+
+Result = TypeVar("Result")
+
+
+async def retry_operation(start_operation: Callable[[], Awaitable[Result]]) -> Result:
+    """Repeats an idempotent operation through an outage of the node or of the match's shard."""
+    while True:
+        try:
+            return await start_operation()
+        except listcast.OperationError as error:
+            if error.outcome == "refused" and error.code not in ("unavailable", "overloaded"):
+                raise
+            print(f"retrying: {error}", file=sys.stderr)
+        await asyncio.sleep(RETRY_DELAY)
 
 
 class TickReader:
@@ -50,7 +69,7 @@ async def read_cursor(client: listcast.Client, match: str) -> int:
     """Returns the sequence after which this peer receives the match's ticks."""
     after = None
     while True:
-        page = await client.list_members(match, after=after)
+        page = await retry_operation(partial(client.list_members, match, after=after))
         for member in page.members:
             if member.peer_id == client.peer_id:
                 return max(member.cursor, member.first_sequence - 1)
@@ -58,38 +77,51 @@ async def read_cursor(client: listcast.Client, match: str) -> int:
             raise listcast.RefusedError("not_member", f"this peer is not a member of {match!r}")
 
 
+async def describe_match(client: listcast.Client, match: str) -> listcast.GroupInfo:
+    return await retry_operation(partial(client.describe_group, match))
+
+
 async def replace_silent_host(client: listcast.Client, match: str, reader: TickReader) -> None:
     """Waits for another silence if the admins have changed. A standby that has lost is no admin, and is refused."""
     while True:
-        admins = (await client.describe_group(match)).admins
+        admins = (await describe_match(client, match)).admins
         await reader.wait_for_silence()
         try:
-            await client.replace_admins(match, [client.peer_id], expected_admins=admins)
+            await retry_operation(partial(client.replace_admins, match, [client.peer_id], expected_admins=admins))
             break
         except listcast.RefusedError as error:
-            if error.code != "admins_conflict" or client.peer_id not in (await client.describe_group(match)).admins:
+            if error.code != "admins_conflict":
+                raise
+            current_admins = (await describe_match(client, match)).admins
+            # An attempt whose outcome was unknown may have won.
+            if current_admins == [client.peer_id]:
+                break
+            if client.peer_id not in current_admins:
                 raise
     for peer in set(admins) - {client.peer_id}:
-        await client.leave(match, peer=peer)
+        await retry_operation(partial(client.leave, match, peer=peer))
 
 
 async def become_host(client: listcast.Client, match: str, is_standby: bool) -> int:
     """Returns the last tick, once this peer has seen it."""
     cursor = await read_cursor(client, match)
-    async with await client.subscribe(cursors={match: cursor}) as subscription:
+    async with await retry_operation(partial(client.subscribe, cursors={match: cursor})) as subscription:
         reader = TickReader(client, subscription, match, cursor)
         if is_standby:
             await replace_silent_host(client, match, reader)
         # The silence may have been that of this peer's own node.
-        last_sequence = (await client.describe_group(match)).last_sequence
+        last_sequence = (await describe_match(client, match)).last_sequence
         while reader.last_sequence < last_sequence:
             await reader.read_event()
         return reader.last_sequence
 
 
 async def send_ticks(client: listcast.Client, match: str, seen_sequence: int) -> None:
+    run_id = secrets.token_hex(8)
     for sequence in itertools.count(seen_sequence + 1):
-        await client.send(match, f"tick {sequence}", expected_sequence=sequence)
+        # Without the key, the retry of a saved tick would conflict with that tick.
+        key, payload = f"{run_id}-{sequence:016x}", f"tick {sequence}"
+        await retry_operation(partial(client.send, match, payload, idempotency_key=key, expected_sequence=sequence))
         print(f"sent tick {sequence}", flush=True)
         await asyncio.sleep(TICK_INTERVAL)
 
