@@ -140,10 +140,13 @@ impl ConnectionArguments {
             .timeout(self.answer_timeout.unwrap_or(self.timeout));
         let convert_error = |error| convert_http_error(error, &address, has_effect);
         let response = request.header(AUTHORIZATION, &answer.authorization).send().await.map_err(convert_error)?;
-        let is_verified =
-            response.headers().get(PROOF_HEADER).is_some_and(|proof| answer.is_valid_proof(proof.as_bytes()));
-        let status = response.status();
-        if !is_verified {
+        let (proof, status) = (response.headers().get(PROOF_HEADER), response.status());
+        if proof.is_none() && status != StatusCode::UNAUTHORIZED {
+            // A proxy may have forwarded the request before it answered by itself.
+            let message = format!("the server at {address} answered {status}, and did not prove that it is the node");
+            return Err(create_unanswered_error(message, has_effect).into());
+        }
+        if !proof.is_some_and(|proof| answer.is_valid_proof(proof.as_bytes())) {
             let create_error =
                 if status == StatusCode::UNAUTHORIZED { ConnectError::Unauthorized } else { ConnectError::Unverified };
             return Err(OperationError::from(create_error(address)).into());
@@ -199,6 +202,10 @@ async fn fetch_challenge(client: &reqwest::Client, address: String) -> Result<St
 fn convert_http_error(error: reqwest::Error, address: &str, has_effect: bool) -> OperationError {
     let is_unknown = has_effect && !error.is_connect() && !error.is_builder();
     let message = format!("no answer from the node at {address}: {}", anyhow::Error::new(error).root_cause());
+    create_unanswered_error(message, is_unknown)
+}
+
+fn create_unanswered_error(message: String, is_unknown: bool) -> OperationError {
     let outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
     OperationError { outcome, ..OperationError::refused(ErrorCode::Unavailable, message) }
 }

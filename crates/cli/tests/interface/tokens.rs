@@ -90,3 +90,20 @@ async fn other_server_on_the_addresses_of_a_stopped_node_gets_no_token() {
         assert_failure(&output, 3, "did not prove");
     }
 }
+
+#[tokio::test]
+async fn error_of_a_proxy_leaves_the_outcome_of_a_change_unknown() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let _ = stream.read(&mut [0; 4096]).await;
+            let headers = "listcast-challenge: 0.0\r\nconnection: close\r\ncontent-length: 0";
+            let _ = stream.write_all(format!("HTTP/1.1 504 Gateway Timeout\r\n{headers}\r\n\r\n").as_bytes()).await;
+        }
+    });
+    for (arguments, exit_code) in [(["secret", "reload"], 4), (["peer", "drain"], 4), (["peer", "list"], 3)] {
+        let options = ["--api", &address, "--token", "token", "--timeout", "2s"];
+        assert_failure(&run_command(create_command(&arguments).args(options)).await, exit_code, "504");
+    }
+}
