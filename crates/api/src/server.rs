@@ -50,8 +50,8 @@ impl ApiServer {
         self.state.tasks.spawn(self.state.stopped.clone().run_until_cancelled_owned(connections));
     }
 
-    /// Drains and stops the node while the API still answers, then closes the connections. Fails if an error
-    /// stopped the node.
+    /// Drains and stops the node while the API still answers, then closes the connections. Fails as
+    /// [`Node::shutdown`] does.
     pub async fn shutdown(self) -> Result<(), NodeError> {
         self.state.is_draining.store(true, Ordering::Relaxed);
         let result = self.state.node.shutdown().await;
@@ -60,8 +60,7 @@ impl ApiServer {
         if tokio::time::timeout(FLUSH_TIMEOUT, self.state.tasks.wait()).await.is_err() {
             tracing::debug!("an API client did not read its last results");
         }
-        // The log and the close frames report it, and the stop itself has succeeded.
-        result.or_else(|error| matches!(error, NodeError::UnsavedAcks).then_some(()).ok_or(error))
+        result
     }
 }
 

@@ -5,7 +5,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use listcast_api::ApiServer;
-use listcast_node::{MulticastSource, Node, NodeOptions};
+use listcast_node::{MulticastSource, Node, NodeError, NodeOptions};
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
@@ -84,11 +84,19 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         _ = node.wait_until_stopped() => {}
         () = log_admission_delay(&node) => {}
         () = stop_signal.wait() => {}
-        Err(error) = expected_settings.verify(&node, &data_directory) => return server.shutdown().await.map(|()| Err(error))?,
+        Err(error) = expected_settings.verify(&node, &data_directory) => return stop_server(server).await.map(|()| Err(error))?,
     }
-    let result = tokio::time::timeout(STOP_TIMEOUT, server.shutdown()).await;
+    let result = tokio::time::timeout(STOP_TIMEOUT, stop_server(server)).await;
     Ok(result
         .with_context(|| format!("exiting after {STOP_TIMEOUT:?} without waiting for the disk's last writes"))??)
+}
+
+async fn stop_server(server: ApiServer) -> Result<(), NodeError> {
+    match server.shutdown().await {
+        // The log and the close frames report it, and the stop itself has succeeded.
+        Err(NodeError::UnsavedAcks) => Ok(()),
+        result => result,
+    }
 }
 
 /// Logs why the node is not ready, at growing intervals, until it first is. It never returns.

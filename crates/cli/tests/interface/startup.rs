@@ -4,7 +4,7 @@ use crate::support::{
     HttpClient, assert_failure, await_in_time, create_command, run_command, start_cluster, wait_until,
 };
 use listcast_local_cluster::LocalCluster;
-use listcast_node::{Event, Node, NodeOptions};
+use listcast_node::{Event, Node, NodeError, NodeOptions};
 use serde_json::Value;
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
 use tokio::{net::UnixDatagram, process::Command};
@@ -157,15 +157,20 @@ async fn directory_of_another_cluster_is_refused() {
     assert_eq!(cluster.get_json(0, "/v1/cluster").await.unwrap()["live_peer_count"], 1);
 }
 
-#[tokio::test]
-async fn commands_reach_an_embedded_node_that_serves_the_api() {
-    let cluster = start_cluster(1).await;
-    let directory = cluster.directory().join("embedded");
-    let mut options = NodeOptions::new(&directory, cluster.get_secret_file(), "127.0.0.1:0".parse().unwrap());
+async fn start_embedded_node(cluster: &LocalCluster, directory: &Path) -> (Node, listcast_api::ApiServer) {
+    let mut options = NodeOptions::new(directory, cluster.get_secret_file(), "127.0.0.1:0".parse().unwrap());
     (options.seeds, options.is_storage) = (vec![cluster.get_node(0).unwrap().listen_address.to_string()], false);
     let node = Node::start(options).await.unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let server = listcast_api::ApiServer::start(listener, node.clone()).unwrap();
+    (node, server)
+}
+
+#[tokio::test]
+async fn commands_reach_an_embedded_node_that_serves_the_api() {
+    let cluster = start_cluster(1).await;
+    let directory = cluster.directory().join("embedded");
+    let (node, server) = start_embedded_node(&cluster, &directory).await;
     wait_until(async || read_status(&directory).await["is_ready"] == true).await;
     node.create_group(&"room".parse().unwrap(), vec![node.peer_id()], false).await.unwrap();
     let mut subscription = node.subscribe(Default::default()).await.unwrap();
@@ -182,4 +187,15 @@ async fn commands_reach_an_embedded_node_that_serves_the_api() {
     assert!(matches!(await_in_time(subscription.recv()).await, Ok(Event::Joined { .. })));
     assert!(matches!(await_in_time(subscription.recv()).await, Ok(Event::Message { payload, .. }) if payload == "hi"));
     await_in_time(server.shutdown()).await.unwrap();
+}
+
+#[tokio::test]
+async fn shutdown_of_the_api_server_reports_an_unsaved_ack() {
+    let cluster = start_cluster(1).await;
+    let (node, server) = start_embedded_node(&cluster, &cluster.directory().join("embedded")).await;
+    await_in_time(node.wait_until_ready()).await.unwrap();
+    let group = "room".parse().unwrap();
+    node.create_group(&group, vec![node.peer_id()], false).await.unwrap();
+    node.ack(&group, 100);
+    assert!(matches!(await_in_time(server.shutdown()).await, Err(NodeError::UnsavedAcks)));
 }
