@@ -73,6 +73,8 @@ pub struct State {
     /// Why the last `history` command was refused. The node may have been admitted only after it.
     history_error: Option<OperationError>,
     ack_deadline: Option<Instant>,
+    /// When the acks were last written, or made due by [`Self::expedite_acks`].
+    ack_write_time: Instant,
     /// Why new operations are refused: the client is closing, or has failed permanently.
     refusal: Option<OperationError>,
     /// The end of the time that a closing client allows for its last acks.
@@ -101,6 +103,7 @@ impl State {
             admission: Admission::ProbeAt(now),
             history_error: None,
             ack_deadline: None,
+            ack_write_time: now,
             refusal: None,
             close_deadline: None,
         }
@@ -238,6 +241,19 @@ impl State {
 
     pub(crate) fn get_inbox(&mut self, id: u64) -> Option<&mut Inbox> {
         self.inbox.as_mut().filter(|inbox| inbox.id == id)
+    }
+
+    /// Makes the pending acks due if none was written for `ack_delay` and the subscription `id` has an event, whose
+    /// handler may block the driver's thread. Returns whether it did.
+    pub(crate) fn expedite_acks(&mut self, id: u64) -> bool {
+        let is_due = self.ack_deadline.is_some()
+            && self.get_inbox(id).is_some_and(|inbox| inbox.has_events())
+            && self.ack_write_time.elapsed() >= self.options.ack_delay;
+        if is_due {
+            self.ack_write_time = Instant::now();
+            self.schedule_acks(self.ack_write_time);
+        }
+        is_due
     }
 
     /// Returns the next event of the subscription `id`.
@@ -455,7 +471,7 @@ impl State {
         {
             self.acks.is_flush_due |= self.refusal.is_some();
             let is_complete = self.acks.write_commands(&mut self.last_id, frame, TARGET_FRAME_BYTES);
-            self.ack_deadline = (!is_complete).then_some(now);
+            (self.ack_deadline, self.ack_write_time) = ((!is_complete).then_some(now), now);
             if self.acks.is_window_full() {
                 self.ack_window_deadline.get_or_insert(now + ACK_WINDOW_TIMEOUT);
             }

@@ -89,6 +89,11 @@ impl Subscription {
         }
         poll_fn(|context| {
             let mut state = self.client.shared().lock_state();
+            if state.expedite_acks(self.id) {
+                // This yields to the driver.
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             match (take_value(&mut state), state.get_inbox(self.id)) {
                 (Some(value), _) => Poll::Ready(Ok(value)),
                 (None, Some(inbox)) => inbox.poll_error(context.waker()).map(Err),

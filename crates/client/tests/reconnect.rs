@@ -14,11 +14,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_tungstenite::{
     WebSocketStream, accept_hdr_async,
     tungstenite::{
-        Message,
+        Message, WebSocket,
         handshake::server,
-        protocol::frame::{
-            Frame,
-            coding::{Data, OpCode},
+        protocol::{
+            self,
+            frame::{
+                Frame,
+                coding::{Data, OpCode},
+            },
         },
     },
 };
@@ -214,4 +217,21 @@ async fn fragments_large_frames_and_pings_of_a_proxy_are_handled() {
     for expected in [Event::LongAbsence].into_iter().chain((1..=20_000).map(create_message)) {
         assert_eq!(subscription.recv().await.unwrap(), expected);
     }
+}
+
+#[tokio::test]
+async fn ack_after_a_long_handler_is_written_before_the_next_event_is_returned() {
+    let (_listener, client, mut connection) = connect_client().await;
+    let (mut subscription, _) = subscribe(&client, &mut connection, vec![create_message(1), create_message(2)]).await;
+    subscription.recv().await.unwrap();
+    // Both handlers block the runtime's only thread.
+    std::thread::sleep(ClientOptions::new("", "").ack_delay);
+    client.ack(&get_room(), 1);
+    subscription.recv().await.unwrap();
+    let stream = connection.socket.into_inner().into_std().unwrap();
+    stream.set_nonblocking(false).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    let mut socket = WebSocket::from_raw_socket(stream, protocol::Role::Server, None);
+    let (_, command) = binary::take_command(&mut socket.read().unwrap().into_data()).unwrap();
+    assert!(matches!(command, Command::Ack { sequence: 1, .. }), "{command:?}");
 }

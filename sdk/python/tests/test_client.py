@@ -7,6 +7,7 @@ import functools
 import hmac
 import json
 import re
+import select
 import threading
 
 import listcast
@@ -293,3 +294,37 @@ def test_many_releases_scan_the_buffered_events_once():
         inbox.begin_release(group)
     assert inbox.take_event() is None
     assert event.read_count < 10
+
+
+@run_with_node
+async def test_ack_after_a_long_handler_is_written_before_the_next_event_is_returned(node, client):
+    subscribing = asyncio.create_task(client.subscribe())
+    await node.accept_command("session", session="1-1")
+    await node.accept_command("subscribe")
+    subscription = await subscribing
+    for sequence in (1, 2):
+        await node.write_frame(type="message", group="room", sequence=sequence, sender="a", payload="")
+    message = await subscription.receive()
+    # The handler has taken longer than `ack_delay`.
+    loop = asyncio.get_running_loop()
+    loop.time = lambda get_time=loop.time: get_time() + 2
+    client._driver.limits = listcast.Limits(ack_delay=1)
+    node.connection.transport.pause_reading()
+    client.ack_message(message)
+    await subscription.receive()
+    # The next handler blocks the event loop.
+    is_written = bool(select.select([node.connection.transport.get_extra_info("socket")], [], [], 10)[0])
+    node.connection.transport.resume_reading()
+    subscription.close()
+    assert (await node.read_command("ack"))["sequence"] == 1
+    await node.accept_command("flush_acks")
+    assert is_written
+
+
+@run_with_node
+async def test_each_close_reports_unsaved_acks(_node, client):
+    client._driver.limits = listcast.Limits(timeout=0.01)
+    client.ack("room", 1)
+    for _ in range(2):
+        with pytest.raises(listcast.UnknownOutcomeError, match="may not be saved"):
+            await client.close()

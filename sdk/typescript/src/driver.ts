@@ -60,6 +60,7 @@ export class Driver {
   #ackWindowTimer: NodeJS.Timeout | undefined;
   #isAckWaitOver = false;
   #isFlushScheduled = false;
+  #flushTime = performance.now();
   #isUnsubscribeDue = false;
   /** Why new operations are refused: the client is closing, or has failed permanently. */
   #refusal: RefusedError | undefined;
@@ -121,6 +122,11 @@ export class Driver {
     }, this.limits.ackDelayMs).unref();
   }
 
+  /** Flushes if nothing has for `ackDelayMs`, because the next handler may block the event loop and its timers. */
+  flushOverdueAcks(): void {
+    if (performance.now() - this.#flushTime >= this.limits.ackDelayMs) this.#flush();
+  }
+
   async startSubscription(
     cursors: Iterable<[string, number]>,
     fields: { takeover?: boolean; shared?: boolean },
@@ -166,9 +172,7 @@ export class Driver {
     if (this.#inbox !== undefined) this.endSubscription(this.#inbox);
     this.scheduleFlush();
     await this.#stopped;
-    const error = this.#closeError;
-    this.#closeError = undefined;
-    if (error) throw error;
+    if (this.#closeError) throw this.#closeError;
   }
 
   /** Writes the acks of a client that was not closed. An exiting process cannot wait for the answer. */
@@ -266,6 +270,7 @@ export class Driver {
 
   #flush(): void {
     this.#isFlushScheduled = false;
+    this.#flushTime = performance.now();
     if (this.#finished.signal.aborted) return;
     const awaitsOnlyAcks = this.#refusal !== undefined && this.#calls.isEmpty;
     if (awaitsOnlyAcks) {

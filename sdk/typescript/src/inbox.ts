@@ -76,6 +76,10 @@ export class Inbox {
     }
   }
 
+  get hasEvents(): boolean {
+    return this.#reversedEvents.length + this.#newEvents.length > 0;
+  }
+
   get isCreditDue(): boolean {
     return this.#consumedBytes >= this.#windowBytes / 2;
   }

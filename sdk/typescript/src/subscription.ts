@@ -32,6 +32,7 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
     }
     for (;;) {
       signal?.throwIfAborted();
+      if (this.#inbox.hasEvents) this.#driver.flushOverdueAcks();
       const event = this.#takeEvent();
       if (event !== undefined) return event;
       if (this.#inbox.error !== undefined) throw this.#inbox.error;

@@ -192,3 +192,31 @@ test("connect refuses unknown options and wrong types", async () => {
     await assert.rejects(Client.connect({ connectTimeoutMs: 0, ...options } as never), TypeError);
   }
 });
+
+test("an ack after a long handler is written before the next event is returned", async (context) => {
+  const { node, client } = await connectClient(context, { ackDelayMs: 60_000 });
+  const subscribing = client.subscribe();
+  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("subscribe");
+  const subscription = await subscribing;
+  for (const sequence of [1, 2]) node.writeFrame({ type: "message", group: "a", sequence, sender: "a", payload: "" });
+  const message = await subscription.receive();
+  const handlerEndTime = performance.now() + 61_000;
+  context.mock.method(performance, "now", () => handlerEndTime);
+  const send = context.mock.method(Object.getPrototypeOf(node.socket) as WebSocket, "send");
+  client.ackMessage(message);
+  await subscription.next();
+  const writtenOps = send.mock.calls.map((call) => JSON.parse(String(call.arguments[0])).op);
+  subscription.close();
+  await node.readCommand("ack");
+  await node.acceptCommand("flush_acks");
+  assert.deepEqual(writtenOps, ["ack"]);
+});
+
+test("each close reports unsaved acks", async (context) => {
+  const { client } = await connectClient(context, { timeoutMs: 10 });
+  client.ack("room", 1);
+  for (let index = 0; index < 2; index++) await assert.rejects(client.close(), /may not be saved/);
+  // The clean-up of `connectClient` closes it again.
+  client.close = async () => {};
+});

@@ -295,7 +295,8 @@ class Client:
         return self
 
     async def __aexit__(self, exception_type: object, *_exception_info: object) -> None:
-        await self._driver.close(awaits_handlers=exception_type is None)
+        if not self._driver.has_reported_close_error:
+            await self._driver.close(awaits_handlers=exception_type is None)
 
 
 async def connect(

@@ -64,6 +64,7 @@ class Driver:
         # Why the last `history` command was refused. The node may have been admitted only after it.
         self._history_error: ErrorFrame | None = None
         self._is_flush_scheduled = False
+        self._flush_time = self.loop.time()
         self._is_ack_scheduled = False
         self._is_probe_due = True
         self._is_unsubscribe_due = False
@@ -75,6 +76,7 @@ class Driver:
         self._refusal: RefusedError | None = None
         self._close_timer: asyncio.TimerHandle | None = None
         self._close_error: OperationError | None = None
+        self.has_reported_close_error = False
         self._is_finished = False
         self._task = self.loop.create_task(self._run_until_finished())
 
@@ -119,6 +121,11 @@ class Driver:
         if not self._is_ack_scheduled:
             self._is_ack_scheduled = True
             self.loop.call_later(self.limits.ack_delay, self._handle_ack_timer)
+
+    def flush_overdue_acks(self) -> None:
+        """Flushes if nothing has for `ack_delay`, because the next handler may block the event loop and its timers."""
+        if self.loop.time() - self._flush_time >= self.limits.ack_delay:
+            self._flush()
 
     async def start_subscription(self, cursors: Mapping[str, int], options: dict[str, object]) -> Inbox:
         self._run_deferred_actions()
@@ -172,9 +179,9 @@ class Driver:
         await asyncio.wait([self._task])
         if not self._task.cancelled():
             self._task.result()
-        error, self._close_error = self._close_error, None
-        if error is not None:
-            raise error
+        if self._close_error is not None:
+            self.has_reported_close_error = True
+            raise self._close_error
 
     def schedule_flush(self) -> None:
         """Flushes in the next iteration of the event loop, so that the calls of this one share a write."""
@@ -354,6 +361,7 @@ class Driver:
 
     def _flush(self) -> None:
         self._is_flush_scheduled = False
+        self._flush_time = self.loop.time()
         if self._is_finished:
             return
         awaits_only_acks = self._refusal is not None and self._calls.is_empty

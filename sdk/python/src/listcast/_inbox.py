@@ -188,6 +188,10 @@ class Inbox:
             self.is_closed = self._is_resubscribe_due = self._can_resubscribe = True
             self._options["takeover"] = False
 
+    @property
+    def has_events(self) -> bool:
+        return bool(self._events)
+
     def take_event(self) -> Event | None:
         """Returns the next buffered event and records it in its group's progress."""
         if self._discarded_groups:

@@ -38,6 +38,8 @@ class Subscription:
             await asyncio.sleep(0)
             self._yield_deadline = time.monotonic() + YIELD_INTERVAL
         while True:
+            if inbox.has_events:
+                self._driver.flush_overdue_acks()
             event = inbox.take_event()
             if inbox.is_credit_due:
                 self._driver.schedule_flush()
