@@ -7,9 +7,10 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 /// Beyond this total, the source with the most refusals loses them, and each of its flushes fails.
-const MAX_REFUSAL_COUNT: usize = 1 << 18;
+pub const MAX_REFUSAL_COUNT: usize = 1 << 18;
 
-type Ack = (GroupName, Sequence, EventId);
+/// The arguments of an ack.
+pub type Ack = (GroupName, Sequence, EventId);
 
 #[derive(Default)]
 struct Refusals {
@@ -29,7 +30,8 @@ pub(crate) struct RefusedAcks {
     refusal_count: usize,
 }
 
-fn get_ack(request: &Request) -> Option<Ack> {
+/// Returns the arguments of `request` if it is an ack.
+pub fn get_ack(request: &Request) -> Option<Ack> {
     let Operation::Ack { sequence, event_id } = request.operation else { return None };
     Some((request.group.clone(), sequence, event_id))
 }
@@ -88,7 +90,7 @@ impl RefusedAcks {
         get_ack(request).into_iter().for_each(|ack| self.record_refusal(source, ack));
     }
 
-    fn record_refusal(&mut self, source: ConnectionId, ack: Ack) {
+    pub fn record_refusal(&mut self, source: ConnectionId, ack: Ack) {
         self.refusal_count += usize::from(self.sources.entry(source).or_default().acks.insert(ack, None).is_none());
         if self.refusal_count > MAX_REFUSAL_COUNT
             && let Some(largest) = self.sources.values_mut().max_by_key(|refusals| refusals.acks.len())

@@ -2,7 +2,7 @@
 
 use crate::local_acks::LocalAcks;
 use crate::order::ChangeLog;
-use crate::refused_acks::RefusedAcks;
+use crate::refused_acks::{Ack, RefusedAcks};
 use crate::window::Target;
 use crate::writer::CommandId;
 use crate::{Callback, ClientProbe, CommandResult, ConnectionId, Dispatcher, RequestObserver, Stream};
@@ -82,6 +82,11 @@ impl<S: Stream> Dispatcher<S> {
         let token = self.requests.add_caller(Caller::Local(callback));
         self.requests.refused_acks.observe_request(LOCAL_ID, token, &request);
         self.start_local_request(peer, now, token, request);
+    }
+
+    /// Records an embedded application's ack request that was refused as `overloaded` before [`Self::submit_locally`].
+    pub fn record_local_refusal(&mut self, ack: Ack) {
+        self.requests.refused_acks.record_refusal(LOCAL_ID, ack);
     }
 
     fn start_local_request(&mut self, peer: &mut Peer, now: Time, token: u64, request: Request) {

@@ -232,6 +232,7 @@ impl<'a> EventLoop<'a> {
         let kept_deadline = self.ack_deadline.filter(|&deadline| deadline - now >= ACK_DEFERRAL / 2);
         self.ack_deadline = state.are_acks_deferred.then(|| kept_deadline.unwrap_or(now + ACK_DEFERRAL));
         self.input_count += batch.len();
+        state.refused_acks.into_iter().for_each(|ack| self.supervisor.dispatcher.record_local_refusal(ack));
         batch.drain(..).for_each(|command| self.apply_command(now, command));
         self.command_batch = batch;
         state.stop_mode

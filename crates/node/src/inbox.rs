@@ -4,13 +4,14 @@ use crate::address::ResolvedSeeds;
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::stream::{ConnectionHooks, UpgradedConnection};
 use crate::subscription::{SubscriptionQueue, SubscriptionState};
-use listcast_connection::{Callback, ClientProbe, CommandResult, reject_request};
+use listcast_connection::{Ack, Callback, ClientProbe, CommandResult, MAX_REFUSAL_COUNT, get_ack, reject_request};
 use listcast_directory::Directory;
 use listcast_directory::control::{HostNames, OperatorCommand};
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::{PeerId, Time};
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -119,6 +120,8 @@ pub(crate) struct InboxState {
     pub stop_mode: Option<StopMode>,
     /// Whether the event loop must take commands again within [`ACK_DEFERRAL`], because no ack will wake it.
     pub are_acks_deferred: bool,
+    /// The event loop must record them before it applies the commands, which may repeat or flush them.
+    pub refused_acks: FxHashSet<Ack>,
 }
 
 #[derive(Default)]
@@ -132,11 +135,23 @@ struct Queue {
     last_ack_time: Option<Time>,
     /// Whether an ack has been dropped since the last `FlushAcks`.
     has_dropped_ack: bool,
+    /// The ack requests that the full queue has refused since the event loop last took commands.
+    refused_acks: FxHashSet<Ack>,
 }
 
 impl Queue {
     fn has_unapplied_acks(&self) -> bool {
-        self.has_dropped_ack || self.commands.iter().any(Command::is_local_ack)
+        self.has_dropped_ack || !self.refused_acks.is_empty() || self.commands.iter().any(Command::is_local_ack)
+    }
+
+    fn record_refusal(&mut self, command: &Command) {
+        match command {
+            // One ack beyond the limit suffices to make each flush fail.
+            Command::Submit(request, _) if !self.is_closed && self.refused_acks.len() <= MAX_REFUSAL_COUNT => {
+                self.refused_acks.extend(get_ack(request))
+            }
+            _ => self.has_dropped_ack |= command.is_local_ack(),
+        }
     }
 }
 
@@ -148,7 +163,7 @@ impl Inbox {
         let is_overloaded = queue.queued_bytes >= command.get_queue_limit()
             || (matches!(command, Command::FlushAcks(..)) && std::mem::take(&mut queue.has_dropped_ack));
         if queue.is_closed || is_overloaded {
-            queue.has_dropped_ack |= command.is_local_ack();
+            queue.record_refusal(&command);
             let is_closed = queue.is_closed;
             drop(queue);
             let overloaded_error = OperationError::refused(ErrorCode::Overloaded, "the node's command queue is full");
@@ -179,7 +194,11 @@ impl Inbox {
         if queue.commands.is_empty() {
             queue.commands.shrink_to(IDLE_CAPACITY);
         }
-        InboxState { stop_mode: queue.stop_mode, are_acks_deferred: queue.are_acks_deferred }
+        InboxState {
+            stop_mode: queue.stop_mode,
+            are_acks_deferred: queue.are_acks_deferred,
+            refused_acks: std::mem::take(&mut queue.refused_acks),
+        }
     }
 
     pub(crate) fn request_stop(&self, mode: StopMode) {

@@ -285,6 +285,25 @@ async fn shutdown_reports_a_durable_ack_that_the_command_queue_has_refused() {
 }
 
 #[tokio::test]
+async fn flushes_fail_until_a_durable_ack_that_the_full_command_queue_has_refused_is_repeated() {
+    let cluster = TestCluster::start(3).await;
+    let group = cluster.create_group("room").await;
+    send_messages(&cluster.nodes[0], &group, 1..=1).await;
+    for node in &cluster.nodes[..2] {
+        // The node runs on this thread, so the send fills the queue until the next `await`.
+        let send = node.send(&group, vec![0; 32 << 20]);
+        assert_eq!(node.ack_durably(&group, 1).await.unwrap_err().code, ErrorCode::Overloaded);
+        run_with_timeout(send).await.unwrap_err();
+        for _ in 0..2 {
+            assert_eq!(run_with_timeout(node.flush_acks()).await.unwrap_err().code, ErrorCode::InvalidRequest);
+        }
+    }
+    run_with_timeout(cluster.nodes[0].ack_durably(&group, 1)).await.unwrap();
+    run_with_timeout(cluster.nodes[0].flush_acks()).await.unwrap();
+    assert!(matches!(run_with_timeout(cluster.nodes[1].shutdown()).await, Err(listcast_node::NodeError::UnsavedAcks)));
+}
+
+#[tokio::test]
 async fn shutdown_after_an_abort_fails_only_with_an_unsaved_ack() {
     let cluster = TestCluster::start(3).await;
     let (node, group) = (&cluster.nodes[0], cluster.create_group("room").await);
