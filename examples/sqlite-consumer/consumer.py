@@ -96,7 +96,7 @@ async def join_group(client: listcast.Client, group: str) -> None:
             return
         except listcast.OperationError as error:
             is_transient = error.outcome == "unknown" or error.code == "unavailable"
-            if not is_transient and error.code not in ("group_not_found", "forbidden"):
+            if not is_transient and error.code not in ("group_not_found", "forbidden", "storage_full"):
                 raise
             print(f"cannot join {group!r}: {error.message}", file=sys.stderr)
             # A membership that has ended may still be owed deposits.
