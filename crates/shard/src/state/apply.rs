@@ -167,7 +167,7 @@ impl ShardState {
 
     fn apply_call(&mut self, (storage, index): Target, call: CallEntry) {
         let hash = call.group.get_hash();
-        if self.history.record_call(&call, self.header.clock) {
+        if self.history.record_call(&call, self.header.clock, self.header.is_upgraded()) {
             self.dirty_keys.push_back(RecordKey::Caller(call.caller));
         }
         let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(effect), .. } = call else { return };

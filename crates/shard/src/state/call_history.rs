@@ -134,8 +134,11 @@ impl Window {
         }
     }
 
-    fn insert_call(&mut self, floor: u64, call: LoggedCall) {
-        let excess = self.calls.len().checked_sub(MAX_WINDOW_CALL_COUNT).map(|index| self.calls[index].counter);
+    /// Unless `is_upgraded`, a retry evicts the oldest result of a full window, as it did under format version 2.
+    fn insert_call(&mut self, floor: u64, call: LoggedCall, is_upgraded: bool) {
+        let is_retry = || matches!(self.look_up(call.counter, call.group), Lookup::BelowFloor | Lookup::Logged(_));
+        let excess_index = self.calls.len().checked_sub(MAX_WINDOW_CALL_COUNT).filter(|_| !(is_upgraded && is_retry()));
+        let excess = excess_index.map(|index| self.calls[index].counter);
         self.floor = self.floor.max(floor.min(call.counter)).max(excess.map_or(0, |counter| counter.saturating_add(1)));
         let obsolete_count = self.calls.partition_point(|logged| logged.counter < self.floor);
         if 2 * obsolete_count > self.calls.len() {
@@ -347,7 +350,7 @@ impl CallHistory {
     }
 
     /// Returns whether the caller's record has become dirty.
-    pub(super) fn record_call(&mut self, entry: &CallEntry, clock: ClockMillis) -> bool {
+    pub(super) fn record_call(&mut self, entry: &CallEntry, clock: ClockMillis, is_upgraded: bool) -> bool {
         self.callers.get_or_insert_default(&entry.caller).update_caller(|caller| {
             if caller.first_incarnation == 0 {
                 caller.first_incarnation = entry.incarnation;
@@ -357,9 +360,10 @@ impl CallHistory {
             }
             caller.last_call_seconds = u32::try_from(clock / 1000).unwrap_or(u32::MAX);
             let call = LoggedCall::new(entry.counter, GroupDigest::new(&entry.group), entry.verdict);
-            caller.window.insert_call(entry.floor, call);
+            caller.window.insert_call(entry.floor, call, is_upgraded);
             if let Some((tag, digest)) = entry.session {
-                caller.use_session(tag).insert_call(tag.floor, LoggedCall { counter: tag.counter, digest, ..call });
+                let call = LoggedCall { counter: tag.counter, digest, ..call };
+                caller.use_session(tag).insert_call(tag.floor, call, is_upgraded);
             }
         })
     }
@@ -402,7 +406,7 @@ mod tests {
         let Call { counter, floor, session, group, operation, .. } = call;
         let session = session.map(|tag| (tag, RequestDigest::new(&operation)));
         let entry = CallEntry { caller: PEER, incarnation, counter, floor, session, group, verdict, effect: None };
-        history.record_call(&entry, 0);
+        history.record_call(&entry, 0, true);
     }
 
     fn classify_call(history: &CallHistory, incarnation: Incarnation, call: Call) -> CallStatus {
@@ -442,6 +446,17 @@ mod tests {
         assert_eq!(classify_retry(oldest_counter - 1), CallStatus::Retry(Err(SessionExpired.into())));
         assert_eq!(classify_retry(oldest_counter), CallStatus::Retry(Ok(oldest_counter)));
         assert!(history.callers[&PEER].load_caller().window.calls.len() <= 2 * MAX_WINDOW_CALL_COUNT + 1);
+    }
+
+    #[test]
+    fn retry_evicts_no_result_of_a_full_window() {
+        let mut history = CallHistory::default();
+        for (counter, session_counter) in (1..).zip((1..=MAX_WINDOW_CALL_COUNT as u64 + 1).chain([9, 1])) {
+            let call = create_call(counter, None, Some((1, session_counter, false)));
+            record_call(&mut history, 1, call, Ok(session_counter));
+        }
+        let statuses = [1, 2].map(|next| classify_call(&history, 2, create_call(1, None, Some((1, next, true)))));
+        assert_eq!(statuses, [CallStatus::Retry(Err(SessionExpired.into())), CallStatus::Retry(Ok(2))]);
     }
 
     #[test]
