@@ -2,6 +2,7 @@
 
 use super::disk::{DiskSpace, get_parent};
 use super::log_format::LOG_NAMES;
+use super::open::get_damaged_paths;
 use super::shared::Shared;
 use crate::integrity::{seal, unseal};
 use crate::segment::FILE_PREFIX;
@@ -65,7 +66,7 @@ pub(super) fn release_reserve_file(directory: &Path, error: &io::Error) {
 
 /// Returns the segments of the storage that was set aside as damaged, and notes their size.
 pub(super) fn measure_damaged_segments(shared: &Shared) -> Vec<(PathBuf, u64)> {
-    let entries = shared.directory.with_added_extension("damaged").read_dir().into_iter().flatten().flatten();
+    let entries = get_damaged_paths(&shared.directory).into_iter().flat_map(std::fs::read_dir).flatten().flatten();
     let segments: Vec<_> = entries
         .filter(|entry| entry.file_name().to_string_lossy().starts_with(FILE_PREFIX))
         .filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len())))

@@ -3,7 +3,9 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+const MAX_LINK_COUNT: usize = 40;
 
 /// The size of a file system and the part of it that is free for an unprivileged user.
 pub(super) struct DiskSpace {
@@ -18,6 +20,11 @@ pub(super) trait Disk: Send + Sync + std::fmt::Debug {
 
     fn sync_file(&self, file: &File) -> io::Result<()> {
         file.sync_data()
+    }
+
+    /// Fails with [`io::ErrorKind::ResourceBusy`] if either path is a mount point.
+    fn rename_directory(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        std::fs::rename(source, destination)
     }
 
     /// Fails at the process's limit on threads.
@@ -52,4 +59,10 @@ pub(super) fn remove_directory_if_present(path: &Path) -> io::Result<()> {
 
 pub(super) fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Returns the target of a symbolic link, so that a storage stays on its disk. The target may be absent.
+pub(super) fn follow_links(path: &Path) -> PathBuf {
+    let read_link = |link: &PathBuf| Some(get_parent(link).join(link.read_link().ok()?).components().collect());
+    std::iter::successors(Some(path.to_owned()), read_link).take(MAX_LINK_COUNT).last().unwrap_or_default()
 }

@@ -2,10 +2,15 @@
 
 use super::directory::FileDirectory;
 use super::disk::{get_parent, remove_directory_if_present, sync_directory};
+use super::log_format::LOG_NAMES;
 use super::log_writer::{LogEnd, LogWriter};
+use super::open::is_data_file;
 use super::shared::{LogBatch, Shared};
-use crate::engine::{Command, Engine};
+use crate::directory::Directory;
+use crate::engine::{Command, Engine, MANIFEST_NAMES};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
@@ -57,15 +62,41 @@ impl LogThread {
     /// Builds the directory under another name, so that a directory that exists has a manifest and its first frame.
     fn create_directory(&self, end: &LogEnd) -> io::Result<LogEnd> {
         use std::os::unix::fs::DirBuilderExt;
-        let (path, disk) = (self.shared.directory.with_added_extension("new"), self.shared.disk.clone());
+        let (directory, disk) = (&self.shared.directory, self.shared.disk.clone());
+        // The open has renamed any other directory without a manifest.
+        let is_mount_point = directory.try_exists()?;
+        let path = if is_mount_point { directory.join("new") } else { directory.with_added_extension("new") };
         remove_directory_if_present(&path)?;
         // The data directory may have been created by the user, with a mode that lets others read the payloads.
         std::fs::DirBuilder::new().mode(0o700).create(&path)?;
         let mut writer = LogWriter::open(&path, &disk, end)?;
         writer.write_frame(&[])?;
         Engine::new(FileDirectory::new(&path, disk), end.location.storage_id).rewrite_manifest()?;
-        std::fs::rename(path, &self.shared.directory)?;
+        if is_mount_point {
+            self.move_into_mount_point(&path)?;
+        } else {
+            self.shared.disk.rename_directory(&path, directory)?;
+        }
         Ok(writer.end)
+    }
+
+    /// Moves the manifests of `source` last, so that the next open sets an unfinished storage aside.
+    fn move_into_mount_point(&self, source: &Path) -> io::Result<()> {
+        let directory = &self.shared.directory;
+        if FileDirectory::new(directory, self.shared.disk.clone()).list_names()?.iter().any(|name| is_data_file(name)) {
+            return Err(io::Error::other(
+                "the files of another storage have appeared since the start; restart the node",
+            ));
+        }
+        if let Err(error) = std::fs::set_permissions(directory, PermissionsExt::from_mode(0o700)) {
+            tracing::warn!(?directory, %error, "cannot keep other users from reading the storage");
+        }
+        for names in [LOG_NAMES, MANIFEST_NAMES] {
+            names.iter().try_for_each(|name| std::fs::rename(source.join(name), directory.join(name)))?;
+            sync_directory(directory)?;
+        }
+        drop(std::fs::remove_dir(source));
+        Ok(())
     }
 
     fn write_batch(&self, writer: &mut LogWriter, batch: &mut LogBatch) -> Option<()> {

@@ -55,14 +55,19 @@ pub type FileStorage = Store<FileBackend>;
 
 impl FileStorage {
     /// Opens the storage in `directory`, which reads its log and its indexes. If both manifests are damaged, the
-    /// directory is renamed to `<directory>.damaged`, and the storage starts empty.
+    /// directory is renamed to `<directory>.damaged`, and the storage starts empty. The files of a mount point move to
+    /// `<directory>/damaged` instead.
     pub fn open(directory: impl Into<PathBuf>, options: FileStorageOptions) -> Result<Self, OpenError> {
         Self::open_on_disk(directory.into(), options, Arc::new(SystemDisk))
     }
 
     fn open_on_disk(directory: PathBuf, options: FileStorageOptions, disk: Arc<dyn Disk>) -> Result<Self, OpenError> {
         // The free space, and the location of a damaged storage, are those of a link's target.
-        let directory = if directory.is_symlink() { directory.canonicalize().unwrap_or(directory) } else { directory };
+        let directory = if directory.is_symlink() {
+            directory.canonicalize().unwrap_or_else(|_| disk::follow_links(&directory))
+        } else {
+            directory
+        };
         let opened = Box::new(open::open_directory(&directory, &disk)?);
         let shared = Arc::new(Shared::new(directory, disk, options.on_progress));
         shared.store_statistics(opened.engine.statistics);

@@ -7,6 +7,7 @@ use super::log_reader::LogReader;
 use super::log_writer::LogEnd;
 use crate::directory::Directory;
 use crate::engine::{Engine, FORMAT_VERSION, MANIFEST_NAMES, ManifestError, READABLE_VERSIONS};
+use crate::segment::FILE_PREFIX;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -56,7 +57,9 @@ pub(super) fn open_directory(path: &Path, disk: &Arc<dyn Disk>) -> Result<Opened
             Err(ManifestError::UnsupportedVersion(version)) => {
                 return Err(OpenError::UnsupportedVersion { path: path.into(), version });
             }
-            Err(error @ ManifestError::Lost) => move_aside(path, &error.to_string()).map_err(create_error)?,
+            Err(error @ ManifestError::Lost) => {
+                move_aside(&opened.engine.directory, &error.to_string()).map_err(create_error)?
+            }
         }
     }
     Ok(opened)
@@ -89,10 +92,31 @@ fn load_directory(Opened { engine, log_reader, log_end, .. }: &mut Opened) -> Re
     Ok(())
 }
 
-pub(super) fn move_aside(directory: &Path, cause: &str) -> io::Result<()> {
-    let destination = directory.with_added_extension("damaged");
-    tracing::error!(?directory, ?destination, cause, "the storage is damaged; moving it aside and starting empty");
+/// Returns where a damaged storage in `directory` is kept: beside it, or inside it if it is a mount point.
+pub(super) fn get_damaged_paths(directory: &Path) -> [PathBuf; 2] {
+    [directory.with_added_extension("damaged"), directory.join("damaged")]
+}
+
+pub(super) fn is_data_file(name: &str) -> bool {
+    LOG_NAMES.contains(&name) || MANIFEST_NAMES.contains(&name) || name.starts_with(FILE_PREFIX)
+}
+
+pub(super) fn move_aside(files: &FileDirectory, cause: &str) -> io::Result<()> {
+    let directory: &Path = &files.path;
+    let [mut destination, inner_destination] = get_damaged_paths(directory);
     remove_directory_if_present(&destination)?;
-    fs::rename(directory, destination)?;
-    sync_directory(get_parent(directory))
+    match files.disk.rename_directory(directory, &destination) {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+            let names = Vec::from_iter(files.list_names()?.into_iter().filter(|name| is_data_file(name)));
+            if names.is_empty() {
+                return Ok(());
+            }
+            destination = inner_destination;
+            fs::create_dir_all(&destination)?;
+            names.iter().try_for_each(|name| fs::rename(directory.join(name), destination.join(name)))?;
+        }
+        result => result?,
+    }
+    tracing::error!(?directory, ?destination, cause, "the storage is damaged; moving it aside and starting empty");
+    sync_directory(get_parent(&destination))
 }

@@ -2,9 +2,11 @@
 
 use super::*;
 use crate::file::OpenError;
+use crate::file::disk::Disk;
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::{fs, io};
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -144,6 +146,55 @@ fn a_storage_without_a_manifest_is_set_aside_unchanged() {
     let files = fixture.write_files(|files| files.retain(|name, _| !name.starts_with("manifest")));
     assert_eq!(read_contents(&mut open_storage(&fixture.directory)), Contents::default());
     assert!(read_files(&fixture.directory.with_extension("damaged")) == files);
+}
+
+#[derive(Debug)]
+struct MountedDisk;
+
+impl Disk for MountedDisk {
+    fn rename_directory(&self, _: &Path, _: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::ResourceBusy.into())
+    }
+}
+
+fn open_mount_point(directory: &Path) -> FileStorage {
+    FileStorage::open_on_disk(directory.into(), FileStorageOptions::default(), Arc::new(MountedDisk)).unwrap()
+}
+
+#[test]
+fn mount_point_without_a_manifest_starts_empty_and_keeps_its_files() {
+    let fixture = Fixture::create(1);
+    let files =
+        fixture.write_files(|files| files.retain(|name, _| name.starts_with("log") || name.starts_with("segment")));
+    fs::create_dir(fixture.directory.join("lost+found")).unwrap();
+    // The second open finds no file of a storage, as on a new volume.
+    drop(open_mount_point(&fixture.directory));
+    append_durably(&mut open_mount_point(&fixture.directory), b"first");
+    let Contents { rows, records } = read_contents(&mut open_mount_point(&fixture.directory));
+    assert!(rows.is_empty() && records == [b"first".to_vec()]);
+    assert!(read_files(&fixture.directory.join("damaged")) == files && fixture.directory.join("lost+found").exists());
+}
+
+#[test]
+fn volume_that_is_mounted_after_the_open_is_not_overwritten() {
+    let fixture = Fixture::create(1);
+    fixture.write_files(Files::clear);
+    let mut storage = open_mount_point(&fixture.directory);
+    fixture.write_files(|_| {});
+    storage.append_record(b"first");
+    assert!(storage.close().is_err());
+    assert_eq!(read_contents(&mut open_mount_point(&fixture.directory)), fixture.contents);
+}
+
+#[test]
+fn absent_target_of_a_link_is_created() {
+    let parent = tempfile::tempdir().unwrap();
+    let [link, target] = ["link", "target"].map(|name| parent.path().join(name));
+    std::os::unix::fs::symlink("target", &link).unwrap();
+    let mut storage = open_storage(&link);
+    storage.append_record(b"first");
+    storage.close().unwrap();
+    assert_eq!(read_contents(&mut open_storage(&target)).records, [b"first".to_vec()]);
 }
 
 #[test]

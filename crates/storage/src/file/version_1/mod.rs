@@ -3,30 +3,23 @@
 mod reader;
 
 use super::directory::FileDirectory;
-use super::disk::{SystemDisk, get_parent, remove_directory_if_present, sync_directory};
+use super::disk::{SystemDisk, follow_links, get_parent, remove_directory_if_present, sync_directory};
 use super::open::{move_aside, read_version};
 use super::shared::RETRY_INTERVAL;
 use super::{FileStorage, FileStorageOptions, OpenError};
 use crate::{Conversion, ImportTarget, Storage, StorageError};
 use reader::{ReadError, Reader};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::{fs, io, thread};
 
 const CHECKPOINT_BYTES: u64 = 32 << 20;
-const MAX_LINK_COUNT: usize = 40;
 
 /// Converts the storage in `directory` if it has format version 1. That needs as much free space as its rows take.
 pub fn import_version_1(directory: &Path, convert: Conversion) -> Result<(), OpenError> {
     import_directory(&follow_links(directory), convert).map_err(|cause| OpenError::Io { path: directory.into(), cause })
-}
-
-/// Returns the target of a symbolic link, so that a storage stays on its disk. After a crash, the target may be absent.
-fn follow_links(path: &Path) -> PathBuf {
-    let read_link = |link: &PathBuf| Some(get_parent(link).join(link.read_link().ok()?).components().collect());
-    std::iter::successors(Some(path.to_owned()), read_link).take(MAX_LINK_COUNT).last().unwrap_or_default()
 }
 
 fn import_directory(directory: &Path, convert: Conversion) -> io::Result<()> {
@@ -44,7 +37,7 @@ fn import_directory(directory: &Path, convert: Conversion) -> io::Result<()> {
         remove_directory_if_present(&replaced)?;
         let source = match Reader::open(&files) {
             Ok(source) => source,
-            Err(ReadError::Damaged(cause)) => return move_aside(directory, &cause),
+            Err(ReadError::Damaged(cause)) => return move_aside(&files, &cause),
             Err(ReadError::Io(error)) => return Err(error),
         };
         if let Err(error) = write_conversion(source, &converted, convert) {
