@@ -26,7 +26,7 @@ pub(crate) struct DiskWatch {
     pub live: LiveSize,
     /// The number of copies when `live` was last updated.
     copy_count: Option<usize>,
-    /// The lasting capacity when `live` was last updated.
+    /// The highest lasting capacity since `live` has last counted a decrease.
     capacity_bytes: u64,
     /// Rises whenever the condition has changed so much that idle shards must learn of it.
     pub announcement_count: u64,
@@ -83,8 +83,7 @@ impl DiskWatch {
             Some(previous_count) if previous_count != copy_count => self.live.record_copy(byte_count, space),
             Some(_) => {}
         }
-        let previous_capacity_bytes = std::mem::replace(&mut self.capacity_bytes, space.get_lasting().capacity_bytes);
-        self.live.record_capacity(previous_capacity_bytes, space);
+        self.capacity_bytes = self.live.record_capacity(self.capacity_bytes, space);
         self.live.record_size(byte_count, space, has_refused_share);
         storage.set_live_record(self.live.create_record(copy_count, space));
     }

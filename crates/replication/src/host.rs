@@ -9,7 +9,7 @@ use crate::replica::{Role, report_undone_split};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_key_hash, get_replica_key};
 use crate::{Event, LogHandle, Output, ReplicaMessage, ReplicationStatistics, StateMachine};
 use listcast_directory::{Assignment, Context, DirectoryUpdate, ShardId};
-use listcast_storage::{ReadId, ReadResult, Storage, StorageError};
+use listcast_storage::{ReadId, ReadResult, RowKeys, Storage, StorageError};
 use listcast_wire::{Endpoint, Lane, Time, Timers};
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
@@ -228,16 +228,16 @@ impl<M: StateMachine> ReplicaHost<M> {
         let (table, environment) = (&mut self.table, &mut Environment { context, storage, host: &mut self.state });
         self.remote_reads.run_timers(environment, table);
         self.filler.run(environment, table, &mut self.touched);
-        let (mut copy_count, mut unstaged_bytes, mut live_bytes, mut row_count) = (0, 0, 0u64, 0u64);
+        let (mut copy_count, mut unstaged_bytes, mut live_bytes, mut row_keys) = (0, 0, 0u64, RowKeys::default());
         for copy in table.iter_copies() {
             copy_count += 1;
             unstaged_bytes += copy.state.get_unstaged_bytes();
             live_bytes = live_bytes.saturating_add(copy.state.estimate_stored_bytes());
-            row_count = row_count.saturating_add(copy.state.get_row_count());
+            row_keys = row_keys + copy.state.get_row_keys();
         }
         let seed = FxBuildHasher.hash_one((context.local_id, context.now.0));
         let Environment { storage, host, .. } = environment;
-        let live_bytes = storage.get_key_overhead().estimate_stored_bytes(live_bytes, row_count);
+        let live_bytes = storage.get_key_overhead().estimate_stored_bytes(live_bytes, row_keys);
         // A checkpoint that starts below must store the record of its own copies.
         storage.set_unstaged_bytes(unstaged_bytes);
         host.disk_watch.record_live_bytes(*storage, live_bytes, copy_count, host.has_refused_share);

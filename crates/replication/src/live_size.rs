@@ -40,14 +40,17 @@ impl LiveSize {
         live
     }
 
-    /// Adds the growth to the base if `space` is below `previous_capacity_bytes`, unless its drop was due already.
-    pub fn record_capacity(&mut self, previous_capacity_bytes: u64, space: Space) {
+    /// Adds the growth to the base if `space` is below `previous_capacity_bytes`, unless its drop was due already. Returns the
+    /// `previous_capacity_bytes` of the next call, with which decreases that are too small to count add up.
+    pub fn record_capacity(&mut self, previous_capacity_bytes: u64, space: Space) -> u64 {
+        let capacity_bytes = space.get_lasting().capacity_bytes;
         let previous = Space { used_bytes: self.bytes, capacity_bytes: previous_capacity_bytes, unavailable_bytes: 0 };
         // The capacity of a file system varies a little with the size of the log.
-        let is_lowered = space.get_lasting().capacity_bytes < previous_capacity_bytes - previous_capacity_bytes / 128;
+        let is_lowered = capacity_bytes < previous_capacity_bytes - previous_capacity_bytes / 128;
         if is_lowered && !previous.is_scarce() {
             self.exempt_growth();
         }
+        if is_lowered { capacity_bytes } else { capacity_bytes.max(previous_capacity_bytes) }
     }
 
     pub fn create_record(self, copy_count: usize, space: Space) -> LiveRecord {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use listcast_directory::{ClusterSettings, ShardId};
-use listcast_storage::{Storage, StorageError};
+use listcast_storage::{RowKeys, Storage, StorageError};
 
 /// The deterministic state of one shard. It has three parts:
 ///
@@ -60,9 +60,9 @@ pub trait StateMachine: Sized {
     /// Estimates the size of the records and the live rows.
     fn estimate_stored_bytes(&self) -> u64;
 
-    /// Returns the number of live rows whose keys [`Self::estimate_stored_bytes`] omits.
-    fn get_row_count(&self) -> u64 {
-        0
+    /// Returns the keys of live rows that [`Self::estimate_stored_bytes`] omits.
+    fn get_row_keys(&self) -> RowKeys {
+        RowKeys::default()
     }
 
     /// Returns whether it may have data that gives way when the space is scarce.

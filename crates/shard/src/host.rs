@@ -9,8 +9,8 @@ use listcast_group::GroupName;
 use listcast_group::credit::CALL_OVERHEAD_BYTES;
 use listcast_group::delivery::Report;
 use listcast_group::protocol::{Call, ToShard};
-use listcast_replication::{EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage};
-use listcast_storage::{Storage, StorageError, StorageHealth};
+use listcast_replication::{EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage, StateMachine};
+use listcast_storage::{RowKeys, Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -282,10 +282,10 @@ impl ShardHost {
         }
         self.next_reclaim_time = context.now + RECLAIM_INTERVAL;
         let sizes = self.replicas.iter_copies().map(|(_, state, _)| state.sizes.history_group_bytes);
-        let message_counts = self.replicas.iter_copies().map(|(_, state, _)| state.sizes.message_count);
+        let row_keys =
+            self.replicas.iter_copies().fold(RowKeys::default(), |sum, (_, state, _)| sum + state.get_row_keys());
         let key_overhead = self.environment.storage.get_key_overhead();
-        let history_bytes = key_overhead
-            .estimate_stored_bytes(sizes.fold(0, u64::saturating_add), message_counts.fold(0, u64::saturating_add));
+        let history_bytes = key_overhead.estimate_stored_bytes(sizes.fold(0, u64::saturating_add), row_keys);
         let is_scarce = |&hash: &u64| {
             let log = self.replicas.open_log(hash);
             log.is_some_and(|(log, _)| log.get_lasting_space(&*self.environment.storage).get_droppable_bytes() > 0)

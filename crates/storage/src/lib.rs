@@ -34,7 +34,7 @@ pub use interface::{
     LiveRecord, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage,
     StorageError, StorageHealth,
 };
-pub use key_overhead::KeyOverhead;
+pub use key_overhead::{KeyOverhead, RowKeys};
 pub use memory::{CrashOutcome, MemoryDisk, MemoryStorage};
 pub use region::{KeyRange, Region};
 pub use scheduler::{Partition, Scheduler};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use listcast_directory::{ClusterSettings, ShardId};
 use listcast_group::GroupName;
 use listcast_replication::StateMachine;
-use listcast_storage::{Storage, StorageError};
+use listcast_storage::{RowKeys, Storage, StorageError};
 use listcast_wire::{DecodeError, PeerId, decode, encode};
 use serde::de::DeserializeOwned;
 
@@ -19,6 +19,8 @@ const GROUP_BYTES: u64 = 64;
 const RECIPIENT_BYTES: u64 = 30;
 const CALLER_BYTES: u64 = 96;
 const ARCHIVED_BYTES: u64 = 64;
+/// The kind, the name's length and the sequence in the key of a message.
+const MESSAGE_KEY_BYTES: u64 = 10;
 const NOTICE_BYTES: u64 = 40;
 /// At least the size of the defaults of the fields that a value of format version 2 lacks.
 const MAX_PADDING_BYTES: usize = 32;
@@ -97,7 +99,7 @@ impl ShardState {
             Some(group) => Some(std::mem::replace(self.groups.get_or_insert_default(&name), group)),
             None => self.groups.remove(&name),
         };
-        self.sizes.replace_part(replaced.as_ref().map(Group::get_sizes).unwrap_or_default(), new_sizes);
+        self.sizes.replace_group(&name, replaced.as_ref().map(Group::get_sizes).unwrap_or_default(), new_sizes);
     }
 }
 
@@ -133,7 +135,10 @@ impl StateMachine for ShardState {
         let groups = self.groups.split_off(get_hash_prefix(*high.get_hash_range().start()));
         let mut other =
             Self { header, groups, history, archive, notices: self.notices.extract_shard(high), ..Self::new(high) };
-        other.groups.iter_mut().for_each(|(_, group)| other.sizes.replace_part(Sizes::default(), group.get_sizes()));
+        other
+            .groups
+            .iter_mut()
+            .for_each(|(name, group)| other.sizes.replace_group(name, Sizes::default(), group.get_sizes()));
         self.sizes.replace_part(other.sizes, Sizes::default());
         (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
             RecordKey::Group(name) => high.contains_hash(name.get_hash()),
@@ -282,8 +287,13 @@ impl StateMachine for ShardState {
         )
     }
 
-    fn get_row_count(&self) -> u64 {
-        self.sizes.message_count
+    fn get_row_keys(&self) -> RowKeys {
+        let Sizes { message_count, message_name_bytes, .. } = self.sizes;
+        RowKeys {
+            row_count: message_count,
+            total_bytes: message_name_bytes.saturating_add(message_count.saturating_mul(MESSAGE_KEY_BYTES)),
+            distinct_bytes: self.groups.get_key_bytes() as u64 + self.groups.len() as u64 * MESSAGE_KEY_BYTES,
+        }
     }
 
     fn has_droppable_data(&self) -> bool {

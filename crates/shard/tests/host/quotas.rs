@@ -376,6 +376,40 @@ fn capacity_that_falls_slightly_at_run_time_drops_no_history() {
 }
 
 #[test]
+fn capacity_that_falls_in_small_steps_drops_no_history() {
+    let (mut harness, message_count) = (Harness::new(DAY), 1430);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+    (0..message_count).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
+    harness.advance_time(30 * SECOND);
+    for permille in (880..=996).rev().step_by(4) {
+        harness.disk.set_quota(Some(QUOTA_BYTES * permille / 1000));
+        harness.describe_group("chat");
+        harness.advance_time(5 * SECOND);
+    }
+    assert_eq!(harness.describe_group("chat").retained_message_count, message_count);
+}
+
+#[test]
+fn long_name_of_another_group_does_not_count_toward_short_messages() {
+    let (mut harness, long_name) = (Harness::new(DAY), "x".repeat(250));
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    let short_names = Vec::from_iter((0..1000).map(|number| number.to_string()));
+    for name in short_names.iter().chain([&long_name]) {
+        harness.create_group(name, &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+    }
+    let (payload, mut retained_counts) = ("x".repeat(100), Vec::new());
+    for _ in 0..50 {
+        short_names.iter().for_each(|name| _ = harness.send_text(name, "x"));
+        (0..1200).for_each(|_| _ = harness.send_text(&long_name, &payload));
+        harness.advance_time(10 * SECOND);
+        retained_counts.push(harness.describe_group(&long_name).retained_message_count);
+    }
+    let (min_count, max_count) = (retained_counts[25..].iter().min().unwrap(), retained_counts.iter().max().unwrap());
+    assert!(!retained_counts.is_sorted() && *min_count > max_count / 4 * 3, "{retained_counts:?}");
+}
+
+#[test]
 fn short_messages_in_many_groups_displace_their_history() {
     for name_bytes in [8, 64, 255] {
         let mut harness = Harness::new(DAY);
