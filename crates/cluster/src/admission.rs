@@ -2,8 +2,8 @@
 
 use crate::leader::LeaderLocator;
 use crate::retry::{MAX_DELAY, Retry};
-use listcast_directory::Directory;
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
+use listcast_directory::{Directory, PeerState};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
 use std::net::SocketAddr;
@@ -205,6 +205,11 @@ impl Admission {
                 self.needs_restart = true;
             }
             Some(record) if record.incarnation == local.incarnation => {
+                // A restore has stopped counting this process as storage while it was down. Only an admission undoes that.
+                self.needs_restart |= self.request.is_storage
+                    && !record.is_storage
+                    && record.state == PeerState::Up
+                    && local.incarnation < directory.restored_version();
                 self.listed_restored_version = directory.restored_version();
                 self.provisional_generation_id =
                     directory.last_generation_id().filter(|_| directory.final_id().is_none());

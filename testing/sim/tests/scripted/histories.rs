@@ -569,3 +569,17 @@ fn resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery() -> Te
     assert!(!is_lost_history_writable(&mut simulation)?);
     simulation.wait_until_healthy()
 }
+
+#[test]
+fn paused_storage_peers_that_a_recovery_has_dropped_count_again_after_their_return() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    apply_faults(&mut simulation, (2..5).map(Fault::Pause))?;
+    simulation.advance_time(SECOND * 5)?;
+    simulation.recover_cluster(0)?;
+    assert_eq!(simulation.find_newest_directory().unwrap().get_replica_target(), 2);
+    apply_faults(&mut simulation, (2..5).map(Fault::Resume))?;
+    simulation.advance_time(SECOND * 60)?;
+    assert_eq!(simulation.find_newest_directory().unwrap().get_replica_target(), 5);
+    simulation.apply_fault(Fault::Kill(0))?;
+    save_message(&mut simulation)
+}
