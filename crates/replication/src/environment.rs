@@ -27,6 +27,9 @@ pub enum Event {
     /// This process is no longer the shard's primary. Its uncommitted entries may still commit under the successor,
     /// which is named if it is known.
     Deposed(ShardId, Option<Endpoint>),
+    /// An operator has accepted the loss of the rows that no live replica has. The primary gives them up only after the
+    /// entries that the user appends now are committed.
+    LossAccepted(ShardId),
     /// A read that the user started has finished. The result is incomplete only if no replica could supply the rest.
     ReadFinished(ReadId, ReadResult),
 }

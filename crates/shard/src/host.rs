@@ -244,6 +244,9 @@ impl ShardHost {
                     }
                     self.replay_early_calls(context);
                 }
+                Event::LossAccepted(shard) => {
+                    self.open_server(context, get_first_hash(shard)).iter_mut().for_each(Server::handle_accepted_loss);
+                }
                 Event::ReadFinished(id, result) => {
                     let hash = result.covered.keys.start.first_chunk().map_or(0, |&bytes| u64::from_be_bytes(bytes));
                     if let Some(mut server) = self.open_server(context, hash) {

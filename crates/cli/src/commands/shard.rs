@@ -10,7 +10,7 @@ pub enum ShardCommand {
     Recover {
         /// The shard's number, from `listcast status`
         shard: u32,
-        /// Confirm that acknowledged operations may be lost, and their sequences assigned again
+        /// Confirm that acknowledged operations may be lost
         #[arg(long, required = true)]
         accept_data_loss: bool,
         #[command(flatten)]
@@ -23,8 +23,8 @@ pub async fn run_shard(command: ShardCommand, output: Output) -> anyhow::Result<
     let path = format!("/v1/shards/{shard}/recover?accept_data_loss={accept_data_loss}");
     let result: Value = connection.call_route(Method::POST, &path).await?;
     let text = format!(
-        "shard {shard} continues from its best intact log; its groups skip a range of sequences, for which their \
-         members get a `lost` gap"
+        "shard {shard} continues from its best intact log; its members get a `lost` gap for the messages that it gives \
+         up and the sequences that it skips"
     );
     Ok(output.print_result(&result, text)?)
 }

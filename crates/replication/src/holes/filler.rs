@@ -371,7 +371,12 @@ impl Task {
         if start_time < self.progress_time + MISSING_TIMEOUT {
             return;
         }
-        if primary.loss_acceptance_time.take_if(|time| *time + LOSS_DELAY <= start_time).is_some() {
+        if primary.is_serving()
+            && primary.loss_acceptance_time.is_some_and(|time| time + LOSS_DELAY <= start_time)
+            && let Some(copy) = &replica.copy
+            && *primary.loss_index.get_or_insert(copy.log.get_last_index()) <= copy.commit_index
+        {
+            primary.loss_acceptance_time = None;
             tracing::error!(shard = %self.shard, "giving up the rows that no live holder has");
             declined_regions.iter().for_each(|region| environment.storage.fill_hole(region));
         } else {

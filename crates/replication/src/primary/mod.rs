@@ -80,6 +80,8 @@ pub(crate) struct Primary {
     unnamed_holders: Vec<PeerIndex>,
     /// When an operator accepted the loss of the rows that no live holder has.
     pub loss_acceptance_time: Option<Time>,
+    /// The last index when that loss first became due. It takes effect once this index is committed.
+    pub loss_index: Option<u64>,
 }
 
 /// Returns whether the copy of `holder` is to be deleted, and complete copies make up the floor or a write quorum.
@@ -119,6 +121,7 @@ impl Primary {
             next_report_time: environment.context.now,
             unnamed_holders: Vec::new(),
             loss_acceptance_time: None,
+            loss_index: None,
         };
         primary.update_followers(environment);
         primary
@@ -175,8 +178,9 @@ impl Primary {
             (self.next_report_time, self.phase_start) = (environment.context.now, environment.context.now);
             environment.host.statistics.activation_count += 1;
         }
-        if assignment.is_loss_accepted() && !self.assignment.is_loss_accepted() {
-            self.loss_acceptance_time.get_or_insert(environment.context.now);
+        if assignment.is_loss_accepted() && !self.assignment.is_loss_accepted() && self.loss_acceptance_time.is_none() {
+            (self.loss_acceptance_time, self.loss_index) = (Some(environment.context.now), None);
+            environment.host.events.push_back(crate::Event::LossAccepted(assignment.shard));
         }
         tracing::debug!(?assignment, "received an assignment");
         let holders = self.list_holders();

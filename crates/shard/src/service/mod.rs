@@ -77,6 +77,11 @@ impl Service {
 }
 
 impl Server<'_> {
+    /// Moves the last sequences of the deleted names out of their rows, which are about to be given up.
+    pub fn handle_accepted_loss(&mut self) {
+        self.append_entry(Entry::FoldNames);
+    }
+
     pub fn handle_activation(&mut self) {
         if !self.state.header.is_upgraded() {
             self.append_untimed_entry(Entry::Upgrade);

@@ -56,7 +56,7 @@ pub(crate) enum Entry {
     },
     /// Forgets the calls of peers that have left the directory.
     ForgetCallers(Vec<PeerId>),
-    /// Folds every deleted name into the sequence floor early, to make room.
+    /// Folds every deleted name into the sequence floor early, to make room or before rows are given up.
     FoldNames,
     /// Forgets archived recipients whose rows no replica has, which only a forced recovery can cause.
     DropLocators(Vec<Locator>),

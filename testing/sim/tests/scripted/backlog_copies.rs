@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use listcast_directory::control::OperatorCommand;
-use listcast_group::{DEFAULT_TIMEOUT, GapReason};
+use listcast_group::{DEFAULT_TIMEOUT, GapReason, Response};
 use listcast_sim::check::Violation;
-use listcast_sim::history::{Action, Observation, PeerNumber};
+use listcast_sim::history::{Action, CallResult, Observation, PeerNumber};
 use listcast_sim::{DiskCondition, DiskDamage, Fault, RunConfiguration, Simulation};
 use listcast_storage::FileFault;
 
@@ -121,7 +121,12 @@ fn backlog_survives_the_replacement_of_a_disk_every_three_seconds() -> TestResul
 
 /// Stops all holders faster than their backlog is copied. Returns the only one that keeps its disk.
 fn stop_all_holders() -> Result<(Simulation, PeerNumber), Violation> {
+    stop_all_holders_after(|_| Ok(()))
+}
+
+fn stop_all_holders_after(prepare: fn(&mut Simulation) -> TestResult) -> Result<(Simulation, PeerNumber), Violation> {
     let mut simulation = start_with_backlog(3000, |configuration| configuration.uplink_bytes_per_second = 250_000)?;
+    prepare(&mut simulation)?;
     let (holders, others) = add_storage_peers(&mut simulation, 5)?;
     for &holder in &holders {
         simulation.apply_fault(Fault::Drain(holder))?;
@@ -171,7 +176,30 @@ fn backlog_that_no_live_peer_has_is_reported_until_an_operator_gives_it_up() -> 
     Ok(())
 }
 
-/// Returns whether the controllers have removed `peer`.
+#[test]
+fn deleted_name_whose_row_an_operator_gave_up_reuses_no_sequence() -> TestResult {
+    const GROUPS: std::ops::Range<usize> = 1..17;
+    const CREATE: Action = Action::Create { members: Vec::new(), is_open: true };
+    let (mut simulation, _) = stop_all_holders_after(|simulation| {
+        for group in GROUPS {
+            for action in [CREATE, simulation.create_send(SENDER, 100, false), Action::Delete] {
+                simulation.complete_call(SENDER, group, action)?;
+            }
+        }
+        extend_backlog(simulation, 700)
+    })?;
+    simulation.advance_time(SECOND * 100)?;
+    let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
+    let (epoch, wall_time) = (outage.recoverable_epoch.unwrap(), simulation.get_wall_time());
+    simulation.submit_command(SENDER, OperatorCommand::RecoverShard { shard: outage.shard, epoch, wall_time });
+    simulation.advance_time(SECOND * 20)?;
+    for group in GROUPS {
+        let result = simulation.complete_call(SENDER, group, CREATE)?;
+        assert!(matches!(result, CallResult::Acknowledged(Response::Created { first_sequence: 2.. })), "{result:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn forced_recovery_ends_only_after_it_has_given_up_the_missing_backlog() -> TestResult {
     let (mut simulation, _) = stop_all_holders()?;
@@ -181,6 +209,7 @@ fn forced_recovery_ends_only_after_it_has_given_up_the_missing_backlog() -> Test
     Ok(())
 }
 
+/// Returns whether the controllers have removed `peer`.
 fn try_decommission(simulation: &mut Simulation, peer: PeerNumber) -> Result<bool, Violation> {
     let peer_id = simulation.get_peer_id(peer);
     simulation.submit_command(SENDER, OperatorCommand::Decommission { peer_id });
