@@ -23,6 +23,8 @@ const SHORT_DELAY_MILLIS: u64 = 250;
 /// The recipients that the reviews of one step look at, unless one group has more. A group counts as 16.
 const STEP_RECIPIENT_COUNT: Threshold<u64> = Threshold::new(ThresholdKind::Scan, 4096, 1);
 const MAX_ARCHIVED_COUNT: usize = 64 * MAX_PAGE_MEMBER_COUNT;
+/// Beyond this many, a group's former members are archived even without space, which bounds the size of its record.
+const MAX_DEFERRED_COUNT: usize = 2 * MAX_GROUP_MEMBERS;
 
 #[derive(Default)]
 pub(super) struct Reviews {
@@ -311,7 +313,8 @@ impl Server<'_> {
             peers.truncate(peers.len() - peers.len() % PAGE_MEMBER_COUNT.get());
         }
         let is_kept = LazyCell::new(|| self.must_keep_own_former_members(name, group));
-        let former_members = group.iter_former_members().filter(can_archive);
+        let has_space = self.has_archive_space() || group.get_former_member_count() > MAX_DEFERRED_COUNT;
+        let former_members = group.iter_former_members().take_while(|_| has_space).filter(can_archive);
         peers.extend(list_peers(&mut former_members.filter(|next| !(is_own_former_member(group, next) && *is_kept))));
         let Some(&(first_peer, _)) = peers.first() else { return false };
         if self.is_call_restoring() || self.iter_listings().any(Listing::has_member_filter) {

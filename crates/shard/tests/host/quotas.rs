@@ -329,6 +329,29 @@ fn history_gives_way_to_archived_former_members_of_long_names() {
 }
 
 #[test]
+fn deletions_and_purges_on_a_full_disk_neither_archive_nor_restore_former_members() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    let (names, members) = (["a", "b", "c", "d"], Vec::from_iter((0..1000).map(create_absent_peer)));
+    for name in names {
+        harness.create_group(name, &members, GroupSettings::default());
+        harness.call_group(name, create_send()).unwrap();
+    }
+    let count_archived_after = |harness: &mut Harness, names: &[&str], operation: Operation| {
+        names.iter().for_each(|name| _ = harness.call_group(name, operation.clone()).unwrap());
+        harness.advance_time(30 * SECOND);
+        harness.host.statistics().archived_recipients
+    };
+    assert_eq!(count_archived_after(&mut harness, &names[..1], Operation::Delete), 1000);
+    while names[1..].iter().all(|name| harness.call_group(name, create_send()).is_ok()) {}
+    assert_eq!(count_archived_after(&mut harness, &names[1..], Operation::Delete), 1000);
+    assert_eq!(count_archived_after(&mut harness, &names[..1], Operation::Purge), 1000);
+    count_archived_after(&mut harness, &names[1..], Operation::Purge);
+    harness.advance_time(DAY / 2);
+    assert_eq!(harness.host.statistics().archived_recipients, 4000);
+}
+
+#[test]
 fn deleted_groups_make_room_for_a_refused_backlog() {
     for members in [Vec::new(), vec![CALLER_ID]] {
         let mut harness = Harness::new(DAY);

@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const FREE_SPACE_MULTIPLE: u64 = 4;
 /// Folding deleted names makes new names start above sequence 1, which is not worth fewer bytes than this.
 const MIN_FOLDED_BYTES: u64 = 16 << 10;
+/// Former members move to and from their rows only with this much free space, or an eighth of a smaller disk.
+const ARCHIVE_MARGIN_BYTES: u64 = 256 << 20;
 
 fn has_max_message_count(group: &Group) -> bool {
     group.get_compaction().is_some_and(|compaction| compaction.get_message_count() >= MAX_COMPACT_MESSAGES)
@@ -144,6 +146,13 @@ impl Server<'_> {
         require(share > 0, DiskFull)?;
         let member_bytes = self.state.find_excessive_member_bytes(name, added_count, share);
         member_bytes.map_or(Ok(()), |value| Err(Refusal { reason: DiskShareReached, value }))
+    }
+
+    /// Returns whether former members may be archived or restored where that only saves memory. Their rows and the entries
+    /// that restore them are several times as large as their part of a record, and must not take the reserve.
+    pub(in crate::service) fn has_archive_space(&self) -> bool {
+        let space = self.get_space();
+        space.get_free_bytes() > ARCHIVE_MARGIN_BYTES.min(space.capacity_bytes / 8)
     }
 
     /// Makes histories give way to a call that was refused for space, if that shortage lasts.

@@ -148,7 +148,8 @@ impl Server<'_> {
             Operation::Purge => {
                 let mut locators = state.list_all_archived(name);
                 let can_defer = |group: &Group| group.can_defer_purge(get_protected_sequence(group, *caller, call));
-                if locators.len() > MAX_PURGE_RESTORE_COUNT.get() && state.groups.get(name).is_some_and(can_defer) {
+                let max_count = if self.has_archive_space() { MAX_PURGE_RESTORE_COUNT.get() } else { 1 };
+                if locators.len() > max_count && state.groups.get(name).is_some_and(can_defer) {
                     locators.retain(|locator| locator.is_member());
                 }
                 return locators;
