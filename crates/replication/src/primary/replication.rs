@@ -15,6 +15,8 @@ use std::time::Duration;
 const FULL_RELEASE_BYTES: u64 = 48 << 10;
 /// The followers learn of the last commit after this time without entries.
 const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(500);
+/// The same while a follower's disk is scarce. Each of its compactions waits for the commit of the entries that it has.
+const SCARCE_COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(20);
 /// A replica that is absent or stalled can catch up from the log while it lacks this fraction of a full tail.
 const ABSENT_TAIL_DIVISOR: u64 = 8;
 /// While this many complete copies remain, a new copy of this size waits this long for an absent holder to return.
@@ -169,7 +171,9 @@ impl Primary {
                 assert!(index <= self.batcher.released_index, "an unreleased entry cannot be on a quorum");
                 copy.advance_commit(index);
                 environment.host.events.push_back(Event::Committed(copy.shard, index));
-                self.batcher.request_release(context.now + COMMIT_NOTICE_DELAY);
+                let is_scarce = self.followers.iter().any(|next| next.disk.is_some_and(|disk| disk.space.is_scarce()));
+                let delay = if is_scarce { SCARCE_COMMIT_NOTICE_DELAY } else { COMMIT_NOTICE_DELAY };
+                self.batcher.request_release(context.now + delay);
             }
         }
         self.batcher.is_release_committed = copy.commit_index >= self.batcher.released_index;

@@ -54,6 +54,23 @@ fn sends_are_refused_before_the_backups_of_a_write_quorum_are_full() -> TestResu
 }
 
 #[test]
+fn backup_with_a_scarce_disk_learns_each_commit_without_a_further_entry() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetQuota(peer, SMALL_QUOTA_BYTES)))?;
+    fill_backlog(&mut simulation, 1000)?;
+    let backup = list_replicas(&simulation)[1];
+    for _ in 0..10 {
+        simulation.advance_time(MILLISECOND * 1100)?;
+        simulation.complete_call(SENDER, GROUP, Action::Describe)?;
+        simulation.advance_time(MILLISECOND * 10)?;
+        let received_bytes = simulation.get_counter(backup, "transport_bytes_received");
+        simulation.advance_time(MILLISECOND * 30)?;
+        assert!(simulation.get_counter(backup, "transport_bytes_received") > received_bytes);
+    }
+    Ok(())
+}
+
+#[test]
 fn full_backup_that_no_quorum_needs_keeps_its_reserve_and_returns_after_the_acks() -> TestResult {
     let mut simulation = start_without_receiver(shrink_thresholds)?;
     let backup = list_replicas(&simulation)[1];
