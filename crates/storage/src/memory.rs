@@ -149,6 +149,16 @@ impl MemoryDisk {
         self.lock_state().run_engine();
     }
 
+    /// Completes only the first of the started reads.
+    pub fn complete_first_read(&self) {
+        let mut state = self.lock_state();
+        let commands = &mut state.engine.commands;
+        let Some(index) = commands.iter().position(|command| matches!(command, Command::Read { .. })) else { return };
+        let later_commands = commands.split_off(index + 1);
+        state.run_engine();
+        state.engine.commands = later_commands;
+    }
+
     /// Returns the number of appended records that are not durable.
     pub fn get_unsynced_count(&self) -> usize {
         let state = self.lock_state();

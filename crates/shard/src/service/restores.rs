@@ -146,6 +146,7 @@ impl Server<'_> {
     }
 
     pub(super) fn run_restores(&mut self) {
+        self.service.restores.retry_time.take_if(|time| *time <= self.context.now);
         if !self.service.restores.reads.is_empty() {
             return;
         }
@@ -159,7 +160,6 @@ impl Server<'_> {
         let has_work = !self.service.restores.queue.is_empty() || !self.service.restores.outdated.is_empty();
         let is_blocked = has_work && self.is_backlogged();
         let retry_time = &mut self.service.restores.retry_time;
-        retry_time.take_if(|time| *time <= self.context.now);
         if is_blocked || retry_time.is_some() {
             retry_time.get_or_insert(self.context.now + RETRY_DELAY);
             return;

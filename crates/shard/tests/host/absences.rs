@@ -1,7 +1,7 @@
 //! When a member is dormant, when an ended membership is dropped, and the notice that stands for it.
 
 use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_report, create_send};
-use crate::lifetime::create_chat_without_rows;
+use crate::lifetime::{create_chat_without_rows, measure_stored_bytes};
 use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack};
 use listcast_directory::{Change, PeerState};
 use listcast_group::delivery::Report;
@@ -118,6 +118,32 @@ fn nothing_expires_for_a_returned_member_while_its_row_is_being_read() {
         harness.disk.complete_reads();
         assert_eq!(harness.fetch_backlog(OFFLINE, "chat").1, [2]);
     }
+}
+
+#[test]
+fn failed_read_of_an_archived_member_leaves_no_due_timer_while_another_read_is_pending() {
+    let mut harness = create_chat(0, None);
+    harness.create_group("news", &[OFFLINE_PEER], GroupSettings::default());
+    harness.send_text("news", "x");
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(harness.host.statistics().archived_recipients, 2);
+    // Only the read of a segment can fail.
+    assert!(harness.get_stored_bytes() < measure_stored_bytes(&mut harness));
+    harness.disk.set_reads_deferred(true);
+    harness.announce_arrival(OFFLINE);
+    harness.disk.set_reads_failing(true);
+    harness.disk.complete_first_read();
+    harness.call_host(|_, _| {});
+    harness.now = harness.now + SECOND;
+    harness.call_host(|_, _| {});
+    assert!(harness.host.poll_timeout().is_none_or(|deadline| deadline > harness.now));
+
+    harness.disk.set_reads_failing(false);
+    harness.disk.set_reads_deferred(false);
+    harness.disk.complete_reads();
+    harness.call_host(|_, _| {});
+    harness.advance_time(SECOND);
+    assert_eq!(harness.host.statistics().archived_recipients, 0);
 }
 
 #[test]

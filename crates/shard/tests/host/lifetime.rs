@@ -244,7 +244,7 @@ fn decommissioned_peer_leaves_all_its_groups_and_frees_their_backlogs() {
 }
 
 /// Returns the size of the segments after a checkpoint and the compactions that follow it.
-fn measure_stored_bytes(harness: &mut Harness) -> u64 {
+pub fn measure_stored_bytes(harness: &mut Harness) -> u64 {
     harness.disk.set_quota(Some(1));
     harness.describe_group("room");
     harness.advance_time(10 * SECOND);
