@@ -15,7 +15,8 @@ for a node that is stopped during the restore. A stopped backup is always follow
 **Open.** A peer that has followed no undone generation, because it was stopped since the backup, its own directory is restored, or the images are of running nodes.
 Take two runs with the generations 1, 2 and 3, and a forced recovery in 3. In one, 2 is a restart and the reader has its position from there. In the other, 2 is a start from images, and the position is from the lost end of 1.
 With a restored directory, the peer's disk and requests are the same in both, and only the first may accept the ack. In the other two cases, a durable range of pages per group could tell them apart, but only on a peer with one reader:
-trusting the pages of any reader was tried, and is [142](bug-142-page-admits-undone-ack.md). That record was not built.
+trusting the pages of any reader was tried, and is [142](bug-142-page-admits-undone-ack.md). A request for a page names no reader, so the node cannot know that it has only one.
+Add to the second run another reader, which reads those pages in generation 2: that record is then equal in both runs too. It was therefore not built. A fix needs pages and acks that name their history, which programs of 11f5469 do not send.
 
 **Test.** `upgrade_is_no_fork_for_a_peer_without_a_record` in crates/directory; `peer_that_has_followed_an_undone_generation_suspects_no_earlier_one` and its `next_process_of_a_` variant in crates/member.
 tests/known_bugs/recoveries/resumed_page_reader_cannot_acknowledge.py shows the rest, and is expected to fail.
