@@ -230,6 +230,31 @@ def test_late_ack_of_a_released_group_skips_no_message(environment, is_flushed: 
     client.call("close")
 
 
+def test_undone_leave_and_join_give_no_acknowledged_gap(environment) -> None:
+    client, group, nodes = environment.connect_member(), environment.group, environment.cluster.nodes
+    restart_nodes(nodes, save_image)
+    client.call("subscribe")
+    send_messages(environment, 5)
+    receive_events(client, 5)
+    client.call("leave", group=group)
+    send_messages(environment, 2)
+    client.call("join", group=group)
+    assert describe_sequences(client.call("receive", count=2)) == ["left", "joined"]
+    client.call("ack_durably", group=group, sequence=5)
+    wait_until(lambda: environment.get_cursor() == 7, "the ack of the join")
+    for node in nodes:
+        node.stop()
+    # Without a quorum, the shard skips before it first serves, so its fork point is above the client's position.
+    restore_image(nodes[0].data_directory)
+    shutil.rmtree(nodes[1].data_directory)
+    for node in nodes[:2]:
+        node.start_process()
+    wait_until((nodes[0].data_directory / "addresses.json").exists, "the API of the restored node")
+    nodes[0].run_command("cluster", "recover", "--accept-data-loss")
+    (gap,) = client.call("receive", count=1)
+    assert gap["reason"] == "lost"
+
+
 def test_gap_of_a_purge_includes_the_reused_sequences(environment):
     client = start_reader(environment, False)
     client.call("ack", group=environment.group, sequence=5)

@@ -477,6 +477,12 @@ impl Inbox {
         if progress.history_id != self.history_id {
             progress.history_id.clone_from(&self.history_id);
         }
+        // The ack of a `joined` covers the sequences before it, which a restore can add to an earlier membership.
+        if let Event::Gap { last_sequence, reason: GapReason::Acknowledged, .. } = *event
+            && last_sequence <= progress.join_sequence
+        {
+            return false;
+        }
         if !self.earlier_groups.is_empty()
             && let Event::Message { sequence, .. } | Event::Gap { first_sequence: sequence, .. } = *event
             && let Some(earlier) = self.earlier_groups.remove(group)
@@ -507,6 +513,9 @@ impl Inbox {
             }
             Event::Joined { event_id, .. } | Event::Left { event_id, .. } if event_id > progress.event_id => {
                 (progress.event_id, progress.has_unprocessed_event) = (event_id, true);
+                if let Event::Joined { first_sequence, .. } = *event {
+                    progress.join_sequence = first_sequence.saturating_sub(1);
+                }
             }
             _ => return false,
         }

@@ -14,6 +14,8 @@ pub(crate) struct GroupProgress {
     pub event_id: u64,
     /// The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it.
     pub acked_event_id: u64,
+    /// The last sequence before the last `joined` that it has read.
+    pub join_sequence: Sequence,
     /// The highest sequence that an event has shown to exist.
     pub verified_sequence: Sequence,
     /// The history of the events that it has read, or in which it gave its cursor.
@@ -114,6 +116,7 @@ impl GroupProgress {
             self.truncate_ranges(sequence);
         }
         self.processed_sequence = self.processed_sequence.min(sequence);
+        self.join_sequence = self.join_sequence.min(sequence);
         self.has_unprocessed_event &= self.event_id <= event_id;
         self.event_id = self.event_id.min(event_id);
         self.acked_event_id = self.acked_event_id.min(event_id);

@@ -328,6 +328,9 @@ export class Inbox {
     if (event.type === "message" || event.type === "gap") {
       const firstSequence = event.type === "gap" ? event.firstSequence : event.sequence;
       const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
+      // The ack of a `joined` covers the sequences before it, which a restore can add to an earlier membership.
+      const isAcknowledged = event.type === "gap" && event.reason === "acknowledged";
+      if (isAcknowledged && lastSequence <= progress.joinSequence) return undefined;
       // After a reconnect, a shared subscription resumes behind the acks.
       const dropsRepeats = this.#fields.shared || (event.type === "gap" && progress.isGapResumed(firstSequence));
       if (dropsRepeats && lastSequence <= progress.verifiedSequence) return undefined;
@@ -339,12 +342,11 @@ export class Inbox {
       progress.recordDelivery(firstSequence, lastSequence);
       progress.messageSequence =
         event.type === "gap" ? Math.min(progress.messageSequence, firstSequence - 1) : lastSequence;
-      if (event.type === "gap" && event.reason === "acknowledged") {
-        progress.markProcessed(event.firstSequence, lastSequence);
-      }
+      if (isAcknowledged) progress.markProcessed(firstSequence, lastSequence);
       return isPartlyRead ? { ...event, firstSequence: unreadSequence } : event;
     }
     if (event.eventId <= progress.eventId) return undefined;
+    if (event.type === "joined") progress.joinSequence = event.firstSequence - 1;
     progress.eventId = event.eventId;
     progress.hasUnprocessedEvent = !this.#acksMembershipEvents;
     if (this.#acksMembershipEvents) {

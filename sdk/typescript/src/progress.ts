@@ -9,6 +9,8 @@ export class GroupProgress {
   eventId = 0;
   /** The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it. */
   ackedEventId = 0;
+  /** The last sequence before the last `joined` that it has read. */
+  joinSequence = 0;
   /** The highest sequence that an event has shown to exist. */
   verifiedSequence = 0;
   /** The history of the events that the application has read, or in which it gave its cursor. */
@@ -103,6 +105,7 @@ export class GroupProgress {
       this.#ranges?.truncateRanges(sequence);
     }
     this.processedSequence = Math.min(this.processedSequence, sequence);
+    this.joinSequence = Math.min(this.joinSequence, sequence);
     this.hasUnprocessedEvent &&= this.eventId <= event_id;
     this.eventId = Math.min(this.eventId, event_id);
     this.ackedEventId = Math.min(this.ackedEventId, event_id);

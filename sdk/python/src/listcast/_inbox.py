@@ -16,7 +16,7 @@ from ._errors import RefusedError
 from ._frames import LeftConfirmed, encode_command
 from ._options import Limits
 from ._progress import GroupProgress
-from ._types import Event, Gap, LongAbsence, Message
+from ._types import Event, Gap, Joined, LongAbsence, Message
 
 # The credit that an event consumes in addition to its payload and group name.
 EVENT_OVERHEAD_BYTES = 64
@@ -227,6 +227,9 @@ class Inbox:
                 if isinstance(event, Gap)
                 else (event.sequence, event.sequence)
             )
+            # The ack of a `joined` covers the sequences before it, which a restore can add to an earlier membership.
+            if isinstance(event, Gap) and event.reason == "acknowledged" and last_sequence <= progress.join_sequence:
+                return None
             # After a reconnect, a shared subscription resumes behind the acks.
             drops_repeats = self._is_shared or (isinstance(event, Gap) and progress.is_gap_resumed(first_sequence))
             if drops_repeats and last_sequence <= progress.verified_sequence:
@@ -252,6 +255,8 @@ class Inbox:
             return None
         if event.event_id <= progress.event_id:
             return None
+        if isinstance(event, Joined):
+            progress.join_sequence = event.first_sequence - 1
         progress.event_id, progress.has_unprocessed_event = event.event_id, not self._acks_membership_events
         if self._acks_membership_events:
             progress.acked_event_id = event.event_id

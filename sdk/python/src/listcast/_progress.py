@@ -16,6 +16,8 @@ class GroupProgress:
     event_id: int = 0
     # The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it.
     acked_event_id: int = 0
+    # The last sequence before the last `joined` that it has read.
+    join_sequence: int = 0
     # The highest sequence that an event has shown to exist.
     verified_sequence: int = 0
     # The history of the events that it has read, or in which it gave its cursor.
@@ -100,6 +102,7 @@ class GroupProgress:
             self.adopted_sequences = frozenset(min(cursor, sequence) for cursor in self.adopted_sequences)
             self._truncate_ranges(sequence)
         self.processed_sequence = min(self.processed_sequence, sequence)
+        self.join_sequence = min(self.join_sequence, sequence)
         self.has_unprocessed_event &= self.event_id <= fork_point.event_id
         self.event_id = min(self.event_id, fork_point.event_id)
         self.acked_event_id = min(self.acked_event_id, self.event_id)
