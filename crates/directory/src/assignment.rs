@@ -65,6 +65,11 @@ impl Configuration {
         self.former_members = holders.filter(is_former).take(MAX_FORMER_MEMBER_COUNT).copied().collect();
     }
 
+    /// Appends `holder` to the former members, unless they have reached their limit.
+    pub fn add_former_member(&mut self, holder: Endpoint) {
+        self.former_members.extend((self.former_members.len() < MAX_FORMER_MEMBER_COUNT).then_some(holder));
+    }
+
     /// Returns whether `other` differs at most in its start.
     pub fn has_same_replicas(&self, other: &Self) -> bool {
         (&self.members, &self.incomplete_members, &self.former_members)

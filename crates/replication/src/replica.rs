@@ -29,11 +29,21 @@ pub(crate) struct Replica<M> {
     /// The process that was appointed in `promised_epoch`, if it is known.
     pub appointee: Option<Endpoint>,
     inquiry_deadline: Option<Time>,
+    /// Whether no primary has made contact since the last inquiry.
+    is_inquiry_unanswered: bool,
 }
 
 impl<M: StateMachine> Replica<M> {
     pub fn new(shard: ShardId, copy: Option<ShardCopy<M>>) -> Self {
-        Self { shard, copy, role: Role::Idle, promised_epoch: 0, appointee: None, inquiry_deadline: None }
+        Self {
+            shard,
+            copy,
+            role: Role::Idle,
+            promised_epoch: 0,
+            appointee: None,
+            inquiry_deadline: None,
+            is_inquiry_unanswered: false,
+        }
     }
 
     /// Returns whether this is no primary, and neither has nor receives a copy.
@@ -146,7 +156,7 @@ impl<M: StateMachine> Replica<M> {
                 if let Role::Backup(backup) = &mut self.role
                     && backup.primary == from
                 {
-                    self.inquiry_deadline = None;
+                    (self.inquiry_deadline, self.is_inquiry_unanswered) = (None, false);
                     backup.handle_message(environment, &mut self.copy, round, message);
                 }
             }
@@ -212,9 +222,12 @@ impl<M: StateMachine> Replica<M> {
             report_undone_split(environment, leaf);
         }
         let primary = environment.context.directory.get_primary(self.shard);
-        if primary == Some(environment.context.local) {
+        let remote_primary = primary.filter(|&primary| primary != environment.context.local);
+        // Without a primary that serves, this may be the last copy, of which the controllers must learn.
+        if std::mem::replace(&mut self.is_inquiry_unanswered, true) || remote_primary.is_none() {
             environment.send_report(ShardReport::Query { shards: vec![self.shard] });
-        } else if let Some(primary) = primary {
+        }
+        if let Some(primary) = remote_primary {
             environment.send_message(primary, Lane::Data, self.shard, Body::Inquire);
         }
         // A primary answers only to release the copy, so its own backup asks once.

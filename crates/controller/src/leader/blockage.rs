@@ -30,6 +30,25 @@ impl ShardTable {
         (directory.is_live(best_holder) && directory.is_live(assignment.primary)).then_some(assignment.epoch)
     }
 
+    /// Makes `holder`, which has asked about its copy of `shard`, a former member again if no member has a log. Only a
+    /// forced recovery continues from the log of a former member.
+    pub fn record_replaced_holder(&mut self, draft: &Draft, shard: ShardId, holder: Endpoint) -> Option<()> {
+        let directory = &draft.directory;
+        directory.get_peer(holder.index).filter(|record| record.is_storage)?;
+        let assignment = self.assignments.get(&shard).filter(|assignment| !assignment.is_holder(holder.index))?;
+        let blockage = self.find_blockage(draft.now, shard);
+        let lacks_log = |member: &Endpoint| {
+            directory.get_live_endpoint(member.index).is_none()
+                || blockage.is_some_and(|blockage| blockage.missing_replicas.contains(member))
+        };
+        assignment.get_members().iter().all(lacks_log).then_some(())?;
+        let mut assignment = self.copy_assignment(shard)?;
+        assignment.active.as_mut()?.add_former_member(holder);
+        self.store_assignment(draft.now, assignment, true);
+        self.dirty_shards.insert(shard);
+        Some(())
+    }
+
     /// Removes the members without an intact log from the active configuration, and appoints the holder of the best
     /// log. Entries that only the removed members had are lost. A shard that serves gives up its missing backlog instead.
     /// Returns `None` unless `shard` is recoverable in `epoch`.

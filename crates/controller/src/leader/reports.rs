@@ -24,6 +24,7 @@ impl ShardTable {
         }
         let (shard, epoch) = match report {
             ShardReport::Query { shards } => {
+                shards.iter().for_each(|&shard| _ = self.record_replaced_holder(draft, shard, from));
                 return shards.into_iter().for_each(|shard| self.send_assignment(from.index, shard));
             }
             ShardReport::AlreadySplit { shard } => return self.repeat_split(draft, shard),

@@ -100,8 +100,12 @@ impl Primary {
             let is_missing = |member: &&Endpoint| logs.iter().all(|log| log.holder.index != member.index);
             let truncated_logs = self.followers.iter().map(|next| (next.truncated_position, next.endpoint));
             let own_log = (copy.as_ref().and_then(ShardCopy::get_truncated_position), context.local);
-            let truncated_holder =
-                truncated_logs.chain([own_log]).max().and_then(|(position, holder)| position.and(Some(holder)));
+            let truncated_log =
+                truncated_logs.chain([own_log]).max().and_then(|(position, holder)| position.zip(Some(holder)));
+            let truncated_holder = truncated_log.map(|(_, holder)| holder);
+            // A former member may have been replaced long before the end of a member's truncated log.
+            let min_position = truncated_log.filter(|&(_, holder)| is_member(holder)).map(|(position, _)| position);
+            let all_logs = all_logs.filter(|log| is_member(log.holder) || Some(log.position) >= min_position);
             let report = ShardReport::Blocked {
                 shard: self.assignment.shard,
                 epoch: self.assignment.epoch,

@@ -583,3 +583,37 @@ fn paused_storage_peers_that_a_recovery_has_dropped_count_again_after_their_retu
     simulation.apply_fault(Fault::Kill(0))?;
     save_message(&mut simulation)
 }
+
+#[test]
+fn forced_recovery_continues_from_the_best_log_of_the_replaced_replicas() -> TestResult {
+    for do_members_return_empty in [false, true] {
+        let mut simulation = start_cluster(1, 2, |configuration| {
+            (configuration.settings.replica_count, configuration.settings.write_quorum) = (2, 2);
+        })?;
+        let mut running_peers = Vec::from_iter(STORAGE_PEERS);
+        running_peers.extend([simulation.add_peer(true)?, simulation.add_peer(true)?]);
+        simulation.apply_fault(Fault::Kill(RECEIVER))?;
+        let (mut saved, mut killed_peers) = (Messages::new(), Vec::new());
+        for (message_count, kill_count) in [(3, 1), (3, 1), (0, 2)] {
+            simulation.advance_time(SECOND * 30)?;
+            saved.extend(save_messages(&mut simulation, GROUP, message_count)?);
+            let holders = running_peers.extract_if(.., |peer| simulation.get_counter(*peer, "shard_replicas") > 0);
+            let holders = Vec::from_iter(holders.take(kill_count));
+            apply_faults(&mut simulation, holders.iter().copied().map(Fault::Kill))?;
+            killed_peers.extend(holders);
+        }
+        for &member in killed_peers[2..].iter().filter(|_| do_members_return_empty) {
+            apply_faults(&mut simulation, [Fault::DamageDisk(member, DiskDamage::Erase), Fault::Start(member)])?;
+        }
+        for &replaced_peer in &killed_peers[..2] {
+            simulation.apply_fault(Fault::Start(replaced_peer))?;
+            simulation.advance_time(SECOND * 15)?;
+        }
+        let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
+        assert!(outage.may_lose_data && outage.recoverable_epoch.is_some(), "{outage:?}");
+        simulation.recover_cluster(SENDER)?;
+        simulation.apply_fault(Fault::Start(RECEIVER))?;
+        assert_delivery(&mut simulation, GROUP, &saved);
+    }
+    Ok(())
+}
