@@ -13,12 +13,27 @@ The script then passes in two of two runs, and that of 842 in three of three.
 
 **Test.** `multicasts_that_stay_late_without_fetches_do_not_stop_a_backlog` in `crates/member/tests/inbox/fetches.rs`.
 
-## What stays open
+## The second fix
 
-Since the fix of [bug 857](bug-857-many-backlogs-block-other-groups.md), the backlog shares its window with the groups whose multicasts are late. It keeps moving, but the script gets only about 3,000 of its 5,000 messages in 40 s, in three of four runs. 11f5469 needs 5 s.
+After the fix of [bug 857](bug-857-many-backlogs-block-other-groups.md), the backlog shared its fifth of the time with the groups whose multicasts were late. The script got only 3,000 to 4,500 of its 5,000 messages in 40 s.
 
-- Dividing the window only among the queued groups gave under 2,000, on a busy machine.
+**Cause.** One reminder with 15 ms of queueing delay counted as congestion. A trace showed the difference: with jitter, a reminder without that delay arrives every 100 ms or so, and on the full link of 842 none does for seconds.
+
+**Fix.** Only a standing queue counts (`transport/src/standing_queues.rs`): for 800 ms, every reminder from one site has had at least a third of the longest delay so far.
+The script passes in 3 of 3 runs, and that of 842 in 3 of 3, as fast as before. Seconds for the backlog, measured on a busy machine:
+
+| Member's link | 995cfca, before 842 | Before this fix | With it |
+|---|---|---|---|
+| 30 ms of jitter | 3 to 7 | over 40 | 9 to 16 |
+| 100 ms of jitter | 13 | not run | 29 |
+| 12 Mbit/s | 14 | over 40 | 19 |
+
+**Tried.**
+
+- Dividing the window only among the queued groups gave under 2,000 messages.
 - Keeping the whole window of 1 MiB passed twice, but the script of 842 then failed in two of three runs.
+- Ending the congestion at the first reminder without a delay needed only 3 s, but the script of 842 failed in 3 of 3 runs. A full link's queue also drains for a moment.
 
-The fix of 842 stays, because that lag grew without bound. Left to try: pause only if the queueing delay explains a multicast's lateness.
-`tests/known_bugs/routes/distant_sender_slows_backlog.py` is expected to fail.
+**Cost.** Fetches start to yield 800 ms later. A backlog that fills its link builds a standing queue itself, so it still pauses at times beside such a sender, as the table shows.
+
+**Tests.** `jitter_is_not_reported_as_congestion` and `standing_queue_is_reported_as_congestion_although_it_drains_briefly` in `crates/transport/tests/transport/delivery.rs`.

@@ -9,6 +9,6 @@
 **Fix.** The window is divided among all groups, as without yielding. The code that finished one group after another is deleted, with the limit that 853 gave it.
 The script of 842 passes without it in three of three runs, and this bug's longest stall is 1 s in two runs.
 
-**Cost.** Backlogs advance together, so each buffers its multicasts for longer. A part of [bug 855](bug-855-late-multicasts-stop-fetches.md) has returned.
+**Cost.** Backlogs advance together, so each buffers its multicasts for longer. A part of [bug 855](bug-855-late-multicasts-stop-fetches.md) returned, and needed a second fix.
 
 **Test.** `many_backlogs_that_yield_to_multicasts_all_advance_within_one_window` in `crates/member/tests/inbox/fetches.rs`. The test of 842 no longer asserts that a group gets two consecutive turns.

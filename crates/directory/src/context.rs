@@ -43,7 +43,7 @@ pub struct NetworkConditions {
     pub queueing_delay: Duration,
     /// Packets have been lost recently, here or at a neighbor, if the current time is before this one.
     pub lossy_until: Time,
-    /// A primary's notification has recently waited in a queue of the network, if the current time is before this one.
+    /// A primary's notification has recently waited in a standing queue, if the current time is before this one.
     pub congested_until: Time,
     site_round_trips: [RoundTripEstimator; SITE_ESTIMATE_COUNT],
 }

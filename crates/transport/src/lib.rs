@@ -33,6 +33,7 @@ mod route;
 mod send_queue;
 mod sender;
 mod staging;
+mod standing_queues;
 mod transport;
 
 pub use crypto::{ClusterSecret, Identity};

@@ -19,7 +19,6 @@ use crate::fragments::Fragments;
 use crate::held::HeldPackets;
 use crate::hello::ClusterIds;
 use crate::late_acks::DelayEstimator;
-use crate::loss::MIN_QUEUEING_DELAY;
 use crate::neighbor::{Name, PacketProtector, Session};
 use crate::neighbor_table::{NeighborId, NeighborTable};
 use crate::packet::{KeyId, Token, encode_endpoint};
@@ -28,6 +27,7 @@ use crate::redundancy::Redundancy;
 use crate::route::RouteFinder;
 use crate::send_queue::{REPAIRABLE_NEIGHBOR_RESERVE, REPAIRABLE_SHARED_LIMIT, REPAIRABLE_TOTAL_LIMIT};
 use crate::staging::Staging;
+use crate::standing_queues::StandingQueues;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
 use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerRecord};
@@ -61,6 +61,7 @@ pub struct Transport {
     late_acks: DelayEstimator,
     /// Follows the excess of round-trip samples over the usual time.
     queueing: DelayEstimator,
+    standing_queues: StandingQueues,
     local_ip: Option<IpAddr>,
     dialer: Dialer,
     reached_address: Option<SocketAddr>,
@@ -112,6 +113,7 @@ impl Transport {
             restored_version: 0,
             late_acks: DelayEstimator::default(),
             queueing: DelayEstimator::default(),
+            standing_queues: StandingQueues::default(),
             local_ip: None,
             dialer: Dialer::default(),
             reached_address: None,
@@ -225,11 +227,13 @@ impl Transport {
         self.redundancy.estimator.record_overload(now);
     }
 
-    /// Sets [`NetworkConditions::congested_until`] if the latest packet of `endpoint` has waited in a queue.
+    /// Sets [`NetworkConditions::congested_until`] if the latest packet of `endpoint` has waited in a standing queue.
     pub fn detect_congestion(&mut self, now: Time, endpoint: Endpoint) {
         const CONGESTION_LIFETIME: Duration = Duration::from_secs(2);
-        let delay = self.neighbors.find_admitted(endpoint).map(|id| self.neighbors[id].session.get_queueing_delay());
-        if delay >= Some(MIN_QUEUEING_DELAY) {
+        let Some(id) = self.neighbors.find_admitted(endpoint) else { return };
+        let session = &self.neighbors[id].session;
+        let Name::Admitted { site, .. } = session.name else { return };
+        if self.standing_queues.add_sample(now, site, session.get_queueing_delay()) {
             (self.conditions.congested_until, self.has_new_conditions) = (now + CONGESTION_LIFETIME, true);
         }
     }
