@@ -114,9 +114,12 @@ impl CongestionWindow {
         self.slow_start_threshold = self.size;
     }
 
-    /// Restarts slow start after consecutive timeouts.
-    pub fn collapse(&mut self) {
-        self.slow_start_threshold = self.slow_start_threshold.min((self.size * 7 / 10).max(INITIAL_WINDOW));
+    /// Restarts slow start after consecutive timeouts. If `outstanding_bytes` fit the smallest window, they cannot have
+    /// overloaded the path, so the threshold stays.
+    pub fn collapse(&mut self, outstanding_bytes: usize) {
+        if outstanding_bytes >= MIN_WINDOW {
+            self.slow_start_threshold = self.slow_start_threshold.min((self.size * 7 / 10).max(INITIAL_WINDOW));
+        }
         self.size = MIN_WINDOW;
     }
 }
@@ -137,6 +140,17 @@ mod tests {
             window.is_path_limiting()
         });
         assert_eq!(results, [false, true, true]);
+    }
+
+    #[test]
+    fn timeouts_shorten_the_next_slow_start_only_if_the_link_was_busy() {
+        let sizes = [200, INITIAL_WINDOW].map(|outstanding_bytes| {
+            let mut window = CongestionWindow::default();
+            window.collapse(outstanding_bytes);
+            (0..7).for_each(|_| window.handle_ack(window.size()));
+            window.size()
+        });
+        assert!(sizes[0] == MAX_WINDOW && sizes[1] < 2 * INITIAL_WINDOW, "{sizes:?}");
     }
 
     #[test]

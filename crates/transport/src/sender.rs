@@ -27,6 +27,8 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(40);
 /// From this number of consecutive timeouts on, a neighbor that has sent nothing meanwhile is probably dead. It gets a probe
 /// instead of a larger segment, and its reply causes the retransmission.
 const FIRST_PROBE_TIMEOUT_COUNT: u32 = 2;
+/// This many consecutive timeouts restart slow start.
+const COLLAPSE_TIMEOUT_COUNT: u32 = 3;
 const MAX_PROBE_SIZE: usize = 128;
 /// A segment is lost when one that was sent this many transmissions later is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
@@ -232,6 +234,10 @@ impl Sender {
         if was_window_limited && newest_transmission_number > self.recovery_transmission_number {
             self.window.handle_ack(acked_bytes);
         }
+        if self.timeout_count() >= COLLAPSE_TIMEOUT_COUNT {
+            // The transmissions since the collapse belong to the same stall.
+            self.recovery_transmission_number = self.last_transmission_number;
+        }
         if !ack.bitmap.is_empty() || self.recovery_transmission_number > 0 || self.timeout_count() > 0 {
             self.detect_losses(newest_transmission_number);
         }
@@ -340,10 +346,10 @@ impl Sender {
                 ),
             };
             timers.retransmit_at = now + Backoff::compute_delay(timeout + REPEAT_MARGIN, max_interval, doubling_count);
-            if timers.timeout_count == 3 {
+            if timers.timeout_count == COLLAPSE_TIMEOUT_COUNT {
                 // A further reduction for the losses of this stall would end the new slow start at the smallest window.
                 self.recovery_transmission_number = self.last_transmission_number;
-                self.window.collapse();
+                self.window.collapse(self.segments.iter().map(|segment| segment.size).sum());
             }
             outcome.needs_probe = is_silent
                 && !self.is_lossy
