@@ -352,6 +352,24 @@ fn deletions_and_purges_on_a_full_disk_neither_archive_nor_restore_former_member
 }
 
 #[test]
+fn full_disk_refuses_further_admins_but_no_replacement() {
+    let mut harness = Harness::new(DAY);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    harness.create_group("backlog", &[OFFLINE_PEER], GroupSettings::default());
+    let add_admin = |number| Operation::SetAdmin { peer: create_absent_peer(number), is_admin: true };
+    let replace_admins = |other_count: u64| Operation::ReplaceAdmins {
+        admins: (10..10 + other_count).map(create_absent_peer).chain([CALLER_ID]).collect(),
+        expected_admins: None,
+    };
+    harness.call_group("backlog", add_admin(1)).unwrap();
+    fill_group(&mut harness, "backlog");
+    harness.disk.set_quota(Some(QUOTA_BYTES / 2));
+    let errors = [add_admin(2), replace_admins(2), add_admin(1), replace_admins(1)]
+        .map(|operation| harness.call_group("backlog", operation).err());
+    assert_eq!(errors, [Some(ErrorCode::StorageFull), Some(ErrorCode::StorageFull), None, None]);
+}
+
+#[test]
 fn deleted_groups_make_room_for_a_refused_backlog() {
     for members in [Vec::new(), vec![CALLER_ID]] {
         let mut harness = Harness::new(DAY);

@@ -128,6 +128,7 @@ impl Server<'_> {
             require(former_members.all(Recipient::can_rejoin), TooManyMemberships)?;
         }
         self.require_member_space(name, members.len())?;
+        self.require_admin_space(options.admins.len())?;
         Ok((self.get_last_sequence(name, &row) + 1, Some(Effect::Create { members: members.to_vec(), options })))
     }
 
@@ -200,7 +201,13 @@ impl Server<'_> {
             }
             _ => unreachable!("decide_call handles the other operations"),
         };
-        require(is_admin, NotAdmin).map(|()| (sequence, Some(effect)))
+        require(is_admin, NotAdmin)?;
+        self.require_admin_space(match &effect {
+            &Effect::SetAdmin { peer, is_admin: true } => usize::from(!group.admins.contains(peer)),
+            Effect::ReplaceAdmins(admins) => admins.len().saturating_sub(group.admins.len()),
+            _ => 0,
+        })?;
+        Ok((sequence, Some(effect)))
     }
 
     fn decide_join(&self, name: &GroupName, group: &Group, peer: PeerId, caller: PeerId, is_admin: bool) -> Decision {

@@ -10,6 +10,7 @@ use crate::state::hash_ordered_map::HashPrefix;
 use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyCompactMessages, TooManyKeys};
 use listcast_group::{GroupName, MAX_COMPACT_MESSAGES, Refusal, SendRef, Sequence};
 use listcast_storage::Space;
+use listcast_wire::PeerId;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -146,6 +147,11 @@ impl Server<'_> {
         require(share > 0, DiskFull)?;
         let member_bytes = self.state.find_excessive_member_bytes(name, added_count, share);
         member_bytes.map_or(Ok(()), |value| Err(Refusal { reason: DiskShareReached, value }))
+    }
+
+    /// Refuses `added_count` further admins unless they fit into the free space.
+    pub(super) fn require_admin_space(&self, added_count: usize) -> Result<(), Refusal> {
+        require(added_count == 0 || (added_count * size_of::<PeerId>()) as u64 <= self.get_free_bytes(), DiskFull)
     }
 
     /// Returns whether former members may be archived or restored where that only saves memory. Their rows and the entries
