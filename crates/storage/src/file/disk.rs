@@ -23,7 +23,7 @@ pub(super) trait Disk: Send + Sync + std::fmt::Debug {
     }
 
     /// Fails with [`io::ErrorKind::ResourceBusy`] if either path is a mount point.
-    fn rename_directory(&self, source: &Path, destination: &Path) -> io::Result<()> {
+    fn rename_path(&self, source: &Path, destination: &Path) -> io::Result<()> {
         std::fs::rename(source, destination)
     }
 

@@ -4,13 +4,13 @@ use super::directory::FileDirectory;
 use super::disk::{get_parent, remove_directory_if_present, sync_directory};
 use super::log_format::LOG_NAMES;
 use super::log_writer::{LogEnd, LogWriter};
-use super::open::is_data_file;
 use super::shared::{LogBatch, Shared};
 use crate::directory::Directory;
 use crate::engine::{Command, Engine, MANIFEST_NAMES};
+use crate::segment::FILE_PREFIX;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
@@ -29,7 +29,9 @@ impl LogThread {
     pub(super) fn run(self, mut end: LogEnd, is_new: bool) -> Option<()> {
         let shared = &self.shared;
         if is_new {
-            end = shared.retry_write(|| self.create_directory(&end))?;
+            let inner_path;
+            (end, inner_path) = shared.retry_write(|| self.create_directory(&end))?;
+            inner_path.iter().try_for_each(|path| shared.retry_write(|| self.move_into_mount_point(path)))?;
         }
         let mut writer = shared.retry_write(|| {
             sync_directory(get_parent(&shared.directory))?;
@@ -60,7 +62,8 @@ impl LogThread {
     }
 
     /// Builds the directory under another name, so that a directory that exists has a manifest and its first frame.
-    fn create_directory(&self, end: &LogEnd) -> io::Result<LogEnd> {
+    /// Also returns that name if it is inside a mount point, into which its files have yet to move.
+    fn create_directory(&self, end: &LogEnd) -> io::Result<(LogEnd, Option<PathBuf>)> {
         use std::os::unix::fs::DirBuilderExt;
         let (directory, disk) = (&self.shared.directory, self.shared.disk.clone());
         // The open has renamed any other directory without a manifest.
@@ -72,18 +75,19 @@ impl LogThread {
         let mut writer = LogWriter::open(&path, &disk, end)?;
         writer.write_frame(&[])?;
         Engine::new(FileDirectory::new(&path, disk), end.location.storage_id).rewrite_manifest()?;
-        if is_mount_point {
-            self.move_into_mount_point(&path)?;
-        } else {
-            self.shared.disk.rename_directory(&path, directory)?;
+        if !is_mount_point {
+            self.shared.disk.rename_path(&path, directory)?;
         }
-        Ok(writer.end)
+        Ok((writer.end, is_mount_point.then_some(path)))
     }
 
-    /// Moves the manifests of `source` last, so that the next open sets an unfinished storage aside.
+    /// Moves the manifests of `source` last, so that the next open sets an unfinished storage aside. May be repeated
+    /// after an error.
     fn move_into_mount_point(&self, source: &Path) -> io::Result<()> {
         let directory = &self.shared.directory;
-        if FileDirectory::new(directory, self.shared.disk.clone()).list_names()?.iter().any(|name| is_data_file(name)) {
+        let list_names = |path| FileDirectory::new(path, self.shared.disk.clone()).list_names();
+        let unmoved_names = list_names(source)?;
+        if list_names(directory)?.iter().any(|name| unmoved_names.contains(name) || name.starts_with(FILE_PREFIX)) {
             return Err(io::Error::other(
                 "the files of another storage have appeared since the start; restart the node",
             ));
@@ -92,7 +96,9 @@ impl LogThread {
             tracing::warn!(?directory, %error, "cannot keep other users from reading the storage");
         }
         for names in [LOG_NAMES, MANIFEST_NAMES] {
-            names.iter().try_for_each(|name| std::fs::rename(source.join(name), directory.join(name)))?;
+            for name in unmoved_names.iter().filter(|name| names.contains(&name.as_str())) {
+                self.shared.disk.rename_path(&source.join(name), &directory.join(name))?;
+            }
             sync_directory(directory)?;
         }
         drop(std::fs::remove_dir(source));

@@ -11,6 +11,7 @@ use crate::segment::FILE_PREFIX;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -97,7 +98,7 @@ pub(super) fn get_damaged_paths(directory: &Path) -> [PathBuf; 2] {
     [directory.with_added_extension("damaged"), directory.join("damaged")]
 }
 
-pub(super) fn is_data_file(name: &str) -> bool {
+fn is_data_file(name: &str) -> bool {
     LOG_NAMES.contains(&name) || MANIFEST_NAMES.contains(&name) || name.starts_with(FILE_PREFIX)
 }
 
@@ -105,8 +106,9 @@ pub(super) fn move_aside(files: &FileDirectory, cause: &str) -> io::Result<()> {
     let directory: &Path = &files.path;
     let [mut destination, inner_destination] = get_damaged_paths(directory);
     remove_directory_if_present(&destination)?;
-    match files.disk.rename_directory(directory, &destination) {
-        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+    match files.disk.rename_path(directory, &destination) {
+        // An unwritable parent fails the rename before a mount point does.
+        Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | ReadOnlyFilesystem) => {
             let names = Vec::from_iter(files.list_names()?.into_iter().filter(|name| is_data_file(name)));
             if names.is_empty() {
                 return Ok(());

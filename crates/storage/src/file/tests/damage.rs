@@ -6,6 +6,7 @@ use crate::file::disk::Disk;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering};
 use std::{fs, io};
 
 type Files = BTreeMap<String, Vec<u8>>;
@@ -149,16 +150,40 @@ fn a_storage_without_a_manifest_is_set_aside_unchanged() {
 }
 
 #[derive(Debug)]
-struct MountedDisk;
+struct MountedDisk {
+    /// The error of each rename of a directory.
+    error_kind: io::ErrorKind,
+    /// The number of renames of files that succeed before one fails.
+    success_count: AtomicIsize,
+}
 
 impl Disk for MountedDisk {
-    fn rename_directory(&self, _: &Path, _: &Path) -> io::Result<()> {
-        Err(io::ErrorKind::ResourceBusy.into())
+    fn rename_path(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        if source.is_dir() || self.success_count.fetch_sub(1, Ordering::Relaxed) == 0 {
+            return Err(self.error_kind.into());
+        }
+        fs::rename(source, destination)
     }
 }
 
+fn open_failing_mount_point(directory: &Path, error_kind: io::ErrorKind, success_count: isize) -> FileStorage {
+    let disk = MountedDisk { error_kind, success_count: success_count.into() };
+    FileStorage::open_on_disk(directory.into(), FileStorageOptions::default(), Arc::new(disk)).unwrap()
+}
+
 fn open_mount_point(directory: &Path) -> FileStorage {
-    FileStorage::open_on_disk(directory.into(), FileStorageOptions::default(), Arc::new(MountedDisk)).unwrap()
+    open_failing_mount_point(directory, io::ErrorKind::ResourceBusy, isize::MAX)
+}
+
+#[test]
+fn creation_in_a_mount_point_with_an_unwritable_parent_continues_after_an_error() {
+    for success_count in 0..4 {
+        let directory = tempfile::tempdir().unwrap();
+        let mut storage = open_failing_mount_point(directory.path(), io::ErrorKind::PermissionDenied, success_count);
+        append_durably(&mut storage, b"first");
+        drop(storage);
+        assert_eq!(read_contents(&mut open_mount_point(directory.path())).records, [b"first".to_vec()]);
+    }
 }
 
 #[test]
