@@ -529,3 +529,36 @@ def test_standby_takes_over_although_each_operation_times_out(cluster):
     with start_process(sys.executable, "-c", FAULT_INJECTOR, *arguments) as standby:
         assert read_lines(standby, 2) == ["sent tick 1", "sent tick 2"]
     assert [member["peer_id"] for member in node.get_json("/v1/groups/match/members")["members"]] == [node.peer_id]
+
+
+# Runs the script of its first argument. Joins are refused with the code in the second until a deposit is acknowledged.
+JOIN_FAULT_INJECTOR = """
+import runpy, sys, listcast
+
+join, ack_message, error_codes = listcast.Client.join, listcast.Client.ack_message, [sys.argv.pop(2)]
+
+async def join_group(client, group):
+    if error_codes:
+        raise listcast.RefusedError(error_codes[0], group)
+    return await join(client, group)
+
+def observe_ack(client, event):
+    if isinstance(event, listcast.Message):
+        client._driver.loop.call_soon(error_codes.clear)
+    ack_message(client, event)
+
+listcast.Client.join, listcast.Client.ack_message = join_group, observe_ack
+runpy.run_path(sys.argv.pop(1), run_name="__main__")
+"""
+
+
+@pytest.mark.parametrize("error_code", ["unavailable", "storage_full"])
+def test_consumer_applies_deposits_while_it_retries_a_join(cluster, tmp_path, error_code):
+    node, script = cluster.nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    node.run_command("group", "create", "january", "--member", "self")
+    node.run_command("group", "create", "february", "--open")
+    node.run_command("send", "january", '{"account": "a", "amount": 1}')
+    arguments = script, error_code, node.data_directory, "january", "february", tmp_path / "ledger.db"
+    with start_process(sys.executable, "-c", JOIN_FAULT_INJECTOR, *arguments) as consumer:
+        assert read_lines(consumer, 1) == ["applied 1"]
+        wait_until(lambda: node.get_json("/v1/groups/february")["member_count"] == 1, "the join")

@@ -9,6 +9,6 @@
 **Fix.** It joins each group at each start, as in 11f5469, and retries while the shard is unavailable. It records the sequences between its cursor and a new
 membership in `gaps`, as `not_member`. A table of the peers that have joined would not have covered a recreated group.
 
-**Cost.** A restart undoes a removal from an open group that is still on its command line, as in 11f5469. The start waits for the shards of all its groups.
+**Cost.** A restart undoes a removal from an open group that is still on its command line, as in 11f5469. The start waited for the shards of all its groups, which was [bug 792](bug-792-unavailable-shard-blocks-consumer.md).
 
 **Test.** `test_consumer_with_a_cursor_joins_on_a_new_node_or_in_a_recreated_group` in examples.

@@ -90,19 +90,40 @@ def load_cluster_id(database: sqlite3.Connection, client: listcast.Client) -> st
 
 
 async def join_group(client: listcast.Client, group: str) -> None:
+    """Retries until the join succeeds: the shard may return, its disk be freed, or `group` be created or opened."""
+    reported_code = None
     while True:
         try:
             await client.join(group)
             return
         except listcast.OperationError as error:
-            is_transient = error.outcome == "unknown" or error.code == "unavailable"
-            if not is_transient and error.code not in ("group_not_found", "forbidden", "storage_full"):
+            if error.code == "invalid_request":
                 raise
-            print(f"cannot join {group!r}: {error.message}", file=sys.stderr)
-            # A membership that has ended may still be owed deposits.
-            if not is_transient:
-                return
+            if error.code != reported_code:
+                print(f"cannot join {group!r} yet: {error.message}", file=sys.stderr)
+            reported_code = error.code
         await asyncio.sleep(RETRY_DELAY)
+
+
+async def apply_events(
+    client: listcast.Client, subscription: listcast.Subscription, groups: list[str], database: sqlite3.Connection
+) -> None:
+    async for event in subscription:
+        if isinstance(event, listcast.LongAbsence):
+            print("deposits of memberships that have ended may be lost", file=sys.stderr)
+            client.ack_message(event)
+        if event.group not in groups:
+            continue
+        if isinstance(event, listcast.Joined) and record_join(database, event):
+            print(f"missed deposits of {event.group!r} before sequence {event.first_sequence}", file=sys.stderr)
+        if isinstance(event, listcast.Left):
+            print(f"the membership in {event.group!r} has ended", file=sys.stderr)
+        if isinstance(event, listcast.Gap) and record_gap(database, event):
+            sequences = f"{event.first_sequence} to {event.last_sequence}"
+            print(f"deposits {sequences} of {event.group!r} are lost: {event.reason}", file=sys.stderr)
+        if isinstance(event, listcast.Message) and apply_message(database, event):
+            print(f"applied {event.sequence}", flush=True)
+        client.ack_message(event)
 
 
 async def consume_deposits(
@@ -110,8 +131,6 @@ async def consume_deposits(
 ) -> None:
     limits = listcast.Limits(acks_membership_events=False)
     async with await listcast.connect(data_directory=data_directory, limits=limits) as client:
-        # A stored cursor proves no membership: the node may have been replaced, or the group created again.
-        await asyncio.gather(*(join_group(client, group) for group in groups))
         cursors = read_cursors(database)
         cluster_id = load_cluster_id(database, client)
         if is_shared:
@@ -122,22 +141,12 @@ async def consume_deposits(
             # That process may have ended between a commit and its ack.
             for group, cursor in cursors.items():
                 client.ack(group, cursor)
-        async for event in subscription:
-            if isinstance(event, listcast.LongAbsence):
-                print("deposits of memberships that have ended may be lost", file=sys.stderr)
-                client.ack_message(event)
-            if event.group not in groups:
-                continue
-            if isinstance(event, listcast.Joined) and record_join(database, event):
-                print(f"missed deposits of {event.group!r} before sequence {event.first_sequence}", file=sys.stderr)
-            if isinstance(event, listcast.Left):
-                print(f"the membership in {event.group!r} has ended", file=sys.stderr)
-            if isinstance(event, listcast.Gap) and record_gap(database, event):
-                sequences = f"{event.first_sequence} to {event.last_sequence}"
-                print(f"deposits {sequences} of {event.group!r} are lost: {event.reason}", file=sys.stderr)
-            if isinstance(event, listcast.Message) and apply_message(database, event):
-                print(f"applied {event.sequence}", flush=True)
-            client.ack_message(event)
+        async with asyncio.TaskGroup() as tasks:
+            # A stored cursor proves no membership: the node may have been replaced, or the group created again.
+            # No deposit waits for a join, because present and ended memberships deliver without one.
+            for group in groups:
+                tasks.create_task(join_group(client, group))
+            await apply_events(client, subscription, groups, database)
 
 
 def main() -> None:
@@ -151,8 +160,8 @@ def main() -> None:
     database.executescript(SCHEMA)
     try:
         asyncio.run(consume_deposits(options.data_directory, options.groups, database, options.shared))
-    except listcast.RefusedError as error:
-        if error.code != "taken_over":
+    except* listcast.RefusedError as errors:
+        if errors.subgroup(lambda error: isinstance(error, listcast.RefusedError) and error.code != "taken_over"):
             raise
 
 
