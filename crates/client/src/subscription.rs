@@ -20,6 +20,8 @@ pub struct Subscription {
     client: Client,
     id: u64,
     yield_deadline: Instant,
+    /// Whether the driver has had its turn to write acks since the last value. Without a connection it writes none.
+    has_expedited_acks: bool,
 }
 
 impl Subscription {
@@ -29,7 +31,7 @@ impl Subscription {
         is_shared: bool,
     ) -> Result<Self, OperationError> {
         let id = client.shared().lock_state().open_inbox(options, is_shared)?;
-        let mut subscription = Self { client, id, yield_deadline: Instant::now() };
+        let mut subscription = Self { client, id, yield_deadline: Instant::now(), has_expedited_acks: false };
         let client = subscription.client.clone();
         let shared = client.shared();
         let started = subscription.wait_for_value(|state| state.get_inbox(id)?.has_started.then_some(()));
@@ -89,11 +91,13 @@ impl Subscription {
         }
         poll_fn(|context| {
             let mut state = self.client.shared().lock_state();
-            if state.expedite_acks(self.id) {
+            if !self.has_expedited_acks && state.expedite_acks(self.id) {
+                self.has_expedited_acks = true;
                 // This yields to the driver.
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
+            self.has_expedited_acks = false;
             match (take_value(&mut state), state.get_inbox(self.id)) {
                 (Some(value), _) => Poll::Ready(Ok(value)),
                 (None, Some(inbox)) => inbox.poll_error(context.waker()).map(Err),

@@ -235,3 +235,19 @@ async fn ack_after_a_long_handler_is_written_before_the_next_event_is_returned()
     let (_, command) = binary::take_command(&mut socket.read().unwrap().into_data()).unwrap();
     assert!(matches!(command, Command::Ack { sequence: 1, .. }), "{command:?}");
 }
+
+#[tokio::test]
+async fn buffered_event_is_returned_during_an_outage_with_zero_ack_delay() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = ClientOptions::new(listener.local_addr().unwrap(), "token");
+    options.ack_delay = Duration::ZERO;
+    let (client, mut connection) = tokio::join!(Client::connect(options), MockConnection::accept(&listener));
+    let client = client.unwrap();
+    let (mut subscription, _) = subscribe(&client, &mut connection, vec![create_message(1), create_message(2)]).await;
+    subscription.recv().await.unwrap();
+    drop(connection);
+    let _unanswered_socket = listener.accept().await.unwrap();
+    client.ack(&get_room(), 1);
+    let event = tokio::time::timeout(Duration::from_secs(10), subscription.recv()).await.unwrap();
+    assert_eq!(event.unwrap(), create_message(2));
+}
