@@ -328,3 +328,29 @@ async def test_each_close_reports_unsaved_acks(_node, client):
     for _ in range(2):
         with pytest.raises(listcast.UnknownOutcomeError, match="may not be saved"):
             await client.close()
+
+
+@run_with_node
+async def test_client_reconnects_between_long_handlers(node, client):
+    subscribing = asyncio.create_task(client.subscribe())
+    await node.accept_command("session", session="1-1")
+    await node.accept_command("subscribe")
+    subscription = await subscribing
+    for sequence in range(1, 5):
+        await node.write_frame(type="message", group="room", sequence=sequence, sender="a", payload="")
+    await subscription.receive()
+
+    async def accept_reconnect():
+        await node.accept_command("session", session="2-1")
+        await node.accept_command("subscribe")
+        await node.write_frame(type="message", group="reconnected", sequence=1, sender="a", payload="")
+
+    accepting = asyncio.create_task(accept_reconnect())
+    node.connection.transport.abort()
+    for _ in range(3):
+        # The handler has blocked the event loop for 60 s.
+        subscription._yield_deadline -= 60
+        if (event := await subscription.receive()).group != "room":
+            break
+    assert event.group == "reconnected"
+    await accepting

@@ -1,3 +1,4 @@
+import { setTimeout as sleep, setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { AckTable } from "./acks.js";
 import { type CallRequest, CallTable, RETRY_DELAY_MS } from "./calls.js";
 import { CLOCK_ID } from "./clock.js";
@@ -26,6 +27,11 @@ const ACK_WAIT_TIMEOUT_MS = 1000;
 const ACK_WINDOW_TIMEOUT_MS = 250;
 /** The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers. */
 const HANDOVER_TIMEOUT_MS = 60_000;
+/** The iterations of the event loop within which the end of a socket reaches the driver. */
+const DISCONNECT_ITERATION_COUNT = 16;
+/** The longest time for which a buffered event waits for a connection attempt. */
+const MAX_RECONNECT_WAIT_MS = 1000;
+const RECONNECT_POLL_INTERVAL_MS = 5;
 
 const openDrivers = new Set<Driver>();
 process.on("exit", () => {
@@ -58,6 +64,8 @@ export class Driver {
   #handoverTimer: NodeJS.Timeout | undefined;
   #ackWaitTimer: NodeJS.Timeout | undefined;
   #ackWindowTimer: NodeJS.Timeout | undefined;
+  /** Counts the changes of `state`, and the failed attempts that leave it at `connecting`. */
+  #stateReportCount = 0;
   #isAckWaitOver = false;
   #isFlushScheduled = false;
   #flushTime = performance.now();
@@ -125,6 +133,18 @@ export class Driver {
   /** Flushes if nothing has for `ackDelayMs`, because the next handler may block the event loop and its timers. */
   flushOverdueAcks(): void {
     if (performance.now() - this.#flushTime >= this.limits.ackDelayMs) this.#flush();
+  }
+
+  /** Detects a lost connection, and waits at most `timeoutMs` for the result of the next attempt to replace it. */
+  async waitForReconnect(timeoutMs: number, signal: AbortSignal | undefined): Promise<void> {
+    for (let index = 0; index < DISCONNECT_ITERATION_COUNT; index++) await yieldToEventLoop();
+    const deadline = performance.now() + Math.min(timeoutMs, MAX_RECONNECT_WAIT_MS);
+    const reportCount = this.#stateReportCount;
+    const isAttemptPending = () => this.state === "connecting" && this.#stateReportCount === reportCount;
+    while (isAttemptPending() && performance.now() < deadline && !signal?.aborted) {
+      await sleep(RECONNECT_POLL_INTERVAL_MS);
+    }
+    this.#flush();
   }
 
   async startSubscription(
@@ -325,6 +345,7 @@ export class Driver {
     this.#calls.outageCause = cause;
     if (state !== this.state) queueMicrotask(() => this.#options.onStateChange?.(state, cause));
     this.state = state;
+    this.#stateReportCount++;
   }
 
   async #runConnections(connection: Connection): Promise<void> {

@@ -5,6 +5,8 @@ import type { GroupEvent } from "./types.js";
 
 /** The longest time for which a backlog keeps the event loop from the socket and from timers. */
 const YIELD_INTERVAL_MS = 5;
+/** After a handler of at least this duration, one iteration of the event loop is too little for a reconnect. */
+const LONG_HANDLER_DURATION_MS = 20;
 
 /**
  * The events of all of the peer's groups. It resumes after reconnects. A `for await` loop ends when the subscription
@@ -14,6 +16,8 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
   readonly #driver: Driver;
   readonly #inbox: Inbox;
   #yieldDeadline = 0;
+  /** Whether the last call has returned an event. Calls that are aborted wait for no further reconnect. */
+  #hasReturnedEvent = false;
 
   /** @internal */
   constructor(driver: Driver, inbox: Inbox) {
@@ -26,8 +30,12 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
    * `unavailable` once it is closed. A call that `signal` aborts consumes no event.
    */
   async receive({ signal }: { signal?: AbortSignal } = {}): Promise<GroupEvent> {
-    if (performance.now() > this.#yieldDeadline) {
+    const overrunMs = performance.now() - this.#yieldDeadline;
+    const followsLongHandler = this.#hasReturnedEvent && overrunMs >= LONG_HANDLER_DURATION_MS;
+    this.#hasReturnedEvent = false;
+    if (overrunMs > 0) {
       await yieldToEventLoop();
+      if (followsLongHandler && this.#inbox.hasEvents) await this.#driver.waitForReconnect(overrunMs, signal);
       this.#yieldDeadline = performance.now() + YIELD_INTERVAL_MS;
     }
     for (;;) {
@@ -69,6 +77,7 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
 
   #takeEvent(): GroupEvent | undefined {
     const event = this.#inbox.takeEvent();
+    this.#hasReturnedEvent = event !== undefined;
     if (this.#inbox.isCreditDue) this.#driver.scheduleFlush();
     if (event !== undefined && event.type !== "message" && event.type !== "gap") this.#driver.startAckTimer();
     return event;

@@ -220,3 +220,30 @@ test("each close reports unsaved acks", async (context) => {
   // The clean-up of `connectClient` closes it again.
   client.close = async () => {};
 });
+
+test("the client reconnects between long handlers", async (context) => {
+  const { node, client } = await connectClient(context);
+  const subscribing = client.subscribe();
+  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("subscribe");
+  const subscription = await subscribing;
+  const message = { type: "message", group: "room", sender: "a", payload: "" };
+  for (const sequence of [1, 2, 3, 4]) node.writeFrame({ ...message, sequence });
+  let event = await subscription.receive();
+  const acceptReconnect = async () => {
+    await node.acceptCommand("session", { session: "2-1" });
+    await node.acceptCommand("subscribe");
+    node.writeFrame({ ...message, group: "reconnected", sequence: 1 });
+  };
+  const accepting = acceptReconnect();
+  node.socket.terminate();
+  let now = performance.now();
+  context.mock.method(performance, "now", () => now);
+  for (let index = 0; index < 3 && event.group === "room"; index++) {
+    // The handler has blocked the event loop for this time.
+    now += 2000;
+    event = await subscription.receive();
+  }
+  assert.equal(event.group, "reconnected");
+  await accepting;
+});

@@ -5,6 +5,7 @@ import itertools
 import threading
 from collections import deque
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 
 from msgspec import json
@@ -39,6 +40,10 @@ ACK_WAIT_TIMEOUT = 1.0
 ACK_WINDOW_TIMEOUT = 0.25
 # The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
 HANDOVER_TIMEOUT = 60.0
+# The iterations of the event loop within which the end of a socket reaches the driver.
+DISCONNECT_ITERATION_COUNT = 16
+# The longest time for which a buffered event waits for a connection attempt.
+MAX_RECONNECT_WAIT = 1.0
 
 
 class Driver:
@@ -53,6 +58,7 @@ class Driver:
         self._target = target
         self.limits = limits
         self._listener = listener
+        self._state_reported = asyncio.Event()
         self._ids = itertools.count(HISTORY_COMMAND_ID + 1)
         self._calls = CallTable(limits, self.schedule_flush)
         self._acks = AckTable(self._ids)
@@ -126,6 +132,17 @@ class Driver:
         """Flushes if nothing has for `ack_delay`, because the next handler may block the event loop and its timers."""
         if self.loop.time() - self._flush_time >= self.limits.ack_delay:
             self._flush()
+
+    async def wait_for_reconnect(self, timeout: float) -> None:
+        """Detects a lost connection, and waits at most `timeout` for the result of the next attempt to replace it."""
+        for _ in range(DISCONNECT_ITERATION_COUNT):
+            await asyncio.sleep(0)
+        if self.state == "connecting":
+            self._state_reported.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(min(timeout, MAX_RECONNECT_WAIT)):
+                    await self._state_reported.wait()
+        self._flush()
 
     async def start_subscription(self, cursors: Mapping[str, int], options: dict[str, object]) -> Inbox:
         self._run_deferred_actions()
@@ -345,6 +362,7 @@ class Driver:
         if state != self.state and self._listener is not None:
             self.loop.call_soon(self._listener, state, cause)
         self.state = state
+        self._state_reported.set()
 
     def _handle_ack_timer(self) -> None:
         self._is_ack_scheduled = False

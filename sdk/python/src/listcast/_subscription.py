@@ -12,6 +12,8 @@ from ._types import Event
 
 # The longest time for which a backlog keeps the event loop from the socket and from other tasks.
 YIELD_INTERVAL = 0.005
+# After a handler of at least this duration, one iteration of the event loop is too little for a reconnect.
+LONG_HANDLER_DURATION = 0.02
 
 
 class Subscription:
@@ -25,6 +27,8 @@ class Subscription:
         self._driver = driver
         self._inbox = inbox
         self._yield_deadline = 0.0
+        # Whether the last call has returned an event. Calls that are cancelled wait for no further reconnect.
+        self._has_returned_event = False
 
     async def receive(self) -> Event:
         """Returns the next event. A cancelled call consumes none.
@@ -34,8 +38,11 @@ class Subscription:
         """
         inbox = self._inbox
         inbox.is_abandoned = False
-        if time.monotonic() > self._yield_deadline:
+        follows_handler, self._has_returned_event = self._has_returned_event, False
+        if (overrun := time.monotonic() - self._yield_deadline) > 0:
             await asyncio.sleep(0)
+            if follows_handler and overrun >= LONG_HANDLER_DURATION and inbox.has_events:
+                await self._driver.wait_for_reconnect(overrun)
             self._yield_deadline = time.monotonic() + YIELD_INTERVAL
         while True:
             if inbox.has_events:
@@ -46,6 +53,7 @@ class Subscription:
             if event is not None:
                 # A membership event has been acknowledged.
                 self._driver.start_ack_timer()
+                self._has_returned_event = True
                 return event
             if inbox.error is not None:
                 raise inbox.error
