@@ -81,12 +81,19 @@ def read_cursors(database: sqlite3.Connection) -> dict[str, int]:
     return dict(database.execute("SELECT group_name, sequence FROM cursors"))
 
 
-def load_cluster_id(database: sqlite3.Connection, client: listcast.Client) -> str:
+def read_cluster_id(database: sqlite3.Connection) -> str | None:
     """Returns the cluster that the stored cursors belong to."""
-    while (row := database.execute("SELECT cluster_id FROM cluster").fetchone()) is None:
+    row = database.execute("SELECT cluster_id FROM cluster").fetchone()
+    return None if row is None else str(row[0])
+
+
+def store_cluster_id(database: sqlite3.Connection, client: listcast.Client) -> None:
+    """Must follow an operation of `client`, which knows no `cluster_id` before."""
+    if read_cluster_id(database) is None:
         with database:
             database.execute("INSERT OR IGNORE INTO cluster VALUES (1, ?)", (client.cluster_id,))
-    return str(row[0])
+    if (cluster_id := read_cluster_id(database)) != client.cluster_id:
+        raise RuntimeError(f"the database belongs to cluster {cluster_id}, and the node to {client.cluster_id}")
 
 
 async def join_group(client: listcast.Client, group: str) -> None:
@@ -132,7 +139,7 @@ async def consume_deposits(
     limits = listcast.Limits(acks_membership_events=False)
     async with await listcast.connect(data_directory=data_directory, limits=limits) as client:
         cursors = read_cursors(database)
-        cluster_id = load_cluster_id(database, client)
+        cluster_id = read_cluster_id(database)
         if is_shared:
             subscription = await client.subscribe(cluster_id=cluster_id, shared=True)
         else:
@@ -141,6 +148,7 @@ async def consume_deposits(
             # That process may have ended between a commit and its ack.
             for group, cursor in cursors.items():
                 client.ack(group, cursor)
+        store_cluster_id(database, client)
         async with asyncio.TaskGroup() as tasks:
             # A stored cursor proves no membership: the node may have been replaced, or the group created again.
             # No deposit waits for a join, because present and ended memberships deliver without one.
