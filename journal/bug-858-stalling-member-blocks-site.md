@@ -14,7 +14,7 @@ At 30% load with the stalling member, 1 of 2 runs failed.
 **Fix.** One sample demotes only an outlier: at most three members of its class may be no faster than it. Otherwise it takes three samples of the member, and two of a faster one. Classes of up to three members work as before.
 A shared answer that completes a fetch far behind the last sequence comes with a status.
 
-Without the stalling member, the lag now peaks at 13 to 14 s, and is about 4 s after 32 s. Before, it lagged by 24 and 33 s after 80 s.
+Without the stalling member, the lag now peaks at 13 to 19 s, and was 0, 0, 3, 4 and 9 s after 80 s. Before, it lagged by 24 and 33 s after 80 s.
 At a load average of 165 on 32 cores, where sends stalled for 3 s, this case and the scripts of 846 and 856 still failed.
 
 **Tried.**
@@ -29,6 +29,7 @@ At a load average of 165 on 32 cores, where sends stalled for 3 s, this case and
 
 ## What stays open
 
-With the stalling member and without it, 1 of 2 runs stayed 2 to 7 s behind until the end. Probably the resumed multicasts then share the link with answers that bring the same messages.
-995cfca catches up without the stalling member, so this may be a rest of the regression.
+In 1 of 2 runs with the stalling member, and in 3 of 5 without it, the site stayed 2 to 9 s behind until the end. Probably the resumed multicasts then share the link with answers that bring the same messages.
+Without the stalling member, 995cfca caught up in 4 of 4 runs, so a part of the regression remains. The classes stay, because the lag of 846 grew without bound.
+Left to try: shared answers in the data lane, as under 995cfca, and no yielding of fetches while answers are shared.
 `tests/known_bugs/routes/stalling_member_blocks_site_catch_up.py` is expected to fail.
