@@ -1,7 +1,7 @@
 //! The operators' commands.
 
-use super::Leader;
 use super::drains::RemainingHosts;
+use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::state::{State, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
 use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState, ShardId};
@@ -46,6 +46,7 @@ fn check_pending_count(directory: &Directory) -> Result<(), CommandError> {
 impl Leader {
     /// Plans the queued commands. It runs while the draft has no pending change.
     pub(super) fn plan_commands(&mut self, state: &State, voters: &[PeerId]) -> Result<(), DeltaError> {
+        self.prioritize_refused_commands(state);
         for (sender, token, command) in self.take_ready_commands() {
             // The check of a removal must see the removals before it.
             self.draft.apply_changes()?;
@@ -95,6 +96,16 @@ impl Leader {
         }
         self.draft.changes.extend(self.decommissions.take_change(&self.draft.directory));
         self.draft.apply_changes()
+    }
+
+    /// Moves the copies of refused commands to the front of a long queue, whose other refusals would evict their records.
+    fn prioritize_refused_commands(&mut self, state: &State) {
+        if self.deferred.is_empty() && self.commands.len() > MAX_BATCH_ITEM_COUNT {
+            let refused =
+                FxHashSet::from_iter(state.tables.refused_commands.iter().map(|&((key, token, _), _)| (key, token)));
+            (self.commands.make_contiguous())
+                .sort_by_cached_key(|(sender, token, _)| !refused.contains(&(sender.exchange_key, *token)));
+        }
     }
 
     /// Plans a batch with only the restore, if one is pending. Returns whether it did.

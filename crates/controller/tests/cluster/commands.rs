@@ -93,6 +93,21 @@ fn retransmission_of_a_refused_removal_has_no_effect() {
 }
 
 #[test]
+fn retransmission_that_waits_behind_more_refusals_than_are_recorded_has_no_effect() {
+    let mut cluster = Cluster::start_settled(1, 3, 1);
+    let leader = cluster.find_leader().unwrap();
+    // Token 0 is refused, and would apply after token 20,000.
+    for (tokens, expected_hours, hours) in [(0..1, 1, 2), (1..20_000, 5, 6), (20_000..20_001, 24, 1), (0..1, 1, 2)] {
+        let [expected_retention, retention] = [expected_hours, hours].map(Duration::from_hours);
+        let command = OperatorCommand::SetRetention { retention, expected_retention };
+        tokens.for_each(|token| cluster.send_request(leader, ToController::Command { token, command }));
+        cluster.run_for(Duration::from_micros(400));
+    }
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.directory.settings().retention, Duration::from_hours(1));
+}
+
+#[test]
 fn next_leader_repeats_a_refusal() {
     let mut cluster = Cluster::start_settled(1, 5, 1);
     let leader = cluster.find_leader().unwrap();
