@@ -10,4 +10,4 @@
 
 **Cost.** That of bug 148: one fetch per membership after each such command.
 
-**Test.** Those of bug 148. None was seen to fail without this change alone.
+**Test.** Those of bug 148, and `a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log` in crates/controller.

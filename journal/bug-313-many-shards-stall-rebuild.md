@@ -12,4 +12,4 @@ Some work per flush is still linear in the number of shards, so the total is qua
 
 **Cost.** With 8,192 shards, a copy counts as complete, or as damaged, up to a third of a second later.
 
-**Test.** `empty_disk_with_a_thousand_shards_is_rebuilt` in `testing/sim/tests/scripted/disks.rs` covers the delayed pass. It measures no CPU time, so it does not fail without the fix.
+**Test.** `empty_disk_with_a_thousand_shards_is_rebuilt` in `testing/sim/tests/scripted/disks.rs` covers the delayed pass. It measures no CPU time, so it does not fail without the fix. `many_holes_are_assigned_to_the_copies_at_most_once_per_delay` in `crates/replication` fails without the delay.

@@ -11,4 +11,4 @@ With 16 parallel runs of that test per build, the change took 3.9 to 14.3 s befo
 
 **Cost.** A node whose advertised address is no longer the source of its routes also changes it after a short loss of readiness.
 
-**Test.** Only that test, which fails without the fix by chance.
+**Test.** `replacement_address_applies_once_after_a_loss_of_readiness_that_has_ended` in crates/node.

@@ -135,15 +135,16 @@ def test_cursor_of_an_idle_group_gives_a_gap_after_a_restore_and_none_after_a_re
     wait_until(lambda: environment.get_cursor() == 6, "the acks")
 
 
-@pytest.mark.parametrize("early_count", [1, 5])
-def test_confirmed_cursor_and_its_ack_count_as_read_in_a_lost_history(environment, early_count):
+@pytest.mark.parametrize(("early_count", "has_ack"), [(1, True), (5, True), (1, False)])
+def test_confirmed_cursor_and_its_ack_count_as_read_in_a_lost_history(environment, early_count, has_ack):
     start_reader(environment, False).call("close")
     client = environment.connect_client()
     client.call("subscribe", cursors={environment.group: 5})
     # The node's confirmation precedes this answer.
     client.call("show", group=environment.group)
     restore_cluster(environment)
-    client.call("ack", group=environment.group, sequence=5)
+    if has_ack:
+        client.call("ack", group=environment.group, sequence=5)
     send_messages(environment, early_count)
     environment.proxy.is_accepting = True
     events = receive_events(client, 2)

@@ -209,3 +209,29 @@ fn create_unanswered_error(message: String, is_unknown: bool) -> OperationError 
     let outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
     OperationError { outcome, ..OperationError::refused(ErrorCode::Unavailable, message) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restored_directory_without_a_token_gets_the_whole_connect_timeout() {
+        let (directory, timeout) = (tempfile::tempdir().unwrap(), Duration::from_secs(30));
+        let [data_directory, secret_file] = ["data", "secret"].map(|name| directory.path().join(name));
+        let token_file = data_directory.join(Role::Operator.token_file_name());
+        let arguments = ConnectionArguments {
+            data_directory: Some(data_directory.clone()),
+            api: None,
+            token: None,
+            token_file: None,
+            timeout,
+            answer_timeout: None,
+            skips_readiness_wait: false,
+        };
+        assert_eq!(arguments.create_options(Role::Operator).unwrap().connect_timeout, CONNECT_TIMEOUT);
+        let options = listcast_node::InitOptions { data_directory, secret_file, settings: Default::default() };
+        listcast_node::init_cluster(options).unwrap();
+        fs::remove_file(token_file).unwrap();
+        assert_eq!(arguments.create_options(Role::Operator).unwrap().connect_timeout, timeout);
+    }
+}

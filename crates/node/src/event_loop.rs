@@ -295,3 +295,32 @@ impl<'a> EventLoop<'a> {
         (is_drain_expired || (peer.is_drained() && !self.has_more_work)).then_some(exit)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn replacement_address_applies_once_after_a_loss_of_readiness_that_has_ended() {
+        let directory = tempfile::tempdir().unwrap();
+        let [data_directory, secret_file] = ["data", "secret"].map(|name| directory.path().join(name));
+        let options = crate::NodeOptions::new(&data_directory, &secret_file, "127.0.0.1:0".parse().unwrap());
+        crate::init_cluster(crate::InitOptions { data_directory, secret_file, settings: Default::default() }).unwrap();
+        let mut supervisor = Supervisor::prepare(options).await.unwrap();
+        let mut instance = supervisor.open_peer().await.unwrap();
+        // The new peer is not ready, which this loop takes for a loss.
+        let mut event_loop = EventLoop { is_ready: true, ..EventLoop::new(&mut supervisor, &mut instance) };
+        event_loop.update_readiness();
+        while !event_loop.is_ready {
+            assert!(RECEIVE_BATCH.with_borrow_mut(|batch| event_loop.run_iteration(batch, false)).is_none());
+            assert!(event_loop.counters.iteration_count < 60_000, "the peer does not become ready");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let new_address = "127.0.0.7:7400".parse().ok();
+        for expected in [new_address, None] {
+            let command = Command::SetAddresses { resolved_seeds: Default::default(), new_address };
+            event_loop.apply_command(event_loop.iteration_time, command);
+            assert_eq!(event_loop.new_address, expected);
+        }
+    }
+}

@@ -270,6 +270,7 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
     assert_eq!(send_request(primary, create_command(4)), recovered);
     assert!(recovered.epoch > epoch && listcast_directory::is_loss_between(epoch, recovered.epoch));
     assert_eq!(recovered.primary, target[2]);
+    assert!(cluster.directory.get_loss_version() > 0, "the directory does not show the accepted loss");
     let members = recovered.active.unwrap().members;
     assert!(members.len() == 2 && members.contains(&target[2]) && members.contains(&target[3]), "{members:?}");
 }

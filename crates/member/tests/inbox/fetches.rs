@@ -297,3 +297,39 @@ fn neighboring_holes_take_one_round_trip_on_a_long_path() {
         assert!(sequences.eq((1..=expected_count).map(|sequence| sequence.to_string())));
     }
 }
+
+#[test]
+fn fetch_of_a_backlog_declines_multicasts_once_they_fill_the_buffers() {
+    for (multicast_count, expected) in [(10, false), (250, true)] {
+        let mut harness = create_backlogs(1, 1000, usize::MAX);
+        (1..=multicast_count).for_each(|offset| harness.deliver_multicast(0, 1000 + offset, 6, BehindMask::ALL));
+        harness.answer_fetches();
+        assert_eq!(harness.fetches[0].declines_multicasts, expected);
+    }
+}
+
+#[test]
+fn late_multicast_keeps_the_fetch_of_a_backlog() {
+    let mut harness = create_backlogs(1, 1000, usize::MAX);
+    harness.answer_fetches();
+    harness.deliver_multicast(0, harness.fetches[0].after + 1, 6, BehindMask::ALL);
+    let event_count = harness.sink.events.len();
+    harness.fetches.truncate(1);
+    assert_eq!(event_count + harness.answer_fetches() - 1, harness.sink.events.len());
+}
+
+#[test]
+fn fetch_of_a_backlog_declines_multicasts_while_answers_are_slow() {
+    for (delay, expected) in [(SECOND / 100, false), (SECOND / 2, true)] {
+        let mut harness = create_backlogs(2, 100_000, usize::MAX);
+        harness.network.add_round_trip_sample(SiteId(0), SECOND / 1000);
+        let has_declined = (1..=40).any(|round| {
+            harness.advance_time(delay * round / 40);
+            // The other group's fetch stays in flight.
+            harness.fetches.retain(|fetch| fetch.report.group == get_group(0));
+            harness.answer_fetches();
+            harness.fetches.iter().any(|fetch| fetch.declines_multicasts)
+        });
+        assert_eq!(has_declined, expected);
+    }
+}

@@ -196,3 +196,25 @@ fn arbitrary_raft_messages_cause_no_panic() {
         harness.run_for(Duration::from_secs(2));
     }
 }
+
+#[test]
+fn repeated_call_is_not_executed_while_its_reply_is_unacknowledged() {
+    let mut harness = Harness::start_cluster();
+    let index = harness.add_neighbor();
+    harness.admit_neighbor(index);
+    harness.run_operation(Operation::Join { peer: Some(harness.neighbors[index].transport.peer_id()) }).unwrap();
+    // A checkpoint moves these messages to rows, so each execution of the call reads the disk.
+    harness.disks[0].set_size_shift(12);
+    for _ in 0..100 {
+        harness.run_operation(Operation::Send { payload: vec![0; 4000].into(), idempotency_key: None }).unwrap();
+    }
+    harness.run_for(Duration::from_secs(2));
+    let frame = encode(&(TO_SHARD_TAG, create_call(1, Operation::ReadMessages { after: 1, limit: 50 })));
+    harness.disks[0].set_reads_deferred(true);
+    // The reply needs several round trips, so the repetition arrives during it.
+    for expected in [true, false] {
+        harness.send_frame(index, true, &frame);
+        assert_eq!(harness.disks[0].has_pending_reads(), expected);
+        harness.disks[0].complete_reads();
+    }
+}

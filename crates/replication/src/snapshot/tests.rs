@@ -4,7 +4,7 @@ use super::{IMPORTED_ROW_INDEX, SnapshotReceiver, SnapshotSender};
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::{Environment, HostState, Output};
-use crate::holes::RowServer;
+use crate::holes::{HoleFiller, RowServer};
 use crate::log::{Batch, LogHistory};
 use crate::message::{Body, ReplicaMessage, RequiredSpace, RowRequest, SnapshotPart, ToPrimary};
 use crate::persistence::load_replicas;
@@ -13,7 +13,7 @@ use crate::replica_table::ReplicaTable;
 use bytes::Bytes;
 use listcast_directory::{ClusterSettings, Context, Directory, LogPosition, NetworkConditions, ShardId};
 use listcast_storage::{CrashOutcome, KeyRange, MemoryStorage, Partition, Read, Region, Storage, StorageError};
-use listcast_wire::encode;
+use listcast_wire::{Time, encode};
 use proptest::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -410,4 +410,23 @@ fn imported_rows_in_a_hole_of_the_sender_stay_and_too_many_unmatched_ones_become
         assert_eq!(is_in_hole, !(10..523).contains(&number), "{number}");
         assert_eq!(rows.contains(&(number, 1)), number < 10 || (number % 2 == 0 && !is_in_hole), "{number}");
     }
+}
+
+#[test]
+fn many_holes_are_assigned_to_the_copies_at_most_once_per_delay() {
+    let (TestReplica { copy, mut storage }, mut table) = (TestReplica::new(&[[1, 1]; 1200]), ReplicaTable::default());
+    let keys = copy.as_ref().unwrap().get_keys();
+    table.replicas.insert(0, Replica::new(ShardId::ROOT, copy).into());
+    (1..1200).step_by(2).for_each(|index| storage.add_hole(Region { keys: keys.clone(), indexes: index..=index }));
+    let directory = &Directory::new(Default::default(), ClusterSettings::default());
+    let (mut filler, (local, local_id)) = (HoleFiller::default(), Default::default());
+    let hole_counts = [0, 1000, 1_000_000].map(Time).map(|now| {
+        // Each assignment drops this hole, because no copy can have rows in it.
+        storage.add_hole(Region { keys: keys.clone(), indexes: 2000..=2000 });
+        let context = &Context { now, directory, local, local_id, network: &NetworkConditions::UNMEASURED };
+        let environment = &mut Environment { context, storage: &mut storage, host: &mut HostState::default() };
+        filler.run(environment, &mut table, &mut Vec::new());
+        storage.get_holes().len()
+    });
+    assert_eq!(hole_counts, [600, 601, 600]);
 }

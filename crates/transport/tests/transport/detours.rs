@@ -235,3 +235,40 @@ fn unadmitted_peer_finds_a_route_although_its_latest_handshake_was_with_a_leaf()
     }
     assert!(!network.list_frames(destination).is_empty());
 }
+
+#[test]
+fn single_hello_to_an_address_that_has_timed_out_searches_for_a_route() {
+    let mut network = Network::new_unadmitted(3, 0);
+    network.block_pair(0, 1);
+    for to in [2, 1, 1] {
+        network.send_to(0, Destination::Address(get_address(to)), Lane::Unreliable, "request".into());
+        network.run_for_millis(20_000);
+    }
+    assert_eq!(network.list_frames(1), ["request"]);
+}
+
+/// Returns a network in which datagrams pass only from the first node of a pair of `links` to the second.
+fn create_sparse_network(node_count: usize, links: &[(usize, usize)]) -> Network {
+    let mut network = create_warm_network(node_count, 0);
+    let pairs = (0..node_count).flat_map(|from| (0..node_count).map(move |to| (from, to)));
+    network.blocked.extend(pairs.filter(|pair| !links.contains(pair)));
+    network
+}
+
+#[test]
+fn first_dial_finds_a_route_through_two_relays() {
+    let mut network = create_sparse_network(4, &[(0, 2), (2, 3), (3, 1), (1, 3), (3, 2), (2, 0)]);
+    network.send_to(0, Destination::Address(get_address(1)), Lane::Control, "request".into());
+    network.run_for_millis(10_000);
+    assert_eq!(network.list_frames(1), ["request"]);
+}
+
+#[test]
+fn reply_to_a_routed_probe_finds_a_route_of_its_own() {
+    let mut network = create_sparse_network(5, &[(0, 2), (2, 3), (3, 1), (1, 4), (4, 0)]);
+    for _ in 0..30 {
+        network.send_frame(0, 1, Lane::Data, "request".into());
+        network.run_for_millis(1000);
+    }
+    assert!(network.list_frames(1).contains(&"request".into()));
+}

@@ -123,6 +123,22 @@ fn substitute_without_room_for_the_backlog_leaves_space_for_sends() -> TestResul
     })
 }
 
+#[test]
+fn new_copy_leaves_the_margin_at_first_although_every_holder_is_live() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    let peer = store_large_backlog(&mut simulation)?.0[1];
+    apply_faults(&mut simulation, [Fault::DamageDisk(peer, DiskDamage::Erase), Fault::Start(peer)])?;
+    assert!(simulation.wait_until(SECOND * 10, |next| next.get_counter(peer, "shard_received_copy_bytes") > 0)?);
+    // One of the responses ends within the margin of this quota.
+    simulation.apply_fault(Fault::SetQuota(peer, 9_700_000))?;
+    simulation.advance_time(SECOND * 9)?;
+    let early_bytes = simulation.get_counter(peer, "shard_received_copy_bytes");
+    simulation.advance_time(SECOND * 9)?;
+    let final_bytes = simulation.get_counter(peer, "shard_received_copy_bytes");
+    assert!((3 * SMALL_QUOTA_BYTES..final_bytes).contains(&early_bytes), "{early_bytes}, then {final_bytes} bytes");
+    Ok(())
+}
+
 fn require_three_replicas(configuration: &mut RunConfiguration) {
     shrink_thresholds(configuration);
     (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 3)
