@@ -9,6 +9,6 @@
 **Fix.** If the directory cannot be renamed, its logs, manifests and segments move to `damaged/` inside it. A new storage is built in `new/`, and its manifests move up last, so a crash leaves it whole or without a manifest.
 It never replaces the files of a volume that was mounted after the start. A link's absent target is created.
 
-**Cost.** None. `init` still refuses a data directory that has a `shards`, so the first node's volume is mounted after it.
+**Cost.** None.
 
 **Test.** `mount_point_without_a_manifest_starts_empty_and_keeps_its_files` and the two tests after it in crates/storage/src/file/tests/damage.rs.

@@ -49,7 +49,17 @@ impl DataDirectory {
 
     /// Returns whether `init` or a node has written to the directory.
     pub(crate) fn is_used(&self) -> bool {
-        [IDENTITY_FILE, CLUSTER_ID_FILE, SHARD_STORE, CONTROLLER_STORE].iter().any(|name| self.path.join(name).exists())
+        [IDENTITY_FILE, CLUSTER_ID_FILE, CONTROLLER_STORE].iter().any(|name| self.path.join(name).exists())
+            || self.has_shard_store()
+    }
+
+    /// Returns whether the shards' directory exists and is not an empty volume.
+    pub(crate) fn has_shard_store(&self) -> bool {
+        let path = self.path.join(SHARD_STORE);
+        let is_empty = path
+            .read_dir()
+            .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found")));
+        path.exists() && !is_empty
     }
 
     /// Returns the seed of the identity key, and generates it first if the file is absent.

@@ -1,8 +1,7 @@
 //! Creation of a cluster.
 
 use crate::data_directory::{
-    CLUSTER_ID_FILE, CONTROLLER_STORE, DataDirectory, SHARD_STORE, create_file_if_absent, create_private_directory,
-    get_parent,
+    CLUSTER_ID_FILE, CONTROLLER_STORE, DataDirectory, create_file_if_absent, create_private_directory, get_parent,
 };
 use crate::secret::{create_secret_if_absent, generate_random_bytes, read_secret};
 use crate::{InitOptions, NodeError, load_tokens};
@@ -34,13 +33,13 @@ pub struct InitOutcome {
 pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
     validate_settings(&options.settings)?;
     let data_directory = DataDirectory::open(&options.data_directory)?;
-    let [marker_file, controller_store, shard_store] =
-        [UNFINISHED_INIT_FILE, CONTROLLER_STORE, SHARD_STORE].map(|name| options.data_directory.join(name));
+    let [marker_file, controller_store] =
+        [UNFINISHED_INIT_FILE, CONTROLLER_STORE].map(|name| options.data_directory.join(name));
     if belongs_to_cluster(&options.data_directory) {
         return Err(NodeError::AlreadyInitialized(options.data_directory));
     }
     // Only a node creates the shards' storage.
-    if data_directory.is_used() && (!marker_file.exists() || shard_store.exists()) {
+    if data_directory.is_used() && (!marker_file.exists() || data_directory.has_shard_store()) {
         return Err(NodeError::DirectoryUsed(options.data_directory));
     }
     create_private_directory(get_parent(&options.secret_file))?;
@@ -90,4 +89,21 @@ fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {
         return Ok(());
     };
     Err(NodeError::InvalidOption { name, reason })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data_directory::SHARD_STORE;
+
+    #[test]
+    fn volume_for_the_shards_is_refused_only_if_it_has_files() {
+        for (name, is_accepted) in [("", true), ("lost+found", true), ("damaged", false)] {
+            let directory = tempfile::tempdir().unwrap();
+            fs::create_dir_all(directory.path().join(SHARD_STORE).join(name)).unwrap();
+            let (data_directory, secret_file) = (directory.path().into(), directory.path().join("secret"));
+            let result = init_cluster(InitOptions { data_directory, secret_file, settings: Default::default() });
+            assert_eq!(result.is_ok(), is_accepted, "{name:?}: {result:?}");
+        }
+    }
 }
