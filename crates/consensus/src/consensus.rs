@@ -74,6 +74,8 @@ pub(crate) struct Environment<M: StateMachine> {
     /// The final ID of the log or, without one, of the view.
     pub final_id: Option<FinalId>,
     pub is_draining: bool,
+    /// This process sends nothing until this many records are durable, so that the others treat it as absent.
+    pub withdrawal_record_count: u64,
     pub disk: Disk,
     pub contacts: Contacts,
     pub random: SmallRng,
@@ -82,7 +84,14 @@ pub(crate) struct Environment<M: StateMachine> {
 }
 
 impl<M: StateMachine> Environment<M> {
+    pub fn is_withdrawn(&self) -> bool {
+        self.disk.get_durable_count() < self.withdrawal_record_count
+    }
+
     pub fn send_body(&mut self, address: SocketAddr, body: Body) {
+        if self.is_withdrawn() {
+            return;
+        }
         let lane = body.get_lane();
         let message = ConsensusMessage { cluster_id: self.view.cluster_id, final_id: self.final_id, body };
         self.outputs.push_back(Output::Send { address, lane, message });
@@ -140,6 +149,7 @@ impl<M: StateMachine> Consensus<M> {
             view: LocalView::default(),
             final_id: None,
             is_draining: false,
+            withdrawal_record_count: 0,
             disk,
             contacts: Contacts::default(),
             outputs: VecDeque::new(),

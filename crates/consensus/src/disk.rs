@@ -9,7 +9,10 @@ use listcast_storage::{KeyRange, LogItem, StateItem, Storage, StorageError};
 use listcast_wire::{PeerId, encode, take_decoded};
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
+/// A leader or a coordinator whose disk delays the group for longer than this leaves its role to another member.
+pub const MAX_DISK_DELAY: Duration = Duration::from_secs(2);
 const FORMAT_VERSION: u8 = 2;
 /// The format that [`StateMachine::import_log`] reads.
 const IMPORTED_FORMAT_VERSION: u8 = 1;

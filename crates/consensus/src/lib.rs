@@ -31,7 +31,7 @@ mod takeover;
 pub use configuration::{FinalId, Generation};
 pub use consensus::{Consensus, ConsensusOptions, LocalView, Output};
 pub use contacts::Origin;
-pub use disk::create_group;
+pub use disk::{MAX_DISK_DELAY, create_group};
 pub use instance::{Member, MemberHealth};
 pub use message::ConsensusMessage;
 pub use recovery::RecoveryMode;

@@ -7,7 +7,7 @@ use crate::log::Log;
 use crate::message::{Fence, FenceState, Report};
 use crate::quorum::{Reports, has_read_quorum, has_running_majority};
 use crate::survey::find_coordinator;
-use crate::{Consensus, ConsensusError, Generation, Loss, StateMachine};
+use crate::{Consensus, ConsensusError, Generation, Loss, MAX_DISK_DELAY, StateMachine};
 use listcast_wire::{PeerId, Time};
 use rand::RngExt;
 use std::collections::BTreeSet;
@@ -52,6 +52,8 @@ pub(crate) struct Recovery {
     queried_members: BTreeSet<PeerId>,
     /// The answers to it from the same processes, still fenced (rule 6).
     answers: Reports,
+    /// When the coordinator withdraws, unless its disk has stored its promise.
+    disk_deadline: Option<Time>,
 }
 
 impl Recovery {
@@ -138,6 +140,7 @@ impl<M: StateMachine> Consensus<M> {
                 read_round: 1,
                 queried_members: BTreeSet::new(),
                 answers: Reports::new(),
+                disk_deadline: None,
             }));
             self.survey.iter_mut().for_each(|survey| survey.expedite_round(now));
         }
@@ -194,6 +197,15 @@ impl<M: StateMachine> Consensus<M> {
             || (has_timed_out && recovery.mode != RecoveryMode::AcceptDataLoss);
         if is_read_over && self.can_coordinate(&recovery.answers, recovery.mode) {
             return self.start_generation(now, &recovery);
+        }
+        // The others start no recovery while they have reports of the best log, even if they are a quorum without it.
+        if !recovery.answers.contains_key(&local_id)
+            && !self.environment.is_withdrawn()
+            && self.find_required_mode(log, &recovery.answers) == RecoveryMode::Automatic
+            && now >= *recovery.disk_deadline.get_or_insert(now + MAX_DISK_DELAY)
+        {
+            tracing::warn!("this controller leaves the recovery to the others until its disk completes a sync");
+            self.environment.withdrawal_record_count = self.environment.disk.synced_count;
         }
         if has_timed_out {
             recovery.queried_members.clear();

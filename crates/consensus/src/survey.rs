@@ -224,7 +224,7 @@ impl<M: StateMachine> Consensus<M> {
             origin: self.environment.contacts.get_origin(&peer_id).filter(|_| peer_id != local_id),
             has_log: reports.get(&peer_id).is_some_and(|report| report.log.is_some()),
         };
-        (find_coordinator(&reports) == Some(local_id)).then(|| Outage {
+        (find_coordinator(&reports) == Some(local_id) && !self.environment.is_withdrawn()).then(|| Outage {
             members: log.list_members().into_iter().map(survey_member).collect(),
             required_mode: self.find_required_mode(log, &reports),
             lost_version: self.find_lost_version(log),

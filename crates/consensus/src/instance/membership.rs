@@ -62,6 +62,8 @@ pub(super) struct Leadership {
     pub is_query_due: bool,
     /// The first entry that was appended after the configuration committed, and so is stored with that commit.
     confirmation_index: Option<u64>,
+    /// When the leader hands over, unless its disk has stored the first entry of the term.
+    pub disk_deadline: Option<Time>,
 }
 
 impl Leadership {

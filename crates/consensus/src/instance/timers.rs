@@ -1,14 +1,15 @@
 //! Election and heartbeat timers. They affect only liveness.
 
 use super::Instance;
-use super::membership::Leadership;
-use crate::StateMachine;
+use super::membership::{Leadership, MemberHealth};
 use crate::configuration::RaftId;
 use crate::contacts::Contacts;
+use crate::{MAX_DISK_DELAY, StateMachine};
 use listcast_wire::{Backoff, PeerId, Time};
 use raft::StateRole;
 use raft::eraftpb::Message;
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use std::time::Duration;
 
@@ -158,7 +159,27 @@ impl<M: StateMachine> Instance<M> {
         }
         self.expire_snapshot_transfers(now);
         self.node.ping();
+        self.transfer_if_stalled(now, contacts);
         self.check_quorum(now, contacts);
+    }
+
+    /// A leader applies nothing before the first entry of its term is durable, and its heartbeats prevent an election.
+    /// The timeout starts when another voter has stored that entry, so that equally slow disks cause no transfer.
+    fn transfer_if_stalled(&mut self, now: Time, contacts: &Contacts) {
+        let raft_log = &self.node.raft.raft_log;
+        if raft_log.match_term(raft_log.persisted, self.get_term()) {
+            return;
+        }
+        let local_id = self.find_peer(self.node.raft.id);
+        let successors = self.list_members(now, contacts).into_iter().filter(|member| {
+            member.is_voting && member.health == MemberHealth::Synchronized && Some(member.peer_id) != local_id
+        });
+        if let Some(successor) = successors.choose(&mut self.timers.random)
+            && now >= *self.leadership.disk_deadline.get_or_insert(now + MAX_DISK_DELAY)
+            && self.transfer_leadership(now, &successor.peer_id)
+        {
+            tracing::warn!("the controller leader hands over, because its disk has not stored the term's first entry");
+        }
     }
 
     pub fn transfer_leadership(&mut self, now: Time, peer_id: &PeerId) -> bool {

@@ -42,7 +42,7 @@ use connectivity::ConnectivityChecks;
 use detector::Detector;
 use draft::Draft;
 use group::GroupPlanner;
-use listcast_consensus::{Consensus, FinalId, Generation, Member, MemberHealth};
+use listcast_consensus::{Consensus, FinalId, Generation, MAX_DISK_DELAY, Member, MemberHealth};
 use listcast_directory::control::{FromController, OperatorCommand, Sender, ToController};
 use listcast_directory::{AcceptedLoss, Change, DeltaError, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
@@ -67,8 +67,6 @@ const MIN_ROSTER_INTERVAL_PEER_COUNT: usize = 10_000;
 const FULL_DELTA_REQUEST_COUNT: usize = 64;
 /// A longer gap between two flushes means that the process was paused, and that its timeouts prove nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(350);
-/// A leader whose disk takes longer than this for a write hands over.
-const MAX_DISK_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Leader {
     /// The generation and the term.

@@ -1,5 +1,6 @@
 //! Tests of real controllers among model peers, on a seeded network.
 
+mod blocked_disks;
 mod commands;
 mod consensus;
 mod disk_tracker;
