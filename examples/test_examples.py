@@ -562,3 +562,21 @@ def test_consumer_applies_deposits_while_it_retries_a_join(cluster, tmp_path, er
     with start_process(sys.executable, "-c", JOIN_FAULT_INJECTOR, *arguments) as consumer:
         assert read_lines(consumer, 1) == ["applied 1"]
         wait_until(lambda: node.get_json("/v1/groups/february")["member_count"] == 1, "the join")
+
+
+def test_standby_removes_the_host_after_a_crash_during_its_takeover(cluster):
+    script, (host_node, node, player_node) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
+    members = ",".join(node.peer_id for node in cluster.nodes)
+    host_node.run_command("group", "create", "match", "--member", members, "--admin", node.peer_id)
+    host_node.run_command("send", "match", "tick 1")
+    arguments = script, node.data_directory, "match", "--standby"
+    crash_injector = """
+import os, runpy, sys, listcast
+listcast.Client.leave = lambda *_arguments, **_options: os._exit(9)
+runpy.run_path(sys.argv.pop(1), run_name="__main__")
+"""
+    assert subprocess.call([sys.executable, "-c", crash_injector, *arguments], timeout=TIMEOUT) == 9
+    with start_process(sys.executable, *arguments) as standby:
+        assert read_lines(standby, 1) == ["sent tick 2"]
+    peer_ids = {member["peer_id"] for member in node.get_json("/v1/groups/match/members")["members"]}
+    assert peer_ids == {node.peer_id, player_node.peer_id}

@@ -81,6 +81,13 @@ async def describe_match(client: listcast.Client, match: str) -> listcast.GroupI
     return await retry_operation(partial(client.describe_group, match))
 
 
+async def read_last_sender(client: listcast.Client, match: str) -> list[str]:
+    """Returns the sender of the last tick, or none if it is released. A host retains its ticks until its removal."""
+    after = max((await describe_match(client, match)).last_sequence - 1, 0)
+    page = await retry_operation(partial(client.read_messages, match, after=after, limit=1))
+    return [message.sender for message in page.messages]
+
+
 async def replace_silent_host(client: listcast.Client, match: str, reader: TickReader) -> None:
     """Waits for another silence if the admins have changed. A standby that has lost is no admin, and is refused."""
     while True:
@@ -98,7 +105,9 @@ async def replace_silent_host(client: listcast.Client, match: str, reader: TickR
                 break
             if client.peer_id not in current_admins:
                 raise
-    for peer in set(admins) - {client.peer_id}:
+    # An earlier process may have ended after it had replaced the admins.
+    previous_hosts = await read_last_sender(client, match) if admins == [client.peer_id] else admins
+    for peer in set(previous_hosts) - {client.peer_id}:
         await retry_operation(partial(client.leave, match, peer=peer))
 
 
