@@ -10,7 +10,7 @@
 [names its history](bug-130-second-subscriber-hides-reused-sequences.md), as a library's does. One that no peer has checked is passed as if the application gave it then. The first flush still fails.
 
 **Limit.** These are still reported by one flush only: an invalid ack, the acks of a node that has joined another cluster, and those beyond 262,144 without an admitted peer.
-An `ack_durably` in flight at the restart has its own unknown outcome, and is not passed on.
+An `ack_durably` in flight at the restart has its own unknown outcome, and is not passed on. [Bug 649](bug-649-flush-confirms-interrupted-durable-ack.md) has removed the last two limits.
 
 **Rejected.** Failing each flush until the application repeats the ack, as in [642](bug-642-repeated-flush-confirms-refused-ack.md): many unconfirmed acks are in fact saved, and an application that resumes with its cursors never repeats them.
 

@@ -182,3 +182,9 @@ A model that had made neither change reviewed them.
   It runs the recovery on a storage node, so a recovery through the refusing peer after an election is not covered by either.
 - **The second is as strict, and its reason is true.** Its congestion also lasts 1 s instead of 1 µs, to include the later multicast. It fails with each of five mutations: a pause without congestion, no pause, a pause of 2.5 s,
   no extra buffer, and no kept turn. `long_backlog_that_yields_to_multicasts_takes_turns_with_other_groups` got a similar set-up, and still fails without the fix of 853.
+
+## A dropped ack (bug 649)
+
+| Test | Change | Reason |
+|---|---|---|
+| `dropped_ack_counts_as_unapplied_until_a_flush_has_failed` | Before its last check, the event loop must receive the ack as refused | A queue that forgets the ack with the first flush lets the second one confirm it |

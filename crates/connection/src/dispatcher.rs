@@ -223,9 +223,9 @@ impl<S: Stream> Dispatcher<S> {
     /// Ends everything that waits for a peer which has stopped. The connections may go on with its replacement.
     pub fn handle_peer_stopped(&mut self, peer: &Peer, now: Time) {
         self.create_handover_record(peer, now);
-        self.requests.local_acks.handle_peer_stopped(peer);
         self.end_subscriptions(OperationError::refused(ErrorCode::Unavailable, "the node stopped or restarted"));
         self.interrupt_requests(now);
+        self.requests.local_acks.handle_peer_stopped(peer, &mut self.requests.refused_acks);
         self.requests.refused_acks.remove_covered_acks(peer, LOCAL_ID);
         self.connections.keys().for_each(|&id| self.requests.refused_acks.remove_covered_acks(peer, id));
         self.stopped_peer_id = Some(peer.peer_id());

@@ -2,8 +2,9 @@
 //! repeats its own.
 
 use crate::commands::format_cluster_id;
+use crate::refused_acks::{Ack, RefusedAcks, get_ack};
 use crate::requests::LOCAL_ID;
-use listcast_group::{EventId, GroupName, HistoryPosition, PositionKind, Sequence};
+use listcast_group::{EventId, GroupName, HistoryPosition, PositionKind, Request, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use std::mem;
@@ -15,6 +16,8 @@ const MAX_UNVERIFIED_ACK_COUNT: usize = 1 << 18;
 pub(crate) struct LocalAcks {
     /// Whether the application has given any ack.
     is_used: bool,
+    /// Whether any of those was a request.
+    has_ack_requests: bool,
     /// The cluster of the last admitted peer.
     cluster_id: Option<String>,
     verified_acks: Vec<HistoryPosition>,
@@ -27,20 +30,37 @@ impl LocalAcks {
         self.verified_acks.is_empty() && self.unverified_acks.is_empty()
     }
 
-    pub fn record_ack(&mut self, peer: &mut Peer, now: Time, group: &GroupName, sequence: Sequence, event_id: EventId) {
-        self.is_used = true;
-        // A delayed ack of `long_absence` could confirm a later notice.
-        if peer.is_admitted()
-            || (sequence, event_id) == (0, 0)
-            || self.unverified_acks.len() >= MAX_UNVERIFIED_ACK_COUNT
-        {
-            peer.record_ack(now, LOCAL_ID, group, sequence, event_id);
-        } else {
-            self.unverified_acks.push((group.clone(), sequence, event_id));
-        }
+    pub fn observe_request(&mut self, request: &Request) {
+        self.has_ack_requests |= get_ack(request).is_some();
+        self.is_used |= self.has_ack_requests;
     }
 
-    pub fn handle_peer_stopped(&mut self, peer: &Peer) {
+    /// Returns the ack if it exceeds [`MAX_UNVERIFIED_ACK_COUNT`].
+    pub fn record_ack(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        group: &GroupName,
+        sequence: Sequence,
+        event_id: EventId,
+    ) -> Option<Ack> {
+        self.is_used = true;
+        // A delayed ack of `long_absence` could confirm a later notice.
+        if peer.is_admitted() || (sequence, event_id) == (0, 0) {
+            peer.record_ack(now, LOCAL_ID, group, sequence, event_id);
+        } else if self.unverified_acks.len() < MAX_UNVERIFIED_ACK_COUNT {
+            self.unverified_acks.push((group.clone(), sequence, event_id));
+        } else {
+            return Some((group.clone(), sequence, event_id));
+        }
+        None
+    }
+
+    pub fn handle_peer_stopped(&mut self, peer: &Peer, refused_acks: &mut RefusedAcks) {
+        if self.has_ack_requests {
+            // In the next peer's history, they could cover other messages.
+            peer.list_unverified_ack_calls().into_iter().for_each(|ack| refused_acks.record_refusal(LOCAL_ID, ack));
+        }
         if peer.get_history_id().is_ok() && self.is_empty() {
             self.cluster_id = format_cluster_id(peer);
         }

@@ -80,11 +80,12 @@ impl<S: Stream> Dispatcher<S> {
     /// Starts an embedded application's request.
     pub fn submit_locally(&mut self, peer: &mut Peer, now: Time, request: Request, callback: Callback) {
         let token = self.requests.add_caller(Caller::Local(callback));
+        self.requests.local_acks.observe_request(&request);
         self.requests.refused_acks.observe_request(LOCAL_ID, token, &request);
         self.start_local_request(peer, now, token, request);
     }
 
-    /// Records an embedded application's ack request that was refused as `overloaded` before [`Self::submit_locally`].
+    /// Records an embedded application's ack that a full queue has kept from the peer.
     pub fn record_local_refusal(&mut self, ack: Ack) {
         self.requests.refused_acks.record_refusal(LOCAL_ID, ack);
     }
@@ -151,7 +152,9 @@ impl<S: Stream> Dispatcher<S> {
     pub fn ack_locally(&mut self, peer: &mut Peer, now: Time, group: &GroupName, sequence: Sequence, event_id: u64) {
         self.subscribers.observe_ack(peer, group, sequence, event_id);
         self.requests.refused_acks.observe_ack(LOCAL_ID, group, sequence, event_id);
-        self.requests.local_acks.record_ack(peer, now, group, sequence, event_id);
+        if let Some(ack) = self.requests.local_acks.record_ack(peer, now, group, sequence, event_id) {
+            self.record_local_refusal(ack);
+        }
     }
 
     /// Must precede a flush of the embedded application, and each delivery.

@@ -84,8 +84,11 @@ impl Member {
             if let Err(error) = self.inbox.check_ack_call(&request.group, *sequence) {
                 return self.calls.completions.push_back((token, Err(error)));
             }
-            self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id));
-            if let Some(version) = self.inbox.find_ack_version(&request.group, (*sequence, *event_id), None) {
+            let version = self.inbox.find_ack_version(&request.group, (*sequence, *event_id), None);
+            let is_verified = version.is_none() && self.inbox.has_sequence(&request.group, *sequence);
+            let history_id = self.inbox.get_history_id().filter(|_| is_verified);
+            self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id), history_id);
+            if let Some(version) = version {
                 return self.calls.submit_call(context, &mut self.outbox, token, request, Some(version));
             }
         }
@@ -355,7 +358,12 @@ impl Member {
 
     /// Returns the unsaved acks whose history is known, as arguments of [`Self::claim_named_position`].
     pub fn list_verified_acks(&self) -> Vec<HistoryPosition> {
-        self.inbox.list_verified_acks()
+        self.inbox.list_verified_acks().into_iter().chain(self.ack_calls.iter_verified_acks()).collect()
+    }
+
+    /// Returns the unsaved ack requests that [`Self::list_verified_acks`] omits, because their history is unknown.
+    pub fn list_unverified_ack_calls(&self) -> Vec<(GroupName, Sequence, EventId)> {
+        self.ack_calls.list_unverified_acks(&self.inbox)
     }
 
     /// Returns the acks of `subscriber` that wait for the status of their group, as arguments of [`Self::ack`].

@@ -135,7 +135,7 @@ struct Queue {
     last_ack_time: Option<Time>,
     /// Whether an ack has been dropped since the last `FlushAcks`.
     has_dropped_ack: bool,
-    /// The ack requests that the full queue has refused since the event loop last took commands.
+    /// The acks that the full queue has refused since the event loop last took commands.
     refused_acks: FxHashSet<Ack>,
 }
 
@@ -145,10 +145,14 @@ impl Queue {
     }
 
     fn record_refusal(&mut self, command: &Command) {
+        // One ack beyond the limit suffices to make each flush fail.
+        let can_record = !self.is_closed && self.refused_acks.len() <= MAX_REFUSAL_COUNT;
         match command {
-            // One ack beyond the limit suffices to make each flush fail.
-            Command::Submit(request, _) if !self.is_closed && self.refused_acks.len() <= MAX_REFUSAL_COUNT => {
-                self.refused_acks.extend(get_ack(request))
+            Command::Submit(request, _) if can_record => self.refused_acks.extend(get_ack(request)),
+            // The ack of `long_absence` must not be repeated, because it could confirm a later notice.
+            Command::Ack { group, sequence, event_id } if can_record && (*sequence, *event_id) != (0, 0) => {
+                self.has_dropped_ack = true;
+                self.refused_acks.insert((group.clone(), *sequence, *event_id));
             }
             _ => self.has_dropped_ack |= command.is_local_ack(),
         }
@@ -320,6 +324,8 @@ mod tests {
         inbox.queue.lock().queued_bytes = 0;
         assert!(inbox.has_unapplied_acks());
         inbox.push_command(Command::FlushAcks(Duration::ZERO, Box::new(|result| assert!(result.is_err()))));
+        let refused_acks = inbox.take_commands(Time::default(), &mut Vec::new(), 10).refused_acks;
+        assert_eq!(Vec::from_iter(refused_acks), [("room".parse().unwrap(), 1, 0)]);
         assert!(!inbox.has_unapplied_acks());
     }
 

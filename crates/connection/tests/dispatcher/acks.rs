@@ -3,6 +3,7 @@
 use crate::harness::{Client, Node, SECOND, create_ack, create_ack_with_id};
 use listcast_auth::Role;
 use listcast_connection::Protocol;
+use listcast_group::{Operation, Request};
 use serde_json::{Value, json};
 use std::sync::mpsc;
 use tungstenite::protocol::frame::Frame;
@@ -95,13 +96,7 @@ fn repeated_local_flush_succeeds_only_with_the_acks_from_before_an_admission() {
         (0..restart_count_before).for_each(|_| node.restart_peer());
         node.dispatcher.ack_locally(&mut node.peer, node.now, &"room".parse().unwrap(), 2, 0);
         (0..restart_count_after).for_each(|_| node.restart_peer());
-        let is_flushed = (0..3).any(|_| {
-            let (sender, receiver) = mpsc::channel();
-            let callback = Box::new(move |result| sender.send(result).unwrap());
-            node.dispatcher.flush_acks_locally(&mut node.peer, node.now, SECOND, callback);
-            node.run_for(10 * SECOND);
-            receiver.try_recv().unwrap().is_ok()
-        });
+        let is_flushed = retry_local_flush(&mut node);
         assert!(is_flushed && !node.dispatcher.has_unreported_ack_error());
         node.restart();
         let sequences = node.subscribe(json!({})).take_fields("message", "sequence");
@@ -310,4 +305,58 @@ fn pipelined_flush_follows_the_result_of_the_ack_that_covers_a_refused_one() {
             assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
         }
     }
+}
+
+/// Returns whether one of three flushes of the embedded application succeeds.
+fn retry_local_flush(node: &mut Node) -> bool {
+    (0..3).any(|_| {
+        let (sender, receiver) = mpsc::channel();
+        let callback = Box::new(move |result| sender.send(result).unwrap());
+        node.dispatcher.flush_acks_locally(&mut node.peer, node.now, SECOND, callback);
+        node.run_for(10 * SECOND);
+        receiver.try_recv().unwrap().is_ok()
+    })
+}
+
+fn interrupt_local_ack_request(node: &mut Node, sequence: u64) {
+    let request = Request::new("room".parse().unwrap(), Operation::Ack { sequence, event_id: 0 });
+    node.dispatcher.submit_locally(&mut node.peer, node.now, request, Box::new(|result| assert!(result.is_err())));
+    node.restart_peer();
+}
+
+#[test]
+fn local_flush_saves_an_ack_request_that_a_restart_has_interrupted() {
+    let (mut node, _client) = start_with_stalled_disk();
+    interrupt_local_ack_request(&mut node, 2);
+    assert!(retry_local_flush(&mut node));
+    node.restart();
+    assert_eq!(node.subscribe(json!({})).take_fields("message", "sequence"), [3]);
+}
+
+#[test]
+fn local_flushes_fail_until_an_interrupted_ack_request_without_a_status_is_repeated() {
+    let mut node = Node::start();
+    node.create_group("room", 3);
+    node.restart_peer();
+    // The status of a group with a backlog arrives soon after the admission.
+    while !node.peer.is_admitted() {
+        node.run_step();
+    }
+    interrupt_local_ack_request(&mut node, 2);
+    assert!(!retry_local_flush(&mut node));
+    node.dispatcher.ack_locally(&mut node.peer, node.now, &"room".parse().unwrap(), 2, 0);
+    assert!(retry_local_flush(&mut node));
+}
+
+#[test]
+fn local_flushes_fail_until_an_ack_beyond_the_limit_before_an_admission_is_repeated() {
+    let (mut node, _client) = start_with_stalled_disk();
+    let room = "room".parse().unwrap();
+    node.restart_peer();
+    for sequence in std::iter::repeat_n(1, 1 << 18).chain([2]) {
+        node.dispatcher.ack_locally(&mut node.peer, node.now, &room, sequence, 0);
+    }
+    assert!(!retry_local_flush(&mut node));
+    node.dispatcher.ack_locally(&mut node.peer, node.now, &room, 2, 0);
+    assert!(retry_local_flush(&mut node));
 }

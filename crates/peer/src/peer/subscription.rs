@@ -162,6 +162,11 @@ impl Peer {
         self.member.list_verified_acks()
     }
 
+    /// See [`listcast_member::Member::list_unverified_ack_calls`].
+    pub fn list_unverified_ack_calls(&self) -> Vec<(GroupName, Sequence, EventId)> {
+        self.member.list_unverified_ack_calls()
+    }
+
     /// See [`listcast_member::Member::list_unverified_acks`].
     pub fn list_unverified_acks(&self, subscriber: SubscriberId) -> Vec<(GroupName, Sequence, EventId)> {
         self.member.list_unverified_acks(subscriber)
