@@ -35,7 +35,7 @@ The last send that the lost history saved, after the recovered nodes were starte
 because the operator recovers it while the others are stopped. A drained or decommissioned node is not, and neither is one that was admitted in the current generation.
 
 **Limit.** That ping caused [bug 158](bug-158-leader-contacts-rehearsed-restore.md), whose fix restricts who answers it.
-The sides stay apart in the open cases of [bug 157](bug-157-moved-recovered-nodes-stay-apart.md), or if the absent nodes were only cut off and had admitted the recovered ones in their current generation.
+The sides stay apart if every recovered node has a new address, or if the absent nodes were only cut off and had admitted the recovered ones in their current generation.
 
 **Test.** `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` in crates/cluster. `resumed_lost_history_finds_the_recovered_cluster_after_a_partition` and
 `resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery` in testing/sim/tests/scripted/histories.rs.

@@ -1,6 +1,6 @@
 # Bug 165: A rehearsal on the address of an absent node replaced the healthy cluster
 
-**Found by.** A model that fixed [bug 157](bug-157-moved-recovered-nodes-stay-apart.md), and tested rehearsals of a restore.
+**Found by.** A model that tried to fix [bug 157](bug-157-moved-recovered-nodes-stay-apart.md), and tested rehearsals of a restore.
 
 **How it showed.** One of five nodes stayed down after a backup. All five copies were recovered behind a partition, one of them on that node's address. After the partition, the healthy cluster lost 50 of 50 sends, in two of two runs.
 

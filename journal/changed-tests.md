@@ -173,7 +173,7 @@ A script that passes was run once, in its form of 995cfca0, on a build with the 
 |---|---|---|
 | `cold_backup_is_restored_while_a_peer_without_storage_runs` | One restored controller starts first, and the status is checked before and after the others start | It timed out in 1 of 14 runs, because it assumed that the peer reaches the controllers before they elect a leader. Nothing promises that. The tests of bug 126 have the other order |
 | `backlog_yields_to_late_multicasts_only_on_a_congested_link` | The first answers take 100 ms instead of no time | An answer without a duration can have delayed no multicast (855) |
-| known_bugs: `moved_recovered_nodes_stay_apart.py`, `restore_without_running_peer_stops_nodes.py` | The recovered nodes restart after the decommission, and the restore drops the file times | The earlier cases of 157 and 249 are fixed, and are now the controls |
+| known_bugs: `restore_without_running_peer_stops_nodes.py` | The restore drops the file times | The earlier case of 249 is fixed, and is now the control |
 
 A model that had made neither change reviewed them.
 

@@ -27,7 +27,6 @@ mod ring;
 mod shard_relay;
 mod snapshot_server;
 mod spreader;
-mod successors;
 mod suspicions;
 
 pub use admission::FatalError;

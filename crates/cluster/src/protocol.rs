@@ -73,9 +73,6 @@ pub enum ClusterMessage {
     },
     /// Sent to the address of an absent storage peer. Answered by a `Ping`, and only if the receiver's directory descends
     /// from `admission`: a restore of an earlier backup must stay unknown to the sender, which it would replace.
-    ///
-    /// A recovered controller sends the position of its restore instead, to the peers that were dropped. One for which
-    /// the sender is an absent storage peer then asks it at that address.
     FindSuccessor {
         /// The position at which the sender's history has last admitted that peer.
         admission: DirectoryPosition,

@@ -36,20 +36,16 @@ pub(crate) fn sample_down_peer(now: Time, directory: &Directory, local: Endpoint
     Some(Recipient { address: record.address, endpoint: Some(record.get_endpoint(index)) })
 }
 
-/// Returns whether `record` is of a storage peer which has been absent since before the controllers' generation. An
-/// operator may have recovered that peer while they were stopped.
+/// Returns the peer that `local` samples at `now` if it leads several controllers: a storage peer which has
+/// been absent since before their generation. An operator may have recovered that peer while they were stopped.
 /// See `journal/bug-144-absent-majority-resumes-lost-history.md`.
-pub(crate) fn is_absent_storage_peer(directory: &Directory, record: &PeerRecord) -> bool {
-    record.is_storage
-        && !record.is_live()
-        && directory.last_generation().is_some_and(|(first_version, _)| record.incarnation < first_version)
-}
-
-/// Returns the absent storage peer that `local` samples at `now`, if it leads several controllers.
 pub(crate) fn sample_absent_storage_peer(now: Time, directory: &Directory, local: Endpoint) -> Option<PeerRecord> {
-    matches!(directory.controllers(), [leader, _, ..] if *leader == local.index).then_some(())?;
+    let is_leader = matches!(directory.controllers(), [leader, _, ..] if *leader == local.index);
+    let (generation_version, _) = directory.last_generation().filter(|_| is_leader)?;
     let records = directory.iter_peers().map(|(_, record)| record);
-    let absent_records = Vec::from_iter(records.filter(|record| is_absent_storage_peer(directory, record)));
+    let absent_records = Vec::from_iter(
+        records.filter(|next| next.is_storage && !next.is_live() && next.incarnation < generation_version),
+    );
     Some(absent_records[((spread_number(now.0) >> 32) as usize).checked_rem(absent_records.len())?])
 }
 

@@ -563,32 +563,10 @@ fn collect_answers(cluster: &mut Cluster, sender: Sender, messages: Vec<ClusterM
 }
 
 #[test]
-fn moved_recovered_node_shows_its_version_only_to_a_history_that_lacks_it_since_its_last_disk() {
-    let disk = create_directory_with_lineage();
-    let recovered = restore_without_peer(&disk);
-    let start_generation = |generation_id| Change::StartGeneration { generation_id };
-    let restart = Change::Restart { index: PeerIndex(4), exchange_key: [9; 32] };
-    let moved_sender = Sender { address: create_sender(99).address, exchange_key: [99; 32], ..create_sender(4) };
-    for (changes, is_ping_expected) in [
-        (vec![start_generation(2), create_exit(4)], true),
-        (vec![create_exit(4)], false),
-        (vec![start_generation(2), restart.clone()], false),
-        (vec![start_generation(2), restart, create_exit(4), start_generation(3)], false),
-        (vec![start_generation(2), create_exit(4), Change::StopStorage { index: PeerIndex(4) }], false),
-    ] {
-        let mut moved_node = admit_peer(2, Some(&recovered));
-        let later = extend_directory(&recovered, [Change::Decommission { peer_id: create_sender(1).peer_id }]);
-        moved_node.offer_directory(Time(0), &later);
-        let messages = list_address_messages(&mut moved_node, &later).into_iter();
-        let announcements = Vec::from_iter(
-            messages.filter_map(|(address, message)| (address == create_sender(1).address).then_some(message)),
-        );
-        let mut dropped_node = admit_peer(1, Some(&extend_directory(&disk, changes.clone())));
-        let requests = collect_answers(&mut dropped_node, moved_sender, announcements.clone());
-        let answers = collect_answers(&mut moved_node, create_sender(1), requests);
-        let shows_version = |message| !matches!(message, &ClusterMessage::FindSuccessor { .. });
-        assert_eq!(announcements.iter().chain(&answers).any(shows_version), is_ping_expected, "{changes:?}");
-    }
+fn recovered_copy_does_not_contact_the_address_of_a_dropped_peer() {
+    let recovered = restore_without_peer(&create_directory_with_lineage());
+    let messages = list_address_messages(&mut admit_peer(2, Some(&recovered)), &recovered);
+    assert!(messages.iter().all(|(address, _)| *address != create_sender(1).address), "{messages:?}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 """The nodes that a forced recovery has given up keep saving sends after a partition, if the recovered nodes have moved.
 
-The recovered nodes restart after the others are decommissioned. `--control` omits that restart.
+`--control` leaves the recovered nodes at their addresses.
 """
 
 import shutil
@@ -28,18 +28,12 @@ def main():
         cluster.stop_nodes(cluster.nodes, signal.SIGKILL)
         replacement = Node(cluster, len(cluster.nodes))
         shutil.copy(cluster.secret_file, replacement.secret_file)
-        survivor.address = "127.0.3.1:7400"
-        seeds = [survivor.address, replacement.address]
-        for node in (survivor, replacement):
-            node.start_process(seeds)
-        force_recovery(survivor)
-        for node in absent_nodes:
-            require(survivor.run_command("peer", "decommission", node.peer_id)[0] == 0, "the decommission failed")
         if not IS_CONTROL:
-            cluster.stop_nodes([survivor, replacement])
-            for node in (survivor, replacement):
-                node.start_process(seeds)
-            survivor.wait_until_ready()
+            survivor.address = "127.0.3.1:7400"
+        for node in (survivor, replacement):
+            node.start_process([survivor.address, replacement.address])
+        force_recovery(survivor)
+        recovered_version = survivor.get_json("/v1/status")["directory_version"]
         subprocess.run(["nft", "-f", "-"], input=PARTITION_RULES, text=True, check=True)
         for node in absent_nodes:
             node.start_process()
@@ -47,8 +41,10 @@ def main():
         require(wait_until(lambda: sender.send_message("room", b"x", timeout_ms=2000)[0] == 200, 30), "no saved send")
         time.sleep(25)
         subprocess.run(["nft", "delete table ip faults"], check=True)
-        has_exited = wait_until(lambda: not sender.is_running(), 20)
-        return "a decommissioned node exits within 20 s", f"has_exited {has_exited}", not has_exited
+        has_rejoined = wait_until(
+            lambda: (sender.get_json("/v1/status").get("directory_version") or 0) >= recovered_version, 20
+        )
+        return "the absent nodes rejoin within 20 s", f"has_rejoined {has_rejoined}", not has_rejoined
 
 
 run_script(main)

@@ -1,7 +1,9 @@
 //! Runs the mechanisms after inputs and at their deadlines.
 
 use super::Cluster;
-use crate::ClusterOutput;
+use crate::outbox::create_address_recipient;
+use crate::ring::sample_absent_storage_peer;
+use crate::{ClusterMessage, ClusterOutput};
 use listcast_directory::Context;
 use listcast_directory::control::ToController;
 use listcast_wire::Time;
@@ -94,9 +96,12 @@ impl Cluster {
         if is_search_due {
             self.leader.ping_candidates(now, directory, &mut self.outbox);
         }
-        self.successor_search.collect_dropped_peers(directory, local);
-        if is_new_round {
-            self.successor_search.run_round(now, directory, local, &mut self.outbox);
+        if is_new_round
+            && let Some(record) = sample_absent_storage_peer(now, directory, local)
+            && let Some(admission) = directory.get_position_at(record.incarnation)
+        {
+            self.outbox
+                .send_to_peer(create_address_recipient(record.address), ClusterMessage::FindSuccessor { admission });
         }
         for endpoint in silent_peers {
             self.suspect_peer(now, endpoint, self.prober.get_answer_delay(endpoint));

@@ -5,7 +5,6 @@ use crate::ClusterMessage;
 use crate::condition::Condition;
 use crate::outbox::{create_address_recipient, find_recipient};
 use crate::spreader::get_spread_interval;
-use crate::successors::handle_position;
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender, ToController};
 use listcast_directory::{Context, Delta, Directory, DirectoryUpdate};
 use listcast_wire::{DirectoryVersion, Endpoint, Time};
@@ -44,9 +43,15 @@ impl Cluster {
                 self.expect_spread_version(now, version, Some(source));
             }
             ClusterMessage::FindSuccessor { admission } => {
-                if let Some(directory) = self.follower.directory() {
-                    let is_storage = self.admission.request().is_storage;
-                    handle_position(now, directory, is_storage, from, admission, &mut self.outbox);
+                if let Some(directory) = self.follower.directory()
+                    && directory.final_id() == Some(admission.final_id)
+                    && directory.has_ancestor(admission.generation_id, admission.version)
+                {
+                    // A copy in which another process has the sender's identity has not given the sender up.
+                    let record = directory.find_index(&from.peer_id).and_then(|index| directory.get_peer(index));
+                    if record.is_none_or(|record| !record.is_live() || record.exchange_key == from.exchange_key) {
+                        self.outbox.send_ping(now, source, directory, false);
+                    }
                 }
             }
             ClusterMessage::RequestDirectory { cluster_id, version, is_repeated } => {

@@ -16,7 +16,6 @@ use crate::reachability::{ISOLATION_REASON, Reachability, iter_remote_controller
 use crate::shard_relay::ShardRelay;
 use crate::snapshot_server::SnapshotServer;
 use crate::spreader::{Spreader, StandbyDeltas};
-use crate::successors::SuccessorSearch;
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, HostNames, OperatorCommand, ToController};
@@ -69,7 +68,6 @@ pub struct Cluster {
     notification_budget: RateBudget,
     prober: Prober,
     reachability: Reachability,
-    successor_search: SuccessorSearch,
     suspicions: Suspicions,
     /// Answers [`listcast_directory::control::FromController::CheckPort`].
     pub port_checker: Option<fn(std::net::SocketAddr) -> Option<bool>>,
@@ -107,7 +105,6 @@ impl Cluster {
             notification_budget: RateBudget::default(),
             prober: Prober::default(),
             reachability: Reachability::default(),
-            successor_search: SuccessorSearch::default(),
             suspicions: Suspicions::default(),
             port_checker: None,
             has_quorum: false,
