@@ -3,9 +3,6 @@
 
 use crate::segment::Segment;
 
-/// The part of a key that the owner of the rows counts itself.
-const COUNTED_KEY_BYTES: usize = 8;
-
 /// The keys of live rows, without the first 8 bytes of each, as their owner knows them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RowKeys {
@@ -40,14 +37,10 @@ pub struct KeyOverhead {
 
 impl KeyOverhead {
     pub(crate) fn add_segment(self, segment: &Segment) -> Self {
-        let (samples, prefix_count) = (segment.get_samples(), segment.get_prefix_count() as u64);
-        let sampled_bytes: usize = samples.iter().map(|next| next.key.len().saturating_sub(COUNTED_KEY_BYTES)).sum();
-        let key_bytes = prefix_count * sampled_bytes as u64 / samples.len().max(1) as u64;
         Self {
             segment_count: self.segment_count + 1,
-            prefix_count: self.prefix_count + prefix_count,
-            // Neighboring prefixes can share most of their bytes.
-            key_bytes: self.key_bytes + key_bytes.min(segment.get_file_bytes() / 10 * 9),
+            prefix_count: self.prefix_count + segment.get_prefix_count() as u64,
+            key_bytes: self.key_bytes + segment.estimate_key_bytes(),
             file_bytes: self.file_bytes + segment.get_file_bytes(),
         }
     }
@@ -60,7 +53,7 @@ impl KeyOverhead {
         };
         let proportional_bytes = scale_key_bytes(byte_count, self.file_bytes - self.key_bytes);
         let sampled_bytes = proportional_bytes.min(scale_key_bytes(keys.row_count, self.prefix_count));
-        // The samples favor large rows, whose keys may be longer than the others.
+        // Dead rows may have longer keys than the live ones.
         let max_bytes = keys.total_bytes.min(keys.distinct_bytes.saturating_mul(self.segment_count + 1));
         byte_count.saturating_add(sampled_bytes.min(max_bytes))
     }

@@ -147,8 +147,9 @@ impl<D: Directory> Engine<D> {
             let condition = if next.segment.is_block_indexed(block) {
                 next.segment.read_block_from_device(&self.directory, block)?
             } else {
-                let (segment, condition) = Segment::read_index(&self.directory, next.segment.summary.clone())?;
+                let (mut segment, condition) = Segment::read_index(&self.directory, next.segment.summary.clone())?;
                 if !condition.is_lost() {
+                    segment.measure_keys(&self.directory)?;
                     next.segment = Arc::new(segment);
                 }
                 condition

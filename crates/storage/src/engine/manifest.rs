@@ -160,7 +160,10 @@ impl ManifestFiles {
         for (table, stored_segments) in [Table::State, Table::Rows].into_iter().zip(stored_tables) {
             for (summary, masks) in stored_segments {
                 let segment_id = summary.id;
-                let (segment, condition) = Segment::open(directory, summary)?;
+                let (mut segment, condition) = Segment::open(directory, summary)?;
+                if table == Table::Rows {
+                    segment.measure_keys(directory)?;
+                }
                 // Lost state is discarded, which an error of the whole device must not cause.
                 if let Some(error) = condition.get_error().filter(|_| table == Table::State) {
                     return Err(error.into());

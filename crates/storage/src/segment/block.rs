@@ -1,7 +1,10 @@
 //! Decodes the rows of a block.
 
+use super::key_size::get_overhead_bytes;
 use crate::{Region, Row};
 use bytes::Bytes;
+
+pub(super) type EncodedRow<'a> = (usize, &'a [u8], u64, &'a [u8]);
 
 /// A row is the length of the prefix that its key shares with the previous one, the rest of the key, its index and value.
 #[derive(Clone, Default)]
@@ -18,6 +21,17 @@ impl Block {
         Self { bytes, ..Self::default() }
     }
 
+    /// Returns the overhead of all keys, or `None` if the block is malformed.
+    pub fn count_key_bytes(&self) -> Option<u64> {
+        let (mut key_bytes, mut bytes) = (0, &self.bytes[..]);
+        while !bytes.is_empty() {
+            let ((_, suffix, ..), rest): (EncodedRow, _) = postcard::take_from_bytes(bytes).ok()?;
+            key_bytes += get_overhead_bytes(suffix.len());
+            bytes = rest;
+        }
+        Some(key_bytes)
+    }
+
     /// Returns the rows of `region`, or `None` if the block is malformed. Ascending regions take one pass in all.
     pub fn decode_rows(&mut self, region: &Region) -> Option<Vec<Row>> {
         let Self { bytes, end_key, offset, key } = self;
@@ -26,7 +40,7 @@ impl Block {
         }
         let (mut keys, mut rows) = (Vec::new(), Vec::new());
         while *offset < bytes.len() {
-            let ((shared_bytes, suffix, index, value), rest): ((usize, &[u8], u64, &[u8]), _) =
+            let ((shared_bytes, suffix, index, value), rest): (EncodedRow, _) =
                 postcard::take_from_bytes(&bytes[*offset..]).ok()?;
             key.truncate(shared_bytes);
             key.extend_from_slice(suffix);

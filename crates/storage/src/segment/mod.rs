@@ -3,6 +3,7 @@
 mod block;
 mod cursor;
 mod filter;
+mod key_size;
 mod rebuild;
 mod writer;
 
@@ -65,6 +66,7 @@ struct Index {
 pub(crate) struct Segment {
     pub summary: Summary,
     index: Index,
+    measured_key_bytes: Option<u64>,
 }
 
 /// Whether stored bytes were as they had been written.
@@ -139,7 +141,7 @@ impl Segment {
         };
         let decode = |bytes: Bytes| postcard::from_bytes(&bytes).ok().filter(is_valid);
         let (index, condition) = read_sealed(directory, summary.id, summary.index_offsets.clone(), decode)?;
-        Ok((Self { summary, index }, condition))
+        Ok((Self { summary, index, measured_key_bytes: None }, condition))
     }
 
     /// Returns whether the index on the device is intact.

@@ -1,5 +1,6 @@
 //! Rebuilds the lost index of a segment from its blocks. A block ends at the row that its checksum follows.
 
+use super::block::EncodedRow;
 use super::writer::OpenSegment;
 use super::{BlockEntry, Index, Summary, get_file_name, get_seed};
 use crate::directory::Directory;
@@ -9,8 +10,6 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// An unreadable sector costs the blocks of one such read, and all later ones.
 const READ_BYTES: usize = 32 << 10;
-
-type EncodedRow<'a> = (usize, &'a [u8], u64, &'a [u8]);
 
 /// Returns the rows of the intact block at the start of `bytes`, and its sealed size.
 fn decode_block(bytes: &[u8], seed: u64) -> Option<(Vec<EncodedRow<'_>>, usize)> {
