@@ -11,6 +11,6 @@ The finder's script now keeps 83 and 88%. With the lengths swapped, where the es
 
 **Rejected.** The exact size is known only while a segment is written, so it would need a field in the segment's index.
 
-**Cost.** One multiplication per change of a group. The size is still an estimate: both bounds are loose if there are many segments, and a long name has many short messages ([bug 380](bug-380-mixed-names-still-inflate-live-size.md)).
+**Cost.** One multiplication per change of a group. The size is still an estimate: both bounds are loose if there are many segments, and a long name has many short messages. [Bug 380](bug-380-mixed-names-still-inflate-live-size.md) added a measured bound.
 
 **Test.** `long_name_of_another_group_does_not_count_toward_short_messages` in crates/shard/tests/host/quotas.rs; `long_sampled_keys_add_at_most_the_keys_of_the_rows` in crates/storage.
