@@ -2,8 +2,8 @@
 
 use crate::Node;
 use crate::inbox::Command;
-use listcast_directory::ShardId;
 use listcast_directory::control::{ClusterStatus, OperatorCommand};
+use listcast_directory::{Epoch, ShardId};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_wire::PeerId;
 use std::time::{Duration, UNIX_EPOCH};
@@ -20,6 +20,9 @@ const LARGE_ADMISSION_TIME: Duration = Duration::from_secs(15);
 const MIN_LARGE_PEER_COUNT: usize = 256;
 /// A recovery fails once the status has not improved for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// No shard is forced sooner than this after the call. A node that was ready by then has reported a replaced replica
+/// with its second inquiry, after 10 s, and the primary has compared that log for its next report, 1 s later.
+const REPLICA_DISCOVERY_TIME: Duration = Duration::from_secs(12);
 
 fn refuse_invalid(message: impl Into<String>) -> OperationError {
     OperationError::refused(ErrorCode::InvalidRequest, message)
@@ -55,18 +58,10 @@ impl Node {
     }
 
     /// Makes a shard that has no safe recovery continue from its best intact log. **Acknowledged operations may be
-    /// lost.** It is refused unless the cluster status lists `shard` with a `recoverable_epoch`.
+    /// lost.** It is refused unless the cluster status lists `shard` with a `recoverable_epoch`. It first waits
+    /// 12 s for the reports of nodes that have just started.
     pub async fn force_recovery(&self, shard: ShardId) -> Result<(), OperationError> {
-        let outages = self.get_cluster_status().await?.unavailable_shards;
-        let outage = outages.iter().find(|outage| outage.shard == shard);
-        let outage =
-            outage.ok_or_else(|| refuse_invalid(format!("the status does not list shard {shard} as unavailable")))?;
-        let epoch = outage.recoverable_epoch.ok_or_else(|| {
-            refuse_invalid(format!(
-                "shard {shard} is not blocked, or has no intact log on a live peer: {}",
-                outage.reason
-            ))
-        })?;
+        let epoch = wait_for_replaced_replicas(shard, || self.get_cluster_status()).await?;
         self.submit_command(OperatorCommand::RecoverShard { shard, epoch, wall_time: read_wall_time() }).await
     }
 
@@ -77,6 +72,7 @@ impl Node {
         let (mut needs_restore, mut seen_summaries) = (accepts_data_loss, Vec::new());
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
         let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
+        let discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
         loop {
             let status = self.get_cluster_status().await;
             let summary = status.as_ref().ok().map(|status| summarize_status(status, &mut max_host_count));
@@ -107,6 +103,10 @@ impl Node {
                     return Err(refuse_invalid(format!("{waits}; going on needs --accept-data-loss: {risk}")));
                 }
                 for command in status.plan_recovery(accepts_data_loss, is_stable, needs_restore, read_wall_time()) {
+                    if matches!(command, OperatorCommand::RecoverShard { .. }) && Instant::now() < discovery_deadline {
+                        progress_time = Instant::now();
+                        continue;
+                    }
                     // The next status shows whether a command is still needed.
                     if self.submit_command(command).await.is_ok() && matches!(command, OperatorCommand::Restore { .. })
                     {
@@ -116,6 +116,34 @@ impl Node {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+fn find_recoverable_epoch(status: &ClusterStatus, shard: ShardId) -> Result<Epoch, OperationError> {
+    let outage = status.unavailable_shards.iter().find(|outage| outage.shard == shard);
+    let outage =
+        outage.ok_or_else(|| refuse_invalid(format!("the status does not list shard {shard} as unavailable")))?;
+    outage.recoverable_epoch.ok_or_else(|| {
+        refuse_invalid(format!("shard {shard} is not blocked, or has no intact log on a live peer: {}", outage.reason))
+    })
+}
+
+/// Returns the epoch in which `shard` is recoverable after [`REPLICA_DISCOVERY_TIME`]. Fails at once if it is not
+/// recoverable now.
+async fn wait_for_replaced_replicas<F: Future<Output = Result<ClusterStatus, OperationError>>>(
+    shard: ShardId,
+    get_status: impl Fn() -> F,
+) -> Result<Epoch, OperationError> {
+    find_recoverable_epoch(&get_status().await?, shard)?;
+    sleep(REPLICA_DISCOVERY_TIME).await;
+    // A blocked shard changes its primary periodically, and is not recoverable until the new one has reported.
+    let deadline = Instant::now() + STABLE_TIME;
+    loop {
+        let result = find_recoverable_epoch(&get_status().await?, shard);
+        if result.is_ok() || Instant::now() >= deadline {
+            return result;
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -150,6 +178,27 @@ fn summarize_status(status: &ClusterStatus, max_host_count: &mut usize) -> [usiz
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn shard_is_forced_in_the_epoch_that_follows_the_second_inquiry_of_a_started_node() {
+        let (shard, start_time) = (ShardId::ROOT, Instant::now());
+        let get_status = || async move {
+            let recoverable_epoch = match start_time.elapsed().as_secs() {
+                ..=10 => Some(1),
+                11..=12 => None,
+                _ => Some(2),
+            };
+            let outage = listcast_directory::control::UnavailableShard {
+                shard,
+                awaited_peers: Default::default(),
+                reason: Default::default(),
+                recoverable_epoch,
+                may_lose_data: Default::default(),
+            };
+            Ok(ClusterStatus { unavailable_shards: vec![outage], ..ClusterStatus::default() })
+        };
+        assert_eq!(wait_for_replaced_replicas(shard, get_status).await.unwrap(), 2);
+    }
 
     #[test]
     fn recovery_that_gives_up_a_peer_has_time_for_both_of_its_waits() {

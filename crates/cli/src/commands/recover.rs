@@ -10,7 +10,7 @@ use reqwest::Method;
 use std::time::Duration;
 
 /// The node ends a recovery that makes no progress much sooner.
-const MIN_TIMEOUT: Duration = Duration::from_secs(600);
+pub(super) const MIN_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct RecoverArguments {

@@ -1,5 +1,6 @@
 //! `listcast shard`.
 
+use super::recover::MIN_TIMEOUT;
 use crate::{connection::ConnectionArguments, output::Output};
 use reqwest::Method;
 use serde_json::Value;
@@ -20,6 +21,7 @@ pub enum ShardCommand {
 
 pub async fn run_shard(command: ShardCommand, output: Output) -> anyhow::Result<()> {
     let ShardCommand::Recover { shard, accept_data_loss, connection } = command;
+    let connection = connection.with_answer_timeout(connection.timeout.max(MIN_TIMEOUT));
     let path = format!("/v1/shards/{shard}/recover?accept_data_loss={accept_data_loss}");
     let result: Value = connection.call_route(Method::POST, &path).await?;
     let text = format!(
