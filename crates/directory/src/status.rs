@@ -143,7 +143,8 @@ impl ClusterStatus {
             "operations that are on none of the running nodes' disks are undone, and every group skips a range of \
              sequences, for which its members get a `lost` gap"
         } else {
-            "nothing is lost, unless a running node was restored from an old copy of its disk"
+            "a step that could lose acknowledged operations is refused, provided that no running node was restored from \
+             an old copy of its disk"
         }
     }
 }
