@@ -257,6 +257,11 @@ impl Directory {
         self.contents.revoked_peers.contains(peer_id)
     }
 
+    /// Iterates over all revoked peers.
+    pub fn iter_revoked_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.contents.revoked_peers.iter().copied()
+    }
+
     /// Returns whether `peer_id` has been decommissioned, and some shard may still hold it.
     pub fn is_decommissioned(&self, peer_id: &PeerId) -> bool {
         self.contents.decommissions.iter().any(|(_, other_id)| other_id == peer_id) && !self.is_revoked(peer_id)

@@ -4,7 +4,7 @@ use super::drains::RemainingHosts;
 use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::state::{State, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
-use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState, ShardId};
+use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, Epoch, PeerRecord, PeerState, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use rand::RngExt;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -84,7 +84,7 @@ impl Leader {
                 OperatorCommand::Restore { .. } => Ok(()),
                 OperatorCommand::RecoverShard { shard, epoch, wall_time } => {
                     let loss = AcceptedLoss { wall_time, random_value: self.random.random() };
-                    self.shards.force_recovery(&mut self.draft, shard, epoch, loss).ok_or(CommandError::Conflict)
+                    self.recover_shard(shard, epoch, loss)
                 }
             };
             if let (Err(error), None) = (result, earlier_error)
@@ -126,6 +126,22 @@ impl Leader {
         directory.apply_delta(&delta)?;
         self.draft.batch.deltas.push(delta);
         Ok(true)
+    }
+
+    /// Forces the recovery of `shard`, and repeats the revocations, since its log may end before their removals.
+    ///
+    /// A decommission is not repeated: that would also end the peer's later memberships, in every shard.
+    fn recover_shard(&mut self, shard: ShardId, epoch: Epoch, loss: AcceptedLoss) -> Result<(), CommandError> {
+        self.shards.force_recovery(&mut self.draft, shard, epoch, loss).ok_or(CommandError::Conflict)?;
+        if self.draft.changes.contains(&Change::AcceptShardLoss) {
+            self.decommissions.versions.remove(&shard);
+            let directory = &self.draft.directory;
+            let listed_peers = FxHashSet::from_iter(directory.iter_decommissioned_after(0).map(|(_, peer_id)| peer_id));
+            let unlisted_peers = directory.iter_revoked_peers().filter(|peer_id| !listed_peers.contains(peer_id));
+            let changes = unlisted_peers.take(MAX_BATCH_ITEM_COUNT).map(|peer_id| Change::Revoke { peer_id });
+            self.draft.changes.extend(changes);
+        }
+        Ok(())
     }
 
     /// A repetition removes the peer from the groups to which an admin has added it since, as that of a decommission does.

@@ -231,6 +231,12 @@ fn a_primary_that_does_not_activate_is_rotated_unless_it_is_blocked() {
 fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
     let mut cluster = Cluster::start_settled(5, 5, 1);
     let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);
+    let peer_id = listcast_wire::PeerId([200; 16]);
+    cluster.send_request(primary, ToController::Command { token: 9, command: OperatorCommand::Revoke { peer_id } });
+    cluster.wait_until(|cluster| cluster.directory.is_revoked(&peer_id));
+    let version = cluster.directory.version();
+    cluster.send_request(primary, ToController::Shards(vec![ShardReport::Decommissioned { shard, version }]));
+    cluster.wait_until(|cluster| cluster.directory.iter_decommissioned_after(0).len() == 0);
     let [successor, holder] =
         [1, 2].map(|index| cluster.find_nodes(|process| process.endpoint == Some(target[index]))[0]);
     cluster.get_process(successor).is_shard_role_stuck = true;
@@ -271,6 +277,8 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
     assert!(recovered.epoch > epoch && listcast_directory::is_loss_between(epoch, recovered.epoch));
     assert_eq!(recovered.primary, target[2]);
     assert!(cluster.directory.get_loss_version() > 0, "the directory does not show the accepted loss");
+    let listed_peers = cluster.directory.iter_decommissioned_after(version).map(|(_, peer_id)| peer_id);
+    assert_eq!(Vec::from_iter(listed_peers), [peer_id], "the revocation is not repeated");
     let members = recovered.active.unwrap().members;
     assert!(members.len() == 2 && members.contains(&target[2]) && members.contains(&target[3]), "{members:?}");
 }
