@@ -235,7 +235,10 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
     cluster.send_request(primary, ToController::Command { token: 9, command: OperatorCommand::Revoke { peer_id } });
     cluster.wait_until(|cluster| cluster.directory.is_revoked(&peer_id));
     let version = cluster.directory.version();
-    cluster.send_request(primary, ToController::Shards(vec![ShardReport::Decommissioned { shard, version }]));
+    let reports = Vec::from_iter(
+        cluster.directory.iter_shards().map(|(shard, _)| ShardReport::Decommissioned { shard, version }),
+    );
+    cluster.send_request(primary, ToController::Shards(reports));
     cluster.wait_until(|cluster| cluster.directory.iter_decommissioned_after(0).len() == 0);
     let [successor, holder] =
         [1, 2].map(|index| cluster.find_nodes(|process| process.endpoint == Some(target[index]))[0]);
