@@ -501,8 +501,10 @@ fn leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controlle
         for change in changes.into_iter().chain([Change::SetState { index, state: PeerState::Down }]) {
             directory.apply_changes(vec![change]).unwrap();
         }
-        let messages = list_address_messages(&mut admit_peer(0, Some(&directory)), &directory);
-        assert_eq!(messages.iter().any(|(address, _)| *address == create_sender(4).address), is_ping_expected);
+        let mut messages = list_address_messages(&mut admit_peer(0, Some(&directory)), &directory);
+        messages.retain(|(address, _)| *address == create_sender(4).address);
+        assert_eq!(!messages.is_empty(), is_ping_expected);
+        assert!(messages.iter().all(|(_, message)| matches!(message, ClusterMessage::FindSuccessor { .. })));
     }
 }
 

@@ -43,3 +43,19 @@ fn acknowledged_event_stands_for_earlier_drops_and_not_for_later_ones() {
         assert_eq!(harness.member.is_absence_notice_due(), is_due);
     }
 }
+
+#[test]
+fn later_drop_repeats_an_unacknowledged_event_after_one_retention_period() {
+    let mut harness = Harness::new();
+    harness.advance_time(RETENTION);
+    deliver_notice(&mut harness, 1, 0);
+    harness.call_member(|member, context, _| member.get_absence_state().record_event(context.now));
+    harness.advance_time(RETENTION / 2);
+    deliver_notice(&mut harness, 2, 0);
+    for expected in [false, true] {
+        harness.call_member(|member, context, _| {
+            assert_eq!(member.get_absence_state().needs_event(context.now, RETENTION), expected);
+        });
+        harness.advance_time(RETENTION / 2);
+    }
+}
