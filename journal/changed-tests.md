@@ -10,9 +10,9 @@ left out. testing/model and sdk/conformance only gained lines. Mutants and brows
 | cluster: `count_seed_pings` | Ignored pings to admitted peers | Anchor pings | Not needed. Restored |
 | shard: `dormant_member_retains…` | Counts a third of a period after the send, not at once | A returning member must get the next send | Weaker by that behavior |
 | sim: soak | Allows one notice and 64 more bytes per departed peer | Shards record owed notices | Weaker by that behavior; the count is exact |
-| sim: soak | 100 periods instead of 50, with the same 10% between the last two quarters | The segment bytes vary by 7% per period, and settle only after 42. The fix of bug 126 moved two means of 12 periods 12% apart; over 200 periods they are flat | Not reviewed yet |
-| sim: `growth_on_a_disk_that_no_commit_needed…` | Expects its send to be saved and retained, not refused | That refusal was [bug 356](bug-356-absent-host-keeps-history.md). `full_disk_that_the_floor_needs…` now checks that a refusal drops nothing | Not reviewed yet |
-| known bug 109's script | The member's directory is an image too | The original case is fixed, and is now `killed_member_follows_images.py` | Not reviewed yet |
+| sim: soak | 100 periods instead of 50, with the same 10% between the last two quarters | The segment bytes vary by 7% per period, and settle only after 42. The fix of bug 126 moved two means of 12 periods 12% apart; over 200 periods they are flat | Stricter for a sustained leak. **Weaker** for growth that ends by period 50 |
+| sim: `growth_on_a_disk_that_no_commit_needed…` | Expects its send to be saved and retained, not refused | That refusal was [bug 356](bug-356-absent-host-keeps-history.md). `full_disk_that_the_floor_needs…` now checks that a refusal drops nothing | Inverted, and as strict, by the review up to d8afd183 |
+| known bug 109's script | The member's directory is an image too | The original case is fixed, and is now `killed_member_follows_images.py` | Narrower, as the bug is. The original case is in tests/regressions, where it must pass |
 | sim: absences | Four shards; one test waits a period longer | The shard, not the member, decides on the notice | As strict |
 | sim: workload | No operator's purge while a keyed retry is open | A purge frees keys | Narrower: that race is not simulated |
 | sim: injector, fixed seeds | More faults, so all draws differ | New fault kinds | Stricter, but an old regression seed need not replay its bug |
@@ -126,9 +126,9 @@ A model that had made none of them read the removed lines of tests, checkers and
 | testing/model | Forks, and a sole replica | | Stricter: the earlier bounds remain |
 | The recipe's follower in examples/test_recipes.py, and the `#N/A` row of member files | Inputs that reach the bugs | | Stricter |
 | The mocks and mutations of the libraries, and the harnesses | The same with new commands and fields | | As strict |
-| `member_that_catches_up_slowly_receives_each_message_once` | The same with a limited downlink; the old set-up remains as `distant_member_that_catches_up_receives_each_message_once` | Its delay alone no longer makes the catch-up slow (841) |
-| `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` | Counts any message to that address, in a directory with a final ID | The ping became `FindSuccessor` (158) |
-| cli: the tests in interface/positions.rs that restart their member | It keeps `--no-storage` | It became the second voter by mistake ([bug 253](bug-253-test-restarts-member-with-storage.md)) |
+| `member_that_catches_up_slowly_receives_each_message_once` | The same with a limited downlink; the old set-up remains as `distant_member_that_catches_up_receives_each_message_once` | Its delay alone no longer makes the catch-up slow (841) | As strict, by the review in the next section. Both tests remain |
+| `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` | Counts any message to that address, in a directory with a final ID | The ping became `FindSuccessor` (158) | **Was weaker**: any kind of message passed. It now demands `FindSuccessor`. Narrower by a directory without a final ID |
+| cli: the tests in interface/positions.rs that restart their member | It keeps `--no-storage` | It became the second voter by mistake ([bug 253](bug-253-test-restarts-member-with-storage.md)) | As strict: only the restarts differ, and no assertion or limit |
 
 ## The set-up of `sigterm_waits_for_name_lookup`
 
@@ -183,8 +183,38 @@ A model that had made neither change reviewed them.
 - **The second is as strict, and its reason is true.** Its congestion also lasts 1 s instead of 1 µs, to include the later multicast. It fails with each of five mutations: a pause without congestion, no pause, a pause of 2.5 s,
   no extra buffer, and no kept turn. `long_backlog_that_yields_to_multicasts_takes_turns_with_other_groups` got a similar set-up, and still fails without the fix of 853.
 
+Later reviews found both **weaker in part**, and they still are:
+
+- The first no longer starts all three controllers at once, as the manual's restore does. So it never has an election before the peer's report.
+- The second no longer asserts that a group keeps its turn, because the fix of 857 deleted that behavior. `many_backlogs_that_yield_to_multicasts_all_advance_within_one_window` asserts its replacement.
+  It sets the congestion itself, so only the tests of crates/transport cover its detection.
+
 ## A dropped ack (bug 649)
 
-| Test | Change | Reason |
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| `dropped_ack_counts_as_unapplied_until_a_flush_has_failed` | Before its last check, the event loop must receive the ack as refused | A queue that forgets the ack with the first flush lets the second one confirm it | Stricter: all assertions remain, and the refused ack must be exact |
+
+## Review of the changes from 809a5421 to 00fa60ee
+
+A model that had made none of them read the removed and altered lines of tests, checkers, scripts and mutants, and gave the verdict on the dropped ack. It also wrote the additions that the verdicts name.
+A script that passes was run once, in its form of 809a5421, on 00fa60ee.
+
+| Test | Change | Verdict |
 |---|---|---|
-| `dropped_ack_counts_as_unapplied_until_a_flush_has_failed` | Before its last check, the event loop must receive the ack as refused | A queue that forgets the ack with the first flush lets the second one confirm it |
+| known bugs: 153 | Removed for a conformance test | Fixed: the script passes with all three libraries |
+| known bugs: 855 | Removed for two tests in crates/transport | The script passes. **Narrower**: they test the detection of congestion, not a backlog's progress |
+| known bugs: 249 | The restore drops a file time | Narrower, as the bug is: the old script passes |
+| conformance: `test_confirmed_cursor_and_its_ack…` | A third case, without the ack | Stricter: both old cases remain |
+| cli: `commands_reach_an_embedded_node…`; shard: `simulate_fetches`, `record_call`; sim: `stop_all_holders` | Shared set-ups, and a new parameter | As strict: the same values |
+
+Each of these mutants was planted, and the test that its entry names fails with it.
+
+| Mutant | Change | Verdict |
+|---|---|---|
+| `count-empty-log` | A script instead of seeds, of which it needed 13,008 | As strict: the script fails on a send that must not be saved |
+| `count-rolled-back-log` | A script instead of seeds, 20,000 of which miss it | Caught by a stale read, with one replica. **The seeds are weaker** |
+| `serve-below-index-floor` | Another script, because the former one passes with it | As strict: the script fails on a reused sequence |
+| `confirm-flush-without-the-shard` | A test of crates/member instead of seeds, 20,000 of which miss it | As strict on the rule. **The seeds are weaker** |
+| `rank-logs-by-last-entry` | A unit test instead of a script, since 344f17ed | **Weaker**: it checks the order of `choose_best_log`, but not that a wrong order loses a send |
+| `absence-notice-is-not-repeated` | None, but its script passed with it | **Was not caught**. It now names a new test of crates/member. The script remains |

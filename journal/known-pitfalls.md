@@ -9,7 +9,7 @@ Run a test with `cargo test --workspace NAME`. A name with hyphens is a planted 
 | Replicas serve different histories | `swapped_pauses_around_a_power_loss` |
 | Corruption spreads from a minority | `flipped_bit_on_every_replica`, `primary_whose_rows_are_damaged`, `copy_with_a_lost_group_record` |
 | A replica change loses records | `replacement_of_a_replica_survives_a_fault_at_each_step` |
-| An erased replica elects a stale one | `erased_replica_and_lagging_replica_refuse`, `count-empty-log` |
+| An erased replica elects a stale one | `erased_replica_and_lagging_replica_refuse`; `count-empty-log`, which `three_replicas_with_a_damaged_log_wait` catches |
 | A disk is restored from a backup | `restart_on_an_old_disk_loses_nothing`, `a_stale_log_a_rollback_and_an_empty_disk`, `old_disk_under_a_sender_or_a_receiver` |
 | A full disk stops or resets a stream | `full_disks_refuse_sends`, `restart_on_a_full_disk` |
 | A retry across a failover is written twice | `pipelined_sends_whose_replies_are_lost`, `restarts_of_the_node_do_not_show` |
