@@ -9,6 +9,8 @@ import json
 import re
 import select
 import threading
+import time
+from unittest import mock
 
 import listcast
 import pytest
@@ -354,3 +356,29 @@ async def test_client_reconnects_between_long_handlers(node, client):
             break
     assert event.group == "reconnected"
     await accepting
+
+
+@run_with_node
+async def test_buffered_event_takes_one_iteration_of_busy_event_loop(node, client):
+    subscribing = asyncio.create_task(client.subscribe())
+    await node.accept_command("session", session="1-1")
+    await node.accept_command("subscribe")
+    subscription = await subscribing
+    for sequence in (1, 2):
+        await node.write_frame(type="message", group="room", sequence=sequence, sender="a", payload="")
+    await subscription.receive()
+    iteration_count, start_time = 0, time.monotonic()
+
+    async def count_iterations():
+        nonlocal iteration_count
+        while True:
+            iteration_count += 1
+            await asyncio.sleep(0)
+
+    counting = asyncio.create_task(count_iterations())
+    # Each iteration takes 30 ms, and the handler awaits one.
+    with mock.patch("time.monotonic", lambda: start_time + 0.03 * iteration_count):
+        await asyncio.sleep(0)
+        event = await subscription.receive()
+    counting.cancel()
+    assert (event.sequence, iteration_count) == (2, 2)

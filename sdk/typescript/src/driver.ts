@@ -29,6 +29,8 @@ const ACK_WINDOW_TIMEOUT_MS = 250;
 const HANDOVER_TIMEOUT_MS = 60_000;
 /** The iterations of the event loop within which the end of a socket reaches the driver. */
 const DISCONNECT_ITERATION_COUNT = 16;
+/** Those iterations also run other tasks, so they end after this fraction of the handler's duration. */
+const DISCONNECT_TIME_FRACTION = 0.1;
 /** The longest time for which a buffered event waits for a connection attempt. */
 const MAX_RECONNECT_WAIT_MS = 1000;
 const RECONNECT_POLL_INTERVAL_MS = 5;
@@ -135,10 +137,13 @@ export class Driver {
     if (performance.now() - this.#flushTime >= this.limits.ackDelayMs) this.#flush();
   }
 
-  /** Detects a lost connection, and waits at most `timeoutMs` for the result of the next attempt to replace it. */
-  async waitForReconnect(timeoutMs: number, signal: AbortSignal | undefined): Promise<void> {
-    for (let index = 0; index < DISCONNECT_ITERATION_COUNT; index++) await yieldToEventLoop();
-    const deadline = performance.now() + Math.min(timeoutMs, MAX_RECONNECT_WAIT_MS);
+  /** Detects a lost connection, and waits at most `handlerDurationMs` for the result of the next attempt. */
+  async waitForReconnect(handlerEndTime: number, handlerDurationMs: number, signal: AbortSignal | undefined): Promise<void> {
+    for (let index = 0; index < DISCONNECT_ITERATION_COUNT; index++) {
+      if (performance.now() - handlerEndTime >= handlerDurationMs * DISCONNECT_TIME_FRACTION) break;
+      await yieldToEventLoop();
+    }
+    const deadline = performance.now() + Math.min(handlerDurationMs, MAX_RECONNECT_WAIT_MS);
     const reportCount = this.#stateReportCount;
     const isAttemptPending = () => this.state === "connecting" && this.#stateReportCount === reportCount;
     while (isAttemptPending() && performance.now() < deadline && !signal?.aborted) {

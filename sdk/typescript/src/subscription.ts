@@ -30,12 +30,13 @@ export class Subscription implements AsyncIterableIterator<GroupEvent> {
    * `unavailable` once it is closed. A call that `signal` aborts consumes no event.
    */
   async receive({ signal }: { signal?: AbortSignal } = {}): Promise<GroupEvent> {
-    const overrunMs = performance.now() - this.#yieldDeadline;
+    const now = performance.now();
+    const overrunMs = now - this.#yieldDeadline;
     const followsLongHandler = this.#hasReturnedEvent && overrunMs >= LONG_HANDLER_DURATION_MS;
     this.#hasReturnedEvent = false;
     if (overrunMs > 0) {
       await yieldToEventLoop();
-      if (followsLongHandler && this.#inbox.hasEvents) await this.#driver.waitForReconnect(overrunMs, signal);
+      if (followsLongHandler && this.#inbox.hasEvents) await this.#driver.waitForReconnect(now, overrunMs, signal);
       this.#yieldDeadline = performance.now() + YIELD_INTERVAL_MS;
     }
     for (;;) {

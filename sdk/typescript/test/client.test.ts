@@ -247,3 +247,27 @@ test("the client reconnects between long handlers", async (context) => {
   assert.equal(event.group, "reconnected");
   await accepting;
 });
+
+test("a buffered event takes one iteration of a busy event loop", async (context) => {
+  const { node, client } = await connectClient(context);
+  const subscribing = client.subscribe();
+  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("subscribe");
+  const subscription = await subscribing;
+  const message = { type: "message", group: "room", sender: "a", payload: "" };
+  for (const sequence of [1, 2]) node.writeFrame({ ...message, sequence });
+  await subscription.receive();
+  let iterationCount = 0;
+  const countIteration = () => {
+    iterationCount++;
+    immediate = setImmediate(countIteration);
+  };
+  let immediate = setImmediate(countIteration);
+  const startTime = performance.now();
+  // Each iteration takes 30 ms, and the handler awaits one.
+  context.mock.method(performance, "now", () => startTime + 30 * iterationCount);
+  await new Promise((resolve) => setImmediate(resolve));
+  await subscription.receive();
+  clearImmediate(immediate);
+  assert.equal(iterationCount, 2);
+});

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -42,6 +43,8 @@ ACK_WINDOW_TIMEOUT = 0.25
 HANDOVER_TIMEOUT = 60.0
 # The iterations of the event loop within which the end of a socket reaches the driver.
 DISCONNECT_ITERATION_COUNT = 16
+# Those iterations also run other tasks, so they end after this fraction of the handler's duration.
+DISCONNECT_TIME_FRACTION = 0.1
 # The longest time for which a buffered event waits for a connection attempt.
 MAX_RECONNECT_WAIT = 1.0
 
@@ -133,14 +136,16 @@ class Driver:
         if self.loop.time() - self._flush_time >= self.limits.ack_delay:
             self._flush()
 
-    async def wait_for_reconnect(self, timeout: float) -> None:
-        """Detects a lost connection, and waits at most `timeout` for the result of the next attempt to replace it."""
+    async def wait_for_reconnect(self, handler_end_time: float, handler_duration: float) -> None:
+        """Detects a lost connection, and waits at most `handler_duration` for the result of the next attempt."""
         for _ in range(DISCONNECT_ITERATION_COUNT):
+            if time.monotonic() - handler_end_time >= handler_duration * DISCONNECT_TIME_FRACTION:
+                break
             await asyncio.sleep(0)
         if self.state == "connecting":
             self._state_reported.clear()
             with suppress(TimeoutError):
-                async with asyncio.timeout(min(timeout, MAX_RECONNECT_WAIT)):
+                async with asyncio.timeout(min(handler_duration, MAX_RECONNECT_WAIT)):
                     await self._state_reported.wait()
         self._flush()
 

@@ -39,10 +39,11 @@ class Subscription:
         inbox = self._inbox
         inbox.is_abandoned = False
         follows_handler, self._has_returned_event = self._has_returned_event, False
-        if (overrun := time.monotonic() - self._yield_deadline) > 0:
+        now = time.monotonic()
+        if (overrun := now - self._yield_deadline) > 0:
             await asyncio.sleep(0)
             if follows_handler and overrun >= LONG_HANDLER_DURATION and inbox.has_events:
-                await self._driver.wait_for_reconnect(overrun)
+                await self._driver.wait_for_reconnect(now, overrun)
             self._yield_deadline = time.monotonic() + YIELD_INTERVAL
         while True:
             if inbox.has_events:
