@@ -138,7 +138,11 @@ export class Driver {
   }
 
   /** Detects a lost connection, and waits at most `handlerDurationMs` for the result of the next attempt. */
-  async waitForReconnect(handlerEndTime: number, handlerDurationMs: number, signal: AbortSignal | undefined): Promise<void> {
+  async waitForReconnect(
+    handlerEndTime: number,
+    handlerDurationMs: number,
+    signal: AbortSignal | undefined,
+  ): Promise<void> {
     for (let index = 0; index < DISCONNECT_ITERATION_COUNT; index++) {
       if (performance.now() - handlerEndTime >= handlerDurationMs * DISCONNECT_TIME_FRACTION) break;
       await yieldToEventLoop();
