@@ -302,7 +302,7 @@ impl Inbox {
             if is_undone
                 && membership.get_reused_range().is_none()
                 && !self.absence.is_due()
-                && self.named.has_event_after(key, version, intact_end)
+                && self.named.has_event_after(key, version, intact_end, exact_point)
             {
                 self.report_undone_join(context.now);
             }

@@ -42,12 +42,24 @@ impl NamedPositions {
         claim.map(|claim| claim.fork_version)
     }
 
-    /// Returns whether a client has received an event after the `fork_point` of `version`.
-    pub fn has_event_after(&self, key: Key, version: DirectoryVersion, fork_point: Position) -> bool {
-        self.claims.get(&key).into_iter().flatten().any(|claim| {
-            claim.fork_version == version
-                && claim.kind == PositionKind::Read
-                && (claim.position.sequence > fork_point.sequence || claim.position.event_id > fork_point.event_id)
+    /// Returns whether a client has read an event after `intact_end`, or acknowledged one after the `fork_point` of
+    /// `version`. Clients also repeat the acks of groups that they have left, whose ends the shard no longer has.
+    pub fn has_event_after(
+        &self,
+        key: Key,
+        version: DirectoryVersion,
+        intact_end: Position,
+        fork_point: Position,
+    ) -> bool {
+        self.claims.get(&key).into_iter().flatten().filter(|claim| claim.fork_version == version).any(|claim| {
+            let HistoryPosition { sequence, event_id, .. } = claim.position;
+            match claim.kind {
+                PositionKind::Read => sequence > intact_end.sequence || event_id > intact_end.event_id,
+                PositionKind::Ack if event_id > 0 => event_id > fork_point.event_id,
+                // Another subscriber has received the `joined`.
+                PositionKind::Ack => sequence > fork_point.sequence,
+                PositionKind::Cursor => false,
+            }
         })
     }
 

@@ -484,3 +484,33 @@ fn unsaved_ack_keeps_its_history_through_restarts_before_its_check() {
     assert_eq!(get_saved_ack(&mut harness), 1);
     assert_eq!(read_from_cursor(&mut harness, None), ["Lost 2..=3", "4"]);
 }
+
+#[test]
+fn named_ack_gives_long_absence_for_an_undone_join_but_not_for_a_leave_before_the_fork() {
+    for (sequence, event_id, follows_skip, is_undone) in [
+        (2, FORK_INDEX, false, false),
+        (2, FORK_INDEX, true, false),
+        (3, FORK_INDEX, false, false),
+        (2, 0, false, false),
+        (3, 0, false, true),
+        (0, FORK_INDEX + 1, false, true),
+    ] {
+        let mut harness = create_reader(0);
+        let history_id = harness.member.get_history_id().unwrap();
+        restart_shard(&mut harness, 2, 2);
+        harness.set_status(0, 2, &[]);
+        if follows_skip {
+            accept_loss(&mut harness);
+            let floor = harness.directory.get_index_floor();
+            harness.set_status(0, floor, &[]).log_index = floor + 1;
+            harness.fork_point = Position { sequence: floor, event_id: floor + 1 };
+        }
+        restart_process(&mut harness, false);
+        let position = listcast_group::HistoryPosition { group: get_group(0), sequence, event_id, history_id };
+        harness.call_member(|member, context, _| {
+            member.claim_named_position(context, WORKER, position, PositionKind::Ack).unwrap()
+        });
+        harness.read_events();
+        assert_eq!(harness.member.is_absence_notice_due(), is_undone, "sequence {sequence}, event ID {event_id}");
+    }
+}
