@@ -82,22 +82,3 @@ fn collected_fetch_of_messages_that_are_then_trimmed_is_dropped() {
     assert_eq!(info.retained_message_count, 0);
     assert_eq!(harness.run_call(create_send(), None), Ok(Response::Sent { sequence: 21 }));
 }
-
-#[test]
-fn shared_answer_that_completes_a_fetch_far_behind_the_head_comes_with_a_status() {
-    for (after, through, is_status_expected) in [(1, 20, true), (1, 600, false), (500, 550, false)] {
-        let mut harness = Harness::new(DAY);
-        [10, 11].into_iter().for_each(|number| harness.add_member(number));
-        (0..600).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
-        [10, 11].into_iter().for_each(|number| harness.fetch_range(number, after - 1, through));
-        (0..10).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
-        harness.advance_time(Duration::from_secs(10));
-        harness.fetch_range(10, after, through);
-        harness.outputs.clear();
-        harness.fetch_range(11, after, through);
-        harness.advance_time(Duration::from_millis(100));
-        assert!(harness.outputs.iter().any(|output| matches!(output, ShardOutput::Multicast { .. })));
-        let heads = Vec::from_iter(harness.take_statuses(11).concat().iter().map(|status| status.last_sequence));
-        assert_eq!(heads, Vec::from_iter(is_status_expected.then_some(610)), "after {after}, through {through}");
-    }
-}

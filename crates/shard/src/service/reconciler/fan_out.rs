@@ -102,24 +102,21 @@ impl Server<'_> {
     }
 
     /// Omits `members` from the live multicasts to `name` while over `max_lag_bytes` follow the `batch` that they have fetched.
-    /// Returns whether that is the case.
     pub(super) fn update_omissions(
         &mut self,
         name: &GroupName,
         members: &[PeerIndex],
         batch: &MessageBatch,
         max_lag_bytes: u64,
-    ) -> bool {
+    ) {
         let Some((group, watch)) =
             self.state.groups.get(name).zip(self.service.reconciler.watches.groups.get_mut(name))
         else {
-            return false;
+            return;
         };
         let batch_bytes: u64 = batch.messages.iter().map(|message| message.get_size() as u64).sum();
         let mean_bytes = batch_bytes / batch.through.saturating_sub(batch.after).max(1);
-        let is_far_behind =
-            group.last_sequence.saturating_sub(batch.through).saturating_mul(mean_bytes) > max_lag_bytes;
-        if is_far_behind {
+        if group.last_sequence.saturating_sub(batch.through).saturating_mul(mean_bytes) > max_lag_bytes {
             let (omitted, end_time) =
                 (watch.omitted_members.get_or_insert_default(), self.context.now + OMISSION_DURATION);
             for &index in members {
@@ -135,7 +132,6 @@ impl Server<'_> {
                 }
             }
         }
-        is_far_behind
     }
 
     /// Starts or ends the omission that `member` requests with `fetch`.

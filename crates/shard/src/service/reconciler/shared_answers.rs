@@ -26,8 +26,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_DIRECT_RATE: f32 = 1.5;
 /// Rates that differ by less than this factor may be those of one bottleneck.
 const MIN_RATE_RATIO: f32 = 1.5;
-/// One sample demotes a member only if at most this many of its class, including itself, are not known to be faster.
-const MAX_OUTLIER_COUNT: usize = 3;
 /// A member is forgotten after this time without a fetch, which exceeds its longest backoff.
 const READER_LIFETIME: Duration = Duration::from_secs(30);
 /// A member that shares answers and is further behind discards live messages.
@@ -84,8 +82,8 @@ impl RateSample {
 struct Reader {
     sample: RateSample,
     is_sharing: bool,
-    /// Its latest rate since `is_sharing`, and the one before.
-    rates: [Option<f32>; 2],
+    /// Its latest rate since `is_sharing`, or 0.
+    rate: f32,
     fetch_time: Time,
     /// The `after`, `through` and `max_bytes` of its unanswered fetch.
     request: Option<(Sequence, Sequence, u32)>,
@@ -102,8 +100,6 @@ struct Turn {
     start_time: Time,
     deadline: Time,
     after: Sequence,
-    /// The lowest `through` of its recipients' fetches.
-    requested_through: Sequence,
     is_rear: bool,
     recipients: Vec<PeerId>,
     /// The recipients that have not confirmed it, and the number that have but have no room for the next.
@@ -138,21 +134,11 @@ impl Reader {
         self.sample.measure_rate(next).filter(|_| !self.is_sharing || next.after != self.position)
     }
 
-    /// Returns the highest of `rate` and its recorded rates, which is infinite while one of those is missing.
-    fn get_peak_rate(&self, rate: f32) -> f32 {
-        self.rates.iter().map(|recorded| recorded.unwrap_or(f32::INFINITY)).fold(rate, f32::max)
-    }
-
-    /// Returns the lowest of its latest `sample_count` rates, which is 0 while one of those is missing.
-    fn get_sustained_rate(&self, sample_count: usize) -> f32 {
-        self.rates[..sample_count].iter().map(|rate| rate.unwrap_or(0.0)).fold(f32::INFINITY, f32::min)
-    }
-
     fn record_rate(&mut self, rate: f32, next: RateSample) {
-        // A member that has almost caught up is limited by its group, not by its link.
-        let min_rate = if next.after >= self.sample.last_sequence { self.get_sustained_rate(1) } else { 0.0 };
         match self.is_sharing {
-            true => self.rates = [Some(rate.max(min_rate)), self.rates[0]],
+            // A member that has almost caught up is limited by its group, not by its link.
+            true if next.after >= self.sample.last_sequence => self.rate = self.rate.max(rate),
+            true => self.rate = rate,
             false => self.is_sharing = rate < MIN_DIRECT_RATE,
         }
         self.sample = next;
@@ -193,15 +179,6 @@ impl SiteReaders {
         self.readers.remove(&peer).inspect(|reader| self.sharing_count -= usize::from(reader.is_sharing))
     }
 
-    /// Counts the readers other than `peer` whose latest `sample_count` rates exceed `rate` by [`MIN_RATE_RATIO`]. None counts
-    /// if `rate` keeps up with the group.
-    fn count_faster_readers(&self, peer: PeerId, rate: f32, sample_count: usize) -> usize {
-        let is_faster = |&(&other, reader): &(&PeerId, &Reader)| {
-            other != peer && reader.get_sustained_rate(sample_count) > MIN_RATE_RATIO * rate
-        };
-        if rate >= 1.0 { 0 } else { self.readers.iter().filter(is_faster).count() }
-    }
-
     fn finish_turn(&mut self, now: Time) {
         let Some(turn) = self.turn.take() else { return };
         let duration = now - turn.start_time;
@@ -226,11 +203,10 @@ impl SiteReaders {
         let others = requests().filter(|&(_, (after, ..), _)| after != rear_after && self.rear_credit_seconds <= 0.0);
         let after = others.min_by_key(|(.., reader)| reader.service_time).map_or(rear_after, |(_, next, _)| next.0);
         let (mut recipients, mut last, mut max_bytes) = (Vec::new(), Sequence::MAX, 0);
-        let mut requested_through = Sequence::MAX;
         for (peer, (other_after, through, other_max_bytes), _) in requests().filter(|(_, next, _)| next.0 >= after) {
             if other_after == after {
                 recipients.push(peer);
-                (requested_through, max_bytes) = (requested_through.min(through), max_bytes.max(other_max_bytes));
+                (last, max_bytes) = (last.min(through), max_bytes.max(other_max_bytes));
             } else {
                 last = last.min(other_after);
             }
@@ -245,14 +221,13 @@ impl SiteReaders {
             start_time: now,
             deadline: now + self.turn_timeout.clamp(MIN_TURN_TIMEOUT, MAX_TURN_TIMEOUT),
             after,
-            requested_through,
             is_rear: after == rear_after,
             unconfirmed: recipients.iter().copied().collect(),
             recipients,
             full_count: 0,
             is_awaited: false,
         });
-        Some(((after + 1, last.min(requested_through)), max_bytes))
+        Some(((after + 1, last), max_bytes))
     }
 }
 
@@ -275,8 +250,8 @@ impl SharedAnswers {
         let reader = self.sites.get(&key).and_then(|site| site.readers.get(&peer)).filter(|_| through.is_some());
         let rate = reader.and_then(|reader| reader.measure_rate(&sample));
         // Direct answers compete for the link, so their rate says nothing about that of shared ones.
-        let shared_rate = reader.filter(|reader| reader.is_sharing).zip(rate);
-        let class = shared_rate.map_or(key.2, |(reader, rate)| self.classify_rate(&key, (peer, reader), rate));
+        let shared_rate = rate.filter(|_| reader.is_some_and(|reader| reader.is_sharing));
+        let class = shared_rate.map_or(key.2, |rate| self.classify_rate(create_key, peer, rate));
         let (has_capacity, mut moved) = (self.reader_count < MAX_READER_COUNT, None);
         let fetch = &Fetch { through: through.unwrap_or(fetch.through), ..fetch.clone() };
         let insert_reader = |site: &mut SiteReaders, reader| {
@@ -309,23 +284,13 @@ impl SharedAnswers {
         self.update_site(now, &key, |site| insert_reader(site, reader))
     }
 
-    /// Returns the highest class in which no other member exceeds the new `rate` of `reader` by [`MIN_RATE_RATIO`]. `key` has
-    /// its current class.
-    fn classify_rate(&self, key: &SiteKey, (peer, reader): (PeerId, &Reader), rate: f32) -> RateClass {
-        let is_suitable = |&class: &RateClass| {
-            let Some(site) = self.sites.get(&(key.0.clone(), key.1, class)) else { return true };
-            if site.count_faster_readers(peer, rate, 1) == 0 {
-                return true;
-            }
-            // If all rates fall together, the first member to complete a sample is no outlier.
-            let faster_count = site.count_faster_readers(peer, rate.max(reader.get_sustained_rate(1)), 1);
-            if class != key.2 || site.readers.len() - faster_count <= MAX_OUTLIER_COUNT {
-                return false;
-            }
-            // Competing answers make single samples of one bottleneck differ by any factor. See
-            // `journal/bug-858-stalling-member-blocks-site.md`.
-            site.count_faster_readers(peer, reader.get_peak_rate(rate), 2) == 0
+    /// Returns the highest class in which no other member exceeds the `rate` of `peer` by [`MIN_RATE_RATIO`].
+    fn classify_rate(&self, create_key: impl Fn(RateClass) -> SiteKey, peer: PeerId, rate: f32) -> RateClass {
+        let get_max_rate = |class| {
+            let readers = self.sites.get(&create_key(class)).into_iter().flat_map(|site| &site.readers);
+            readers.filter(|&(&other, _)| other != peer).map(|(_, reader)| reader.rate).fold(0.0, f32::max)
         };
+        let is_suitable = |&class: &RateClass| rate >= 1.0 || get_max_rate(class) <= MIN_RATE_RATIO * rate;
         DESCENDING_CLASSES.into_iter().find(is_suitable).unwrap_or(RateClass::VerySlow)
     }
 
@@ -420,26 +385,11 @@ impl Server<'_> {
         Some(listed)
     }
 
-    /// Sends the recipients of the running turn their statuses if its batch, which ends at `through`, completes a fetch. They
-    /// are omitted from the live multicasts and the batch has no status, so they would fetch nothing until the next reminder.
-    fn announce_backlog(&mut self, key: &SiteKey, through: Sequence) {
-        let reconciler = &mut self.service.reconciler;
-        let turn = reconciler.shared_answers.sites.get(key).and_then(|site| site.turn.as_ref());
-        let Some(turn) = turn.filter(|turn| through >= turn.requested_through) else { return };
-        for peer in turn.recipients.clone() {
-            if let Some(endpoint) = self.context.directory.find_live_endpoint(&peer) {
-                reconciler.queue_status((endpoint, peer), &key.0, false);
-            }
-        }
-    }
-
     /// Multicasts the batch of the running turn of `key`.
     pub(super) fn send_shared_answer(&mut self, key: SiteKey, batch: MessageBatch) {
         if let Some(destinations) = self.confirm_recipients(&key, batch.after, batch.through) {
             self.environment.statistics.repair_multicast_count += 1;
-            if self.update_omissions(&key.0, destinations.indexes(), &batch, MAX_BUFFERED_LAG_BYTES) {
-                self.announce_backlog(&key, batch.through);
-            }
+            self.update_omissions(&key.0, destinations.indexes(), &batch, MAX_BUFFERED_LAG_BYTES);
             let generation_tag = self.state.header.fork_points.get_generation_tag();
             self.multicast_to_group(
                 &key.0,
@@ -471,27 +421,6 @@ mod tests {
         times.map(|time| time.as_secs())
     }
 
-    fn create_fetch(after: Sequence, through: Sequence) -> Fetch {
-        let report = Report {
-            group: "room".parse().unwrap(),
-            received: None,
-            acknowledged: Default::default(),
-            idle_millis: None,
-            wait_millis: None,
-            is_ignored: false,
-        };
-        Fetch {
-            id: 0,
-            report,
-            after,
-            through,
-            max_bytes: 1,
-            needs_commit: false,
-            fork_version: None,
-            declines_multicasts: false,
-        }
-    }
-
     /// Returns the members' `positions` after 40 s, in which their group grows from 4,000 to 20,000 messages. `get_duration`
     /// maps the time, a member's index and the number of batches in flight to the duration of a batch of 250.
     fn simulate_fetches<const COUNT: usize>(
@@ -505,7 +434,24 @@ mod tests {
             let get_arrival_time = |index| now + get_duration(now, index, batch_count.max(1));
             for index in 0..COUNT {
                 let Some((_, after)) = answers[index].take_if(|(time, _)| *time <= now) else { continue };
-                let fetch = create_fetch(after, last_sequence);
+                let report = Report {
+                    group: "room".parse().unwrap(),
+                    received: None,
+                    acknowledged: Default::default(),
+                    idle_millis: None,
+                    wait_millis: None,
+                    is_ignored: false,
+                };
+                let fetch = Fetch {
+                    id: 0,
+                    report,
+                    after,
+                    through: last_sequence,
+                    max_bytes: 1,
+                    needs_commit: false,
+                    fork_version: None,
+                    declines_multicasts: false,
+                };
                 let is_shared = shared.record_fetch(
                     now,
                     (PeerId([index as u8; 16]), SiteId(0)),
@@ -548,42 +494,6 @@ mod tests {
         let positions =
             simulate_fetches([0, 1], |_, index, batch_count| Duration::from_millis([360, 280][index]) * batch_count);
         assert!(positions.iter().all(|&position| position > 19_500), "{positions:?} of 20,000");
-    }
-
-    /// Returns the number of classes of eight members that share answers, after each pair of rates in percent. The last
-    /// `slow_count` members have the second rate.
-    fn count_classes<const COUNT: usize>(slow_count: usize, percentages: [[u64; 2]; COUNT]) -> [usize; COUNT] {
-        let (mut shared, mut positions, mut second) = (SharedAnswers::default(), [0; 8], 0);
-        let mut add_samples = |fetched_counts: [u64; 2]| {
-            second += 1;
-            let (now, last_sequence) = (Time(second * 1_000_000), 4000 + 100 * second);
-            for (index, position) in positions.iter_mut().enumerate() {
-                *position += fetched_counts[usize::from(index + slow_count >= 8)];
-                let (member, fetch) = ((PeerId([index as u8; 16]), SiteId(0)), create_fetch(*position, last_sequence));
-                shared.record_fetch(now, member, &fetch, Some(last_sequence), last_sequence);
-            }
-            shared.sites.len()
-        };
-        // The first sample ends the direct answers.
-        add_samples([0, 0]);
-        add_samples([10, 10]);
-        percentages.map(add_samples)
-    }
-
-    #[test]
-    fn single_samples_do_not_divide_a_class() {
-        assert_eq!(count_classes(4, [[53, 25], [53, 31], [53, 50], [53, 18], [53, 18], [53, 50]]), [1; 6]);
-        assert_eq!(count_classes(4, [[20, 20], [20, 20], [20, 20], [60, 20], [20, 20]]), [1; 5]);
-    }
-
-    #[test]
-    fn many_members_are_demoted_after_three_slow_samples_and_promoted_after_one_fast_sample() {
-        assert_eq!(count_classes(4, [[200, 30], [200, 30], [200, 30], [200, 30], [200, 110]]), [1, 1, 2, 2, 1]);
-    }
-
-    #[test]
-    fn outlier_is_demoted_after_one_slow_sample() {
-        assert_eq!(count_classes(1, [[200, 30]]), [2]);
     }
 
     #[test]
