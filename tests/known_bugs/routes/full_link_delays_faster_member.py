@@ -5,23 +5,10 @@ Both get SIGSTOP for 3 s. The bug shows if the faster member's lag exceeds 2 s a
 """
 
 import asyncio
-import subprocess
 
-from support import IS_CONTROL, get_parameter, print_line, run_script, send_steadily
+from support import IS_CONTROL, get_parameter, limit_downlinks, print_line, run_script, send_steadily
 
 SEND_RATE, INTERVAL_S, MAX_LAG_S = 150, 8, 2
-
-
-def limit_downlinks(rates_kbit):
-    """Give each node of `rates_kbit` its own downlink, whose queue holds 50 ms."""
-    commands, rules = ["qdisc add dev lo root handle 1: htb"], ""
-    for index, (node, rate_kbit) in enumerate(rates_kbit.items(), 10):
-        commands.append(f"class add dev lo parent 1: classid 1:{index} htb rate {2 * rate_kbit}kbit quantum 1500")
-        commands.append(f"qdisc add dev lo parent 1:{index} tbf rate {rate_kbit}kbit burst 32k latency 50ms")
-        rules += f"meta l4proto udp ip daddr {node.ip} meta priority set 1:{index}\n"
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-    script = f"table ip link {{\nchain output {{\ntype filter hook postrouting priority 0;\n{rules}}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
 async def main(cluster):

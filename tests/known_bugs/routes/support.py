@@ -103,6 +103,18 @@ def limit_bandwidth(nodes, kilobits_per_second):
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
+def limit_downlinks(rates_kbit):
+    """Give each node of `rates_kbit` its own downlink, whose queue holds 50 ms."""
+    commands, rules = ["qdisc add dev lo root handle 1: htb"], ""
+    for index, (node, rate_kbit) in enumerate(rates_kbit.items(), 10):
+        commands.append(f"class add dev lo parent 1: classid 1:{index} htb rate {2 * rate_kbit}kbit quantum 1500")
+        commands.append(f"qdisc add dev lo parent 1:{index} tbf rate {rate_kbit}kbit burst 32k latency 50ms")
+        rules += f"meta l4proto udp ip daddr {node.ip} meta priority set 1:{index}\n"
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+    script = f"table ip link {{\nchain output {{\ntype filter hook postrouting priority 0;\n{rules}}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
 def get_link_bytes():
     """Return the bytes that the link of `limit_bandwidth` has carried."""
     queues = json.loads(subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", "lo"]))
