@@ -12,4 +12,4 @@ A sample needs 1 s of fetch time, and the fast readers mostly waited for the slo
 
 **Cost.** 858 is again as it was before that commit.
 
-**Test.** None was added.
+**Test.** None was added. After the revert, the scenario passed in 3 of 3 runs, with peak lags of 14 to 21 s.

@@ -9,6 +9,6 @@ With the slow members in another site, 3 of 3 runs passed.
 **Cause (from the code, not confirmed).** Slow members relay for their site, so a fast member misses messages and fetches them. One low sample makes it share answers (`Reader::record_rate`).
 It then waits for the slow readers' turns of up to 16 s, and its own answer may pass through a slow relay.
 
-**Tried.** 51c425af is reverted. Nothing else was tried.
+**Tried.** 51c425af is reverted. The largest lag was then 5 to 11 s, and over 8 s in 2 of 5 runs on a loaded machine. Nothing else was tried.
 
 **Test.** `tests/known_bugs/routes/slow_members_stall_unlimited_members.py`, expected to fail in some runs.
