@@ -95,13 +95,26 @@ impl<M: StateMachine> Instance<M> {
     }
 
     /// Steps down unless a majority of each set of voters follows this leader.
+    ///
+    /// A follower whose disk has failed still answers heartbeats. It does not count while a restarted voter waits for
+    /// its enrollment, which takes either a commit or a recovery, and no recovery starts while there is a leader.
     pub(super) fn check_quorum(&mut self, now: Time, contacts: &Contacts) {
+        let (configuration, raft_log) = (&self.log().configuration, &self.node.raft.raft_log);
+        let has_restarted_voter = configuration
+            .iter_voter_sets()
+            .flatten()
+            .any(|(peer_id, &raft_id)| contacts.has_process_ended(peer_id, raft_id));
+        // A follower that has stored as much as the leader delays nothing, so equally slow disks cause no recovery.
+        let is_stalled = |follower: &Follower| {
+            now - follower.last_progress_time > PROGRESS_TIMEOUT && follower.matched_index < raft_log.persisted
+        };
         let is_following = |&(peer_id, raft_id): &(&PeerId, &RaftId)| {
             self.leadership.followers.get(raft_id).is_none_or(|follower| {
-                now - follower.last_response_time <= LEADER_TIMEOUT && !contacts.has_process_ended(peer_id, *raft_id)
+                now - follower.last_response_time <= LEADER_TIMEOUT
+                    && !contacts.has_process_ended(peer_id, *raft_id)
+                    && !(has_restarted_voter && is_stalled(follower))
             })
         };
-        let configuration = &self.log().configuration;
         if !configuration
             .iter_voter_sets()
             .all(|voters| is_majority(voters.iter().filter(is_following).count(), voters))

@@ -101,3 +101,54 @@ fn an_elected_leader_starts_if_every_disk_is_slow() {
         assert_eq!(cluster.monitor.leader_term.1, term + 1, "seed {seed}");
     }
 }
+
+/// Blocks the syncs of `blocked_node`, and restarts so many other followers that the leader needs it for a majority.
+fn restart_followers_beside_blocked_disk(node_count: usize, blocked_node: usize, sync_time: Duration) -> Cluster {
+    let mut cluster = Cluster::start_settled(1, node_count, 1);
+    cluster.nodes[blocked_node].extra_sync_time = sync_time;
+    for node in (1..node_count).filter(|&node| node != blocked_node).take((node_count - 1) / 2) {
+        cluster.kill_node(node);
+        cluster.start_node(node);
+    }
+    cluster
+}
+
+#[test]
+fn followers_restart_beside_a_follower_with_a_blocked_disk() {
+    for node_count in [4, 5] {
+        for blocked_node in 1..node_count {
+            let mut cluster = restart_followers_beside_blocked_disk(node_count, blocked_node, BLOCKED_SYNC_TIME);
+            let (generation, _) = cluster.monitor.leader_term;
+            let duration = cluster.wait_until(|cluster| cluster.monitor.leader_term.0 > generation);
+            // Among equal logs the highest peer ID coordinates, so it must first withdraw and its reports expire.
+            let timeout = Duration::from_secs(if blocked_node == node_count - 1 { 25 } else { 20 });
+            assert!(duration < timeout, "{node_count} nodes, blocked_node {blocked_node}: {duration:?}");
+            check_failover(&mut cluster, blocked_node, Duration::from_secs(1));
+        }
+    }
+}
+
+#[test]
+fn followers_rejoin_if_the_blocked_disk_returns_at_any_time() {
+    for node_count in [3, 4, 5] {
+        for sync_time in (9000..20_000).step_by(500).map(Duration::from_millis) {
+            let mut cluster = restart_followers_beside_blocked_disk(node_count, 1, sync_time);
+            cluster.run_for(Duration::from_secs(5));
+            cluster.nodes[1].extra_sync_time = Duration::ZERO;
+            cluster.run_for(sync_time);
+            cluster.wait_until_settled();
+        }
+    }
+}
+
+#[test]
+fn a_leader_stays_if_disks_block_and_no_process_restarts() {
+    let mut cluster = Cluster::start_settled(1, 4, 1);
+    cluster.nodes[1].extra_sync_time = BLOCKED_SYNC_TIME;
+    let leader_term = cluster.monitor.leader_term;
+    cluster.kill_node(2);
+    cluster.run_for(Duration::from_secs(30));
+    cluster.nodes[1].extra_sync_time = Duration::ZERO;
+    cluster.run_for(BLOCKED_SYNC_TIME);
+    assert_eq!(cluster.monitor.leader_term, leader_term);
+}
