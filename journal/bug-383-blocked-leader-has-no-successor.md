@@ -8,4 +8,4 @@
 
 **Fix.** None was tried, for lack of time. Left to try: fall back to any synchronized voter.
 
-**Test.** tests/known_bugs/histories/blocked_leader_has_no_admitted_successor.py, which is expected to fail. It passes if another node leads in each of its four clusters.
+**Test.** tests/known_bugs/histories/blocked_leader_has_no_admitted_successor.py, which is expected to fail. It can miss the window in each of its ten clusters.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """F9, F12: all five nodes get SIGTERM, the leader last, and start again. The syncs of the former leader's controller
 storage block after the first `sync_count`. The former leader need not
-coordinate, so up to four clusters are tried. Sends must resume within 30 s. --control uses SIGKILL, so that the peers stay up
+coordinate, so up to ten clusters are tried. Sends must resume within 30 s. --control uses SIGKILL, so that the peers stay up
 in the directory."""
 
 from controller_faults import *
@@ -26,7 +26,7 @@ int fdatasync(int descriptor) {
 
 def main():
     environment, results = build_shim(SOURCE), {}
-    for sync_count in os.environ.get("SYNC_COUNTS", "7 " * 4).split():
+    for sync_count in os.environ.get("SYNC_COUNTS", "7 " * 10).split():
         with Cluster(5, 1, environment=environment) as cluster:
             sender, (leader, *followers) = prepare_cluster(cluster)
             for nodes in followers, [leader]:
