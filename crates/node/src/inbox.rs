@@ -7,11 +7,13 @@ use crate::subscription::{SubscriptionQueue, SubscriptionState};
 use listcast_connection::{Ack, Callback, ClientProbe, CommandResult, MAX_REFUSAL_COUNT, get_ack, reject_request};
 use listcast_directory::Directory;
 use listcast_directory::control::{HostNames, OperatorCommand};
-use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions};
+use listcast_group::{
+    ErrorCode, EventId, GroupName, Operation, OperationError, Request, Sequence, SessionId, SubscribeOptions,
+};
 use listcast_peer::{ClusterStatus, PeerStatus, Trace};
 use listcast_wire::{PeerId, Time};
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -135,27 +137,45 @@ struct Queue {
     last_ack_time: Option<Time>,
     /// Whether an ack has been dropped since the last `FlushAcks`.
     has_dropped_ack: bool,
-    /// The acks that the full queue has refused since the event loop last took commands.
+    /// The ack requests that the full queue has refused since the event loop last took commands.
     refused_acks: FxHashSet<Ack>,
+    /// The highest sequence of the plain acks that were dropped in that time, which covers the lower ones.
+    dropped_sequences: FxHashMap<(GroupName, EventId), Sequence>,
 }
 
 impl Queue {
     fn has_unapplied_acks(&self) -> bool {
-        self.has_dropped_ack || !self.refused_acks.is_empty() || self.commands.iter().any(Command::is_local_ack)
+        self.has_dropped_ack
+            || !self.refused_acks.is_empty()
+            || !self.dropped_sequences.is_empty()
+            || self.commands.iter().any(Command::is_local_ack)
     }
 
     fn record_refusal(&mut self, command: &Command) {
         // One ack beyond the limit suffices to make each flush fail.
-        let can_record = !self.is_closed && self.refused_acks.len() <= MAX_REFUSAL_COUNT;
+        let can_record = |ack_count: usize| !self.is_closed && ack_count <= MAX_REFUSAL_COUNT;
         match command {
-            Command::Submit(request, _) if can_record => self.refused_acks.extend(get_ack(request)),
+            Command::Submit(request, _) if can_record(self.refused_acks.len()) => {
+                self.refused_acks.extend(get_ack(request))
+            }
             // The ack of `long_absence` must not be repeated, because it could confirm a later notice.
-            Command::Ack { group, sequence, event_id } if can_record && (*sequence, *event_id) != (0, 0) => {
+            Command::Ack { group, sequence, event_id }
+                if can_record(self.dropped_sequences.len()) && (*sequence, *event_id) != (0, 0) =>
+            {
                 self.has_dropped_ack = true;
-                self.refused_acks.insert((group.clone(), *sequence, *event_id));
+                let highest_sequence = self.dropped_sequences.entry((group.clone(), *event_id)).or_default();
+                *highest_sequence = (*highest_sequence).max(*sequence);
             }
             _ => self.has_dropped_ack |= command.is_local_ack(),
         }
+    }
+
+    fn take_refused_acks(&mut self) -> FxHashSet<Ack> {
+        let mut acks = std::mem::take(&mut self.refused_acks);
+        for ((group, event_id), sequence) in std::mem::take(&mut self.dropped_sequences) {
+            acks.insert((group, sequence, event_id));
+        }
+        acks
     }
 }
 
@@ -201,7 +221,7 @@ impl Inbox {
         InboxState {
             stop_mode: queue.stop_mode,
             are_acks_deferred: queue.are_acks_deferred,
-            refused_acks: std::mem::take(&mut queue.refused_acks),
+            refused_acks: queue.take_refused_acks(),
         }
     }
 
@@ -327,6 +347,23 @@ mod tests {
         let refused_acks = inbox.take_commands(Time::default(), &mut Vec::new(), 10).refused_acks;
         assert_eq!(Vec::from_iter(refused_acks), [("room".parse().unwrap(), 1, 0)]);
         assert!(!inbox.has_unapplied_acks());
+    }
+
+    #[test]
+    fn full_queue_records_only_the_highest_dropped_sequence_of_each_group() {
+        let inbox = Inbox::default();
+        inbox.queue.lock().queued_bytes = MAX_QUEUED_BYTES_FOR_ACKS;
+        let [room, lobby] = ["room", "lobby"].map(|name| name.parse::<GroupName>().unwrap());
+        let push_ack = |group: &GroupName, sequence, event_id| {
+            inbox.push_command(Command::Ack { group: group.clone(), sequence, event_id })
+        };
+        let last_sequence = MAX_REFUSAL_COUNT as Sequence + 2;
+        (1..=last_sequence).chain([1]).for_each(|sequence| push_ack(&room, sequence, 0));
+        push_ack(&room, 0, 7);
+        push_ack(&lobby, 3, 0);
+        let refused_acks = inbox.take_commands(Time::default(), &mut Vec::new(), 10).refused_acks;
+        assert_eq!(refused_acks.len(), 3);
+        assert_eq!(refused_acks, FxHashSet::from_iter([(room.clone(), last_sequence, 0), (room, 0, 7), (lobby, 3, 0)]));
     }
 
     #[test]
