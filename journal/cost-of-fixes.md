@@ -28,6 +28,18 @@ The same on later code. The host was busy during the first runs, as the time for
 
 Every send was acknowledged, and every delivery was right. The median CPU is 7.6% higher, which is above the old build's range.
 
+The same at the end. The host was busy during the first run of 11f5469:
+
+| | 11f5469 | 13c89f2 |
+|---|---|---|
+| Node CPU per send, us | 1,173; 1,127; 1,095 | 1,192; 1,183; 1,214 |
+| Delivery p99, ms | 10.49; 5.50; 5.38 | 5.89; 5.76; 6.01 |
+| Delivery p99.9, ms | 17.4; 7.4; 7.8 | 10.0; 9.2; 10.0 |
+| Datagram bytes per send | 6,134; 6,158; 6,168 | 6,272; 6,279; 6,276 |
+| Largest node, MiB | 25.3; 24.5; 25.3 | 27.6; 27.8; 26.5 |
+
+Every send was acknowledged, and every delivery was right. The median CPU is 5.8% higher, which is above the old build's range.
+
 A killed shared worker's groups now move after 2 s instead of milliseconds, because the node waits for its acks in case it reconnects. Each `bug-*.md` file has the other costs.
 
 ## Under churn
