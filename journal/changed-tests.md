@@ -218,3 +218,8 @@ Each of these mutants was planted, and the test that its entry names fails with 
 | `confirm-flush-without-the-shard` | A test of crates/member instead of seeds, 20,000 of which miss it | As strict on the rule. **The seeds are weaker** |
 | `rank-logs-by-last-entry` | A unit test instead of a script, since 344f17ed | **Weaker**: it checks the order of `choose_best_log`, but not that a wrong order loses a send |
 | `absence-notice-is-not-repeated` | None, but its script passed with it | **Was not caught**. It now names a new test of crates/member. The script remains |
+
+## The set-up of `decommission_counts_empty_disk_as_copy`
+
+Its set-up failed once, because `status` did not await the absent node. The likely cause is a placement with no shard on both crashed nodes, which no route shows beforehand.
+It now starts another cluster, at most twice, if no shard is unavailable and every saved message arrives. Any other state still fails, and its verdict is the same. No other model has reviewed this.

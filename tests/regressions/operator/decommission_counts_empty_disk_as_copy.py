@@ -12,7 +12,8 @@ import time
 from support import IS_CONTROL, Cluster, get_messages, print_line, require, run_script, wait_until
 
 
-def main():
+def run_scenario():
+    """Returns None if the random placement has put no shard on both crashed nodes."""
     with Cluster(5, 2, ["--replicas", "2", "--shards", "64"]) as cluster:
         (sender, member), groups = cluster.member_nodes, [f"room-{index}" for index in range(256)]
         for group in groups:
@@ -28,8 +29,13 @@ def main():
         replaced.start_process()
         replaced.wait_until_ready()
         time.sleep(10)
-        awaited_ids = [peer["peer_id"] for peer in sender.get_json("/v1/cluster")["awaited_peers"]]
-        require(absent.peer_id in awaited_ids, "no shard has its two replicas on the two crashed nodes")
+        status = sender.get_json("/v1/cluster")
+        if status["unavailable_shard_count"] == 0:
+            received = get_messages(member.receive_events(lambda events: len(get_messages(events)) >= len(saved), 20))
+            require(received == saved, "messages are missing, although no shard is unavailable")
+            return None
+        awaited_ids = [peer["peer_id"] for peer in status["awaited_peers"]]
+        require(absent.peer_id in awaited_ids, f"the absent node is not awaited: {status}")
         print_line("status:\n" + sender.run_command("status")[1])
         exit_code = None
         if not IS_CONTROL:
@@ -48,6 +54,12 @@ def main():
             f"its exit code is {exit_code}, and {missing_count} are missing",
             exit_code == 0 or missing_count > 0,
         )
+
+
+def main():
+    result = run_scenario() or run_scenario() or run_scenario()
+    require(result, "no shard has its two replicas on the two crashed nodes")
+    return result
 
 
 run_script(main)
