@@ -1,4 +1,4 @@
-"""Runs one script for each open bug of the README's known issues, as a test that is expected to fail."""
+"""Runs one script for each open bug of docs/known-issues.md, as a test that is expected to fail."""
 
 import re
 import tomllib
@@ -8,7 +8,7 @@ import pytest
 
 DIRECTORY = Path(__file__).parent
 REPOSITORY = DIRECTORY.parents[1]
-SCRIPTS = tomllib.loads((DIRECTORY / "scripts.toml").read_text())
+SCRIPTS = tomllib.loads((DIRECTORY / "scripts.toml").read_text())["issues"]
 
 
 @pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=False)
@@ -21,6 +21,6 @@ def test_promise_holds(script_runs, script):
 
 
 def test_each_script_has_a_known_issue_and_each_known_issue_a_script():
-    known_issues = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2]
+    known_issues = (REPOSITORY / "docs/known-issues.md").read_text()
     assert sorted(re.findall(r"^\| (\d{3}) \|", known_issues, re.MULTILINE)) == sorted(SCRIPTS)
     assert [script for script in SCRIPTS.values() if not (DIRECTORY / script).is_file()] == []
