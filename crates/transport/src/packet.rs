@@ -6,7 +6,7 @@ use listcast_wire::{Endpoint, PeerIndex};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 /// The version of all protocols between peers. Processes with different versions refuse each other.
-pub const PROTOCOL_VERSION: u8 = 3;
+pub const PROTOCOL_VERSION: u8 = 4;
 /// The largest UDP payload that is sent without a probe. It fits an MTU of 1,280 over IPv6.
 pub const BASE_DATAGRAM_SIZE: usize = 1232;
 /// The largest UDP payload that the transport sends or accepts.

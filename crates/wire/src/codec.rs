@@ -1,12 +1,21 @@
-//! The postcard encoding of protocol messages and stored records.
+//! The positional encoding, which is postcard. It is the smallest and fastest, but a type can only gain variants.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// The bytes are not a valid encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
-#[error("malformed encoding: {0}")]
-pub struct DecodeError(#[from] postcard::Error);
+pub enum DecodeError {
+    /// A positional value is malformed.
+    #[error("malformed encoding: {0}")]
+    Positional(#[from] postcard::Error),
+    /// A tagged value is malformed.
+    #[error("malformed tagged encoding: {0}")]
+    Tagged(#[from] minicbor::decode::Error),
+    /// A tagged value was expected.
+    #[error("the value does not start with the magic bytes of the tagged encoding")]
+    Untagged,
+}
 
 /// Unlike `postcard::to_io`, appends a single byte without a call of `memcpy`.
 struct VecFlavor<'a>(&'a mut Vec<u8>);

@@ -1,11 +1,13 @@
 //! Names of peers, of their processes and of directory versions.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::{fmt, str::FromStr};
 
 /// The permanent name of a peer, derived from its identity key. Written as 32 hex digits.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerId(pub [u8; 16]);
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct PeerId(#[cbor(with = "minicbor::bytes")] pub [u8; 16]);
 
 /// The text is not a peer ID.
 #[derive(Debug, thiserror::Error)]
@@ -49,7 +51,8 @@ impl<'de> Deserialize<'de> for PeerId {
 }
 
 /// A dense number that the directory assigns to a peer. It is reused after the peer is removed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
 pub struct PeerIndex(pub u32);
 
 /// The position of a change in the directory log.
@@ -59,11 +62,13 @@ pub type DirectoryVersion = u64;
 pub type Incarnation = DirectoryVersion;
 
 /// One run of one peer's process. No two processes ever have the same endpoint.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Endpoint {
     /// The peer's index.
+    #[n(0)]
     pub index: PeerIndex,
     /// The run of its process.
+    #[n(1)]
     pub incarnation: Incarnation,
 }
 

@@ -7,6 +7,7 @@ mod identifiers;
 mod rate_budget;
 mod rice_code;
 mod round_trip;
+mod tagged;
 mod thresholds;
 mod time;
 mod timers;
@@ -17,6 +18,10 @@ pub use destination_set::{DestinationSet, RelaySeed};
 pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, PairMac, ParsePeerIdError, PeerId, PeerIndex};
 pub use rate_budget::RateBudget;
 pub use round_trip::RoundTripEstimator;
+pub use tagged::{
+    as_positional, as_tagged, decode_stored, decode_tagged, encode_tagged, encode_tagged_into, is_tagged, take_tagged,
+    transcode_to_tagged,
+};
 pub use thresholds::{Threshold, ThresholdKind};
 pub use time::Time;
 pub use timers::{TimerBatches, Timers};

@@ -1,4 +1,4 @@
-//! The data directories of release 11f5469 that use the group features which 0.1.0 lacks.
+//! The data directories of the releases since 0.2.0 that use the group features which 0.1.0 lacks.
 
 use crate::{
     fixture::{connect_clients, get_fixture_directory, read_counters, start_archive, write_archive},
@@ -10,9 +10,9 @@ use listcast_client::{
     SubscribeOptions,
 };
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-const ARCHIVE_NAME: &str = "11f5469-features.tar.xz";
+const RELEASES: [&str; 2] = ["0.2.0", "0.3.0"];
 const BASE_PORT: u16 = 17_420;
 /// The first is written before a checkpoint, and the second only to the log.
 const PHASES: [&str; 2] = ["checkpointed", "logged"];
@@ -21,6 +21,10 @@ const ABSENT_PEER_COUNT: u32 = 300;
 const YEAR_MILLIS: u64 = 365 * 86_400_000;
 const SETTINGS: GroupSettings =
     GroupSettings { retention_ms: Some(YEAR_MILLIS), max_bytes: Some(1 << 20), history_ms: YEAR_MILLIS };
+
+fn get_archive_path(release: &str) -> PathBuf {
+    get_fixture_directory().join(format!("{release}-features.tar.xz"))
+}
 
 fn name_groups(phase: &str) -> [GroupName; 6] {
     ["history", "compact", "purged", "recreated", "dormant", "removed"]
@@ -72,7 +76,7 @@ async fn wait_until_archived(cluster: &LocalCluster, group_count: u64) {
 }
 
 #[tokio::test]
-#[ignore = "writes the fixture with the executable of release 11f5469 in LISTCAST_BINARY"]
+#[ignore = "writes the fixture of the last release with its executable in LISTCAST_BINARY"]
 async fn write_feature_fixture() {
     let executable = std::env::var_os("LISTCAST_BINARY").unwrap().into();
     let options = LocalClusterOptions { executable, base_port: Some(BASE_PORT), ..create_options(3) };
@@ -87,7 +91,7 @@ async fn write_feature_fixture() {
     }
     write_groups(&clients, PHASES[1]).await;
     wait_until_archived(&cluster, 4).await;
-    write_archive(&cluster, &get_fixture_directory().join(ARCHIVE_NAME)).await;
+    write_archive(&cluster, &get_archive_path(RELEASES.last().unwrap())).await;
 }
 
 fn list_contents(messages: &[MessageInfo]) -> Vec<(u64, Option<&str>, &[u8])> {
@@ -121,8 +125,14 @@ async fn assert_groups([sender, _, admin]: &[Client; 3], phase: &str) {
 }
 
 #[tokio::test]
-async fn group_features_of_the_second_release_are_read() {
-    let (cluster, _resources) = start_archive(&get_fixture_directory().join(ARCHIVE_NAME), BASE_PORT).await;
+async fn group_features_of_each_release_are_read() {
+    for release in RELEASES {
+        assert_archive(release).await;
+    }
+}
+
+async fn assert_archive(release: &str) {
+    let (cluster, _resources) = start_archive(&get_archive_path(release), BASE_PORT).await;
     let clients = connect_clients(&cluster).await;
     for phase in PHASES {
         assert_groups(&clients, phase).await;

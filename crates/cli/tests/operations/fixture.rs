@@ -17,7 +17,7 @@ use std::{
 };
 use tokio::process::Command;
 
-const RELEASES: [&str; 2] = ["0.1.0", "11f5469"];
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 const PEER_COUNT: usize = 3;
 /// The data directories remember these ports, which are outside the ephemeral range.
 const BASE_PORT: u16 = 17_400;
@@ -159,7 +159,7 @@ fn assert_no_storage_was_discarded(cluster: &LocalCluster) {
         let log = fs::read_to_string(cluster.get_log_file(index)).unwrap();
         assert!(!log.contains("damaged"), "{log}");
         // A manifest starts with its format version, by which the earlier release refuses the storage.
-        assert_eq!(fs::read(cluster.get_data_directory(index).join("shards/manifest-0")).unwrap()[0], 3);
+        assert_eq!(fs::read(cluster.get_data_directory(index).join("shards/manifest-0")).unwrap()[0], 4);
     }
 }
 

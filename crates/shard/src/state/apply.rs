@@ -59,7 +59,9 @@ impl ShardState {
             Entry::ClearNotices(notices) => {
                 notices.into_iter().for_each(|(peer, log_index)| self.clear_notice(peer, log_index));
             }
-            Entry::Restore(recipients) => self.restore_recipients((storage, index), recipients),
+            Entry::Restore(recipients) | Entry::LegacyRestore(recipients) => {
+                self.restore_recipients((storage, index), recipients)
+            }
             Entry::RemovePeers { version, groups } => {
                 self.header.decommission_version = self.header.decommission_version.max(version);
                 for (name, peers) in groups {

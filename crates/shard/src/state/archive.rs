@@ -8,7 +8,8 @@ use super::sorted_set::{Keyed, SortedSet};
 use itertools::Itertools;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, as_positional};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,18 +29,23 @@ const _: () = assert!(MAX_GENERATION_COUNT as u64 <= GENERATION_MASK && GENERATI
 pub(super) type Bucket = u16;
 
 /// What a row holds of an archived recipient.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct ArchivedRecipient {
+    #[cbor(n(0), with = "as_positional")]
     pub group: GroupName,
+    #[cbor(n(1), with = "as_positional")]
     pub recipient: Recipient,
     /// Those of its group, which may leave memory.
+    #[n(2)]
     pub last_sequence: Sequence,
+    #[n(3)]
     pub purged_through: Sequence,
     /// The index of the entry that has added it to a hold, or 0. A hold that has started by then retains its messages.
     /// Format version 2 stored the index of the hold's start.
+    #[n(4)]
     pub hold_id: u64,
-    /// A clock since which the peer has been absent. Rows of format version 2 and log entries lack it.
-    #[serde(skip)]
+    /// A clock since which the peer has been absent. Earlier formats may lack it.
+    #[n(5)]
     pub absent_clock: Option<ClockMillis>,
 }
 
@@ -52,7 +58,8 @@ impl ArchivedRecipient {
 /// A hash of a peer, a flag, and the address of the row that holds its recipient. An address is the first bits of a hash
 /// in the group's shard. A former member has a row of its own at the group's hash, and current members share *pages* at
 /// the first free addresses from there on. A recipient whose locator is taken stays in memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
 pub(crate) struct Locator(u64);
 
 pub(super) fn hash_peer(peer: PeerId) -> u32 {
@@ -173,7 +180,8 @@ impl LocatorSet {
 
 /// The mean length of the group names in the rows of former members, with `FRACTION_BITS` fractional bits. A locator
 /// does not show its name, so a lost row or a split leaves the mean as it is.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Encode, Decode)]
+#[cbor(transparent)]
 pub(super) struct MeanNameLength(u32);
 
 impl MeanNameLength {

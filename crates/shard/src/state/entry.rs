@@ -3,10 +3,11 @@
 use super::archive::{ArchivedRecipient, Locator};
 use super::call_history::RequestDigest;
 use super::hash_ordered_map::HashPrefix;
+use super::legacy;
 use super::rows::IndexedSend;
 use bytes::Bytes;
 use listcast_group::{CreateOptions, EventId, GroupName, GroupSettings, Position, Refusal, Sequence, SessionTag};
-use listcast_wire::{DecodeError, DirectoryVersion, Incarnation, PeerId, encode_into, take_decoded};
+use listcast_wire::{DecodeError, DirectoryVersion, Incarnation, PeerId, as_tagged, encode_into, take_decoded};
 use serde::{Deserialize, Serialize};
 
 /// The shard's clock: the time for which it has been able to commit. Only [`Entry::Tick`] advances it, so neither a
@@ -19,6 +20,7 @@ pub(crate) const MAX_COUNTER: u64 = 1 << 54;
 /// The sequence in a call's response (0 if it has none), or its refusal.
 pub(crate) type Verdict = Result<Sequence, Refusal>;
 
+/// Positional, so a released variant never changes and a new one goes last. See `docs/changing-formats.md`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Call(CallEntry),
@@ -47,8 +49,9 @@ pub(crate) enum Entry {
         group: GroupName,
         peers: Vec<PeerId>,
     },
-    /// Moves recipients back to memory.
-    Restore(Vec<(Locator, ArchivedRecipient)>),
+    /// What format versions 2 and 3 logged in place of [`Self::Restore`].
+    #[serde(skip_serializing)]
+    LegacyRestore(#[serde(deserialize_with = "legacy::deserialize_restored")] Vec<(Locator, ArchivedRecipient)>),
     /// Removes the peers that were decommissioned up to `version` from these groups, with all that they are owed.
     RemovePeers {
         version: DirectoryVersion,
@@ -99,6 +102,8 @@ pub(crate) enum Entry {
         idempotency_key: String,
         send: IndexedSend,
     },
+    /// Moves recipients back to memory.
+    Restore(#[serde(with = "as_tagged")] Vec<(Locator, ArchivedRecipient)>),
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.

@@ -6,23 +6,27 @@ use super::entry::{ClockMillis, MAX_COUNTER};
 use listcast_group::delivery::{GenerationTag, GroupStatus};
 use listcast_group::{GroupName, Position, Sequence};
 use listcast_wire::{DirectoryVersion, PeerId};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::collections::VecDeque;
 
 /// A member that has missed more generations is checked against the oldest of these.
 const MAX_FORK_POINT_COUNT: usize = 64;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
 struct ForkPoint {
     /// The first directory version and the ID of the generation.
+    #[n(0)]
     generation: (DirectoryVersion, u64),
+    #[n(1)]
     index: u64,
     /// Every earlier message has a lower clock.
+    #[n(2)]
     clock: ClockMillis,
 }
 
 /// Oldest first.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
+#[cbor(transparent)]
 pub(crate) struct ForkPoints(VecDeque<ForkPoint>);
 
 impl ForkPoints {

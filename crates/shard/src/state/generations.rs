@@ -2,7 +2,7 @@
 
 use super::entry::{ClockMillis, EarlierKeys, MAX_COUNTER};
 use listcast_group::Sequence;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::collections::VecDeque;
 
 /// After this many retention periods, an ended membership and a deleted name are forgotten, and an absent member is dormant.
@@ -10,29 +10,41 @@ pub(crate) const NOTICE_PERIOD_COUNT: u64 = 7;
 /// Generations are numbered modulo this. More could only exist after the retention period has grown.
 pub(super) const MAX_GENERATION_COUNT: u8 = 63;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 struct Generation {
+    #[n(0)]
     number: u8,
+    #[n(1)]
     start_index: u64,
+    #[n(2)]
     start_clock: ClockMillis,
     /// The highest last sequence, and the row size, of the names that it has retired and that are not yet folded.
+    #[n(3)]
     max_retired_sequence: Sequence,
+    #[n(4)]
     name_bytes: u64,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 pub(crate) struct Generations {
     /// Oldest first.
+    #[n(0)]
     ended: VecDeque<Generation>,
+    #[n(1)]
     current: Generation,
     /// The rows of idempotency keys with a lower index have expired.
+    #[n(2)]
     pub first_key_index: u64,
     /// The deleted names with a lower index are folded into `sequence_floor`.
+    #[n(3)]
     pub first_name_index: u64,
     /// A name that has no row starts after this sequence.
+    #[n(4)]
     pub sequence_floor: Sequence,
     /// One more than the index of the newest idempotency key, and of the newest deleted name or ended membership.
+    #[n(5)]
     key_end_index: u64,
+    #[n(6)]
     notice_end_index: u64,
 }
 

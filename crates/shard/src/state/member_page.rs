@@ -4,9 +4,10 @@
 
 use super::archive::ArchivedRecipient;
 use super::group::Recipient;
+use super::legacy;
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{GroupName, Position};
-use listcast_wire::{Threshold, ThresholdKind, encode_into, take_decoded};
+use listcast_wire::{Threshold, ThresholdKind, decode_tagged, encode_into, take_decoded};
 
 pub(crate) const MAX_PAGE_MEMBER_COUNT: usize = 64;
 /// The number of members in a new page.
@@ -15,8 +16,10 @@ const NUMBER_COUNT: usize = 8;
 /// The bit of the mask which says that the member's ended intervals follow, and the bit of each number.
 const ENDED_INTERVALS_FLAG: u16 = 1 << 7;
 const NUMBER_FLAGS: [u16; NUMBER_COUNT] = [1, 2, 4, 8, 16, 32, 64, 256];
-/// The bit which says that the details of the member's gap follow its ended intervals.
-const GAP_DETAILS_FLAG: u16 = 1 << 9;
+/// The bits which say that the details of the member's gap follow its ended intervals, as format version 3 or as a later
+/// one encodes them.
+const LEGACY_GAP_DETAILS_FLAG: u16 = 1 << 9;
+const GAP_DETAILS_FLAG: u16 = 1 << 10;
 /// The first byte. A page of format version 2 starts with the length of its name instead, and has masks of one byte.
 const LAYOUT_MARKER: u8 = 0;
 
@@ -79,7 +82,11 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
             expired_through,
             progress_clock,
             intervals,
-            gap_details: if mask & GAP_DETAILS_FLAG == 0 { None } else { Some(take_decoded(&mut bytes).ok()?) },
+            gap_details: match mask & (LEGACY_GAP_DETAILS_FLAG | GAP_DETAILS_FLAG) {
+                0 => None,
+                LEGACY_GAP_DETAILS_FLAG => Some(decode_tagged(&legacy::take_gap_details(&mut bytes).ok()?).ok()?),
+                _ => Some(take_decoded(&mut bytes).ok()?),
+            },
             index_hint: Default::default(),
         };
         members.push(ArchivedRecipient {
@@ -97,7 +104,7 @@ pub(super) fn decode_page(mut bytes: &[u8]) -> Option<Vec<ArchivedRecipient>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_wire::{PeerId, decode, encode};
+    use listcast_wire::{PeerId, encode, encode_tagged};
     use proptest::prelude::*;
 
     fn create_member([first, join, sequence, event_id, expired, clock, hold_id, leave]: [u64; 8]) -> ArchivedRecipient {
@@ -110,7 +117,8 @@ mod tests {
             progress_clock: clock,
             intervals,
             gap_details: (hold_id == 2).then(|| {
-                decode(&encode(&(vec![(first, expired)], vec![(join, clock)], vec![(event_id, sequence)]))).unwrap()
+                let bytes = encode(&(vec![(first, expired)], vec![(join, clock)], vec![(event_id, sequence)]));
+                decode_tagged(&legacy::take_gap_details(&mut &bytes[..]).unwrap()).unwrap()
             }),
             index_hint: Default::default(),
         };
@@ -146,8 +154,7 @@ mod tests {
             let mut members: Vec<_> = numbers.into_iter().map(create_member).collect();
             let mut bytes = encode_page(&mut members);
             let decoded = decode_page(&bytes).unwrap();
-            prop_assert_eq!(encode(&decoded), encode(&members));
-            prop_assert!(decoded.iter().map(|next| next.absent_clock).eq(members.iter().map(|next| next.absent_clock)));
+            prop_assert_eq!(encode_tagged(&decoded), encode_tagged(&members));
             prop_assert!(decode_page(&bytes[..bytes.len() - 1]).is_none());
             *offset.get_mut(&mut bytes) = byte;
             decode_page(&bytes);

@@ -13,6 +13,7 @@ mod fork_points;
 mod generations;
 pub(crate) mod group;
 pub(crate) mod hash_ordered_map;
+mod legacy;
 pub(crate) mod member_page;
 pub(crate) mod notices;
 mod records;
@@ -29,35 +30,47 @@ use group::{Group, Lifecycle, Sizes};
 use hash_ordered_map::HashOrderedMap;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{DirectoryVersion, Incarnation, PeerId};
+use listcast_wire::{DirectoryVersion, Incarnation, PeerId, as_positional};
+use minicbor::{Decode, Encode};
 use notices::{NoticeKey, Notices};
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// Past it, the oldest stands for every peer that the shard has no record of.
 const MAX_FORGOTTEN_CALLER_COUNT: usize = 4096;
 
 /// The replicated state that belongs to no record.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 pub(crate) struct Header {
+    #[n(0)]
     pub clock: ClockMillis,
     /// The cluster's retention period at the last tick.
+    #[n(1)]
     pub retention_millis: u64,
     /// The peers that were decommissioned up to this version are in no group.
+    #[n(2)]
     pub decommission_version: DirectoryVersion,
+    #[n(3)]
     pub generations: Generations,
     /// No session of a later incarnation has been forgotten together with a caller that is not in `forgotten_callers`.
+    #[cbor(n(4), default)]
     forgotten_incarnation: Incarnation,
     /// The index of [`Entry::Upgrade`](entry::Entry::Upgrade).
+    #[n(5)]
     pub upgrade_index: Option<u64>,
     /// When a message of archived former members last expired that was older than the cluster's period explains.
+    #[cbor(n(6), default)]
     pub late_release_clock: ClockMillis,
+    #[n(7)]
     pub folded_notices: Option<notices::FoldedNotices>,
     /// The last callers with a session that were forgotten: the first bytes of each ID, and its last incarnation.
+    #[cbor(n(8), with = "as_positional", default)]
     forgotten_callers: VecDeque<([u8; 4], Incarnation)>,
+    #[cbor(n(9), default)]
     pub fork_points: fork_points::ForkPoints,
     /// The groups from this hash prefix on do not yet count their keys from before the upgrade.
+    #[cbor(n(10), default)]
     pub uncounted_prefix: hash_ordered_map::HashPrefix,
+    #[cbor(n(11), default)]
     archived_name_length: archive::MeanNameLength,
 }
 

@@ -6,7 +6,7 @@ use super::entry::ClockMillis;
 use super::hash_ordered_map::{END_PREFIX, HashPrefix, PREFIX_BITS};
 use listcast_directory::ShardId;
 use listcast_wire::{PeerId, Threshold, ThresholdKind};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,18 +22,22 @@ const CURSOR_SHIFT: u32 = u128::BITS - PREFIX_BITS;
 pub(crate) type NoticeKey = (PeerId, u64);
 
 /// The entry of the latest drop. With `log_index` 0, it says that a peer which [`FoldedNotices`] matches is owed nothing.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
 pub(crate) struct OwedNotice {
+    #[n(0)]
     pub log_index: u64,
+    #[n(1)]
     pub clock: ClockMillis,
 }
 
 /// A Bloom filter of the absent peers whose records were dropped to make room, or whose archived recipients were lost. It
 /// may also match others, which then get one needless notice.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 pub(crate) struct FoldedNotices {
+    #[cbor(n(0), with = "minicbor::bytes")]
     bits: Vec<u8>,
     /// No folded drop is later.
+    #[n(1)]
     clock: ClockMillis,
 }
 

@@ -5,14 +5,13 @@ use super::entry::{Entry, MAX_COUNTER};
 use super::group::{Group, Sizes};
 use super::hash_ordered_map::{END_PREFIX, HashPrefix, get_hash_prefix};
 use super::rows::{self, kind};
-use super::{Header, RecordKey, ShardState};
+use super::{Header, RecordKey, ShardState, legacy};
 use bytes::Bytes;
 use listcast_directory::{ClusterSettings, ShardId};
 use listcast_group::GroupName;
 use listcast_replication::StateMachine;
 use listcast_storage::{RowKeys, Storage, StorageError};
-use listcast_wire::{DecodeError, PeerId, decode, encode};
-use serde::de::DeserializeOwned;
+use listcast_wire::{DecodeError, PeerId, decode, decode_stored, encode, encode_tagged};
 
 /// The usual stored sizes of a group without its recipients, of a recipient, of a caller and of an archived recipient.
 const GROUP_BYTES: u64 = 64;
@@ -22,8 +21,6 @@ const ARCHIVED_BYTES: u64 = 64;
 /// The kind, the name's length and the sequence in the key of a message.
 const MESSAGE_KEY_BYTES: u64 = 10;
 const NOTICE_BYTES: u64 = 40;
-/// At least the size of the defaults of the fields that a value of format version 2 lacks.
-const MAX_PADDING_BYTES: usize = 32;
 
 /// A backlog gets an extra replica once its messages could have this size, which takes minutes to copy. It loses the
 /// replica below half of that. See journal/extra-replica.md.
@@ -38,14 +35,12 @@ fn convert_error(error: DecodeError) -> StorageError {
     StorageError(error.to_string())
 }
 
-/// Decodes a value that may lack its last fields, as those of format version 2 do. Zeros must encode their defaults.
-fn decode_padded<T: DeserializeOwned>(value: &[u8]) -> Result<T, StorageError> {
-    decode(value).or_else(|_| decode(&[value, &[0; MAX_PADDING_BYTES]].concat())).map_err(convert_error)
-}
-
 /// An empty value is a removed record.
-fn decode_record<T: DeserializeOwned>(value: &[u8]) -> Result<Option<T>, StorageError> {
-    (!value.is_empty()).then(|| decode_padded(value)).transpose()
+fn decode_record<T>(
+    value: &[u8],
+    decode_value: fn(&[u8]) -> Result<T, DecodeError>,
+) -> Result<Option<T>, StorageError> {
+    (!value.is_empty()).then(|| decode_value(value)).transpose().map_err(convert_error)
 }
 
 impl Sizes {
@@ -156,11 +151,11 @@ impl StateMachine for ShardState {
     }
 
     fn encode_header(&self) -> Bytes {
-        encode(&self.header)
+        encode_tagged(&self.header)
     }
 
     fn restore_header(&mut self, header: &[u8]) -> Result<(), StorageError> {
-        let header: Header = decode_padded(header)?;
+        let header: Header = decode_stored(header, legacy::convert_header).map_err(convert_error)?;
         if header.clock.max(header.retention_millis) >= MAX_COUNTER || !header.generations.is_valid() {
             return Err(StorageError(format!("the header of shard {} has a value out of range", self.shard)));
         }
@@ -190,24 +185,26 @@ impl StateMachine for ShardState {
 
     fn encode_record(&self, key: &[u8]) -> Bytes {
         let value = self.decode_key(key).and_then(|key| match key {
-            RecordKey::Group(name) => self.groups.get(&name).map(encode),
+            RecordKey::Group(name) => self.groups.get(&name).map(encode_tagged),
             RecordKey::Caller(peer) => {
                 self.history.callers.get(&peer).map(|stored| stored.load_caller().encode_record())
             }
             RecordKey::Locators(bucket) => self.archive.get_record(bucket).as_ref().map(encode),
-            RecordKey::Notice(key) => self.notices.get_notice(key).map(encode),
+            RecordKey::Notice(key) => self.notices.get_notice(key).map(encode_tagged),
         });
         value.unwrap_or_default()
     }
 
     fn restore_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
         match self.decode_key(key).ok_or_else(|| StorageError(format!("the record key {key:?} is malformed")))? {
-            RecordKey::Group(name) => match decode_record::<Group>(value)? {
-                Some(group) if !group.is_valid() => {
-                    return Err(StorageError(format!("the record of group {name:?} is inconsistent")));
+            RecordKey::Group(name) => {
+                match decode_record::<Group>(value, |value| decode_stored(value, legacy::convert_group))? {
+                    Some(group) if !group.is_valid() => {
+                        return Err(StorageError(format!("the record of group {name:?} is inconsistent")));
+                    }
+                    group => self.replace_group(name, group),
                 }
-                group => self.replace_group(name, group),
-            },
+            }
             RecordKey::Caller(peer) => match value {
                 [] => _ = self.history.callers.remove(&peer),
                 _ => {
@@ -215,10 +212,12 @@ impl StateMachine for ShardState {
                         Caller::decode_record(value).map_err(convert_error)?.into();
                 }
             },
-            RecordKey::Notice(key) => self.notices.restore_record(key, decode_record(value)?),
+            RecordKey::Notice(key) => self
+                .notices
+                .restore_record(key, decode_record(value, |value| decode_stored(value, legacy::convert_notice))?),
             RecordKey::Locators(bucket) => (self
                 .archive
-                .restore_record(bucket, decode_record(value)?.unwrap_or_default()))
+                .restore_record(bucket, decode_record(value, |value| decode(value))?.unwrap_or_default()))
             .ok_or_else(|| StorageError(format!("the record of bucket {bucket} has a locator of another bucket")))?,
         }
         Ok(())

@@ -2,15 +2,15 @@
 //!
 //! A key is a big-endian hash, a kind byte and a suffix. A shard is therefore one key range, and a split moves nothing.
 
-use super::ShardState;
 use super::archive::{ArchivedRecipient, Locator};
 use super::entry::MAX_COUNTER;
 use super::hash_ordered_map::get_hash_prefix;
 use super::member_page::decode_page;
+use super::{ShardState, legacy};
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::{KeyRange, Read, ReadResult, Region, Row, Storage};
-use listcast_wire::{PeerId, decode, encode, encode_into, take_decoded};
+use listcast_wire::{PeerId, decode_stored, encode, encode_into, encode_tagged, take_decoded};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
@@ -117,14 +117,11 @@ pub(crate) fn get_archive_key(locator: Locator) -> Vec<u8> {
 }
 
 pub(super) fn encode_former_member(archived: &ArchivedRecipient) -> bytes::Bytes {
-    encode(&(archived, archived.absent_clock))
+    encode_tagged(archived)
 }
 
-fn decode_former_member(mut value: &[u8]) -> Option<ArchivedRecipient> {
-    let archived = take_decoded(&mut value).ok()?;
-    // A row of format version 2 ends here.
-    let absent_clock = if value.is_empty() { None } else { decode(value).ok()? };
-    Some(ArchivedRecipient { absent_clock, ..archived })
+fn decode_former_member(value: &[u8]) -> Option<ArchivedRecipient> {
+    decode_stored(value, legacy::convert_former_member).ok()
 }
 
 /// Returns the recipients in the row of `locator`, each with its own locator. Some may have been restored since.

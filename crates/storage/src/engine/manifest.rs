@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 /// The format version of a whole storage directory.
-pub(crate) const FORMAT_VERSION: u64 = 3;
+pub(crate) const FORMAT_VERSION: u64 = 4;
 /// Version 2 has a subset of the records, and its manifest lists no lost blocks.
 pub(crate) const READABLE_VERSIONS: std::ops::RangeInclusive<u64> = 2..=FORMAT_VERSION;
 pub(crate) const MANIFEST_NAMES: [&str; 2] = ["manifest-0", "manifest-1"];

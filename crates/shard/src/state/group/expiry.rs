@@ -8,8 +8,8 @@ use crate::state::archive::ArchivedRecipient;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
 use crate::state::generations::NOTICE_PERIOD_COUNT;
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{PeerId, Threshold, ThresholdKind, encode};
-use serde::{Deserialize, Serialize};
+use listcast_wire::{PeerId, Threshold, ThresholdKind, encode_tagged};
+use minicbor::{Decode, Encode};
 
 /// The clock is at most this much out of date when an entry is appended.
 pub(crate) const CLOCK_PRECISION_MILLIS: u64 = 100;
@@ -39,15 +39,20 @@ fn get_usual_hold_millis(header: &Header) -> u64 {
 
 /// Stands in for the archived recipients that are still owed messages. A message leaves it by age alone, so only a
 /// recipient whose own progress would not retain a message for longer may join it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub(super) struct Hold {
     /// The index of the entry that started it.
+    #[n(0)]
     pub id: u64,
+    #[n(1)]
     recipient_count: u64,
+    #[n(2)]
     pub after: Sequence,
     /// The last message of the former members.
+    #[n(3)]
     last_sequence: Sequence,
     /// The latest clock at which a current member became absent. It is `None` once they are dormant.
+    #[n(4)]
     progress_clock: Option<ClockMillis>,
 }
 
@@ -287,7 +292,7 @@ impl Group {
         self.extras.take_if(|extras| {
             extras.former_members.len() == 0
                 && extras.compaction.is_none()
-                && encode(extras) == encode(&*DEFAULT_EXTRAS)
+                && encode_tagged(extras) == encode_tagged(&*DEFAULT_EXTRAS)
         });
         unaware_peers
     }

@@ -6,20 +6,27 @@ use super::fork_sequences::ForkSequences;
 use crate::state::entry::ClockMillis;
 use listcast_group::Sequence;
 use listcast_group::protocol::Interval;
-use serde::{Deserialize, Serialize};
+use listcast_wire::{as_positional, impl_serde_as_tagged};
+use minicbor::{Decode, Encode};
 
 /// Past it, the two oldest purged ranges are merged, together with the expired messages between them.
 const MAX_PURGED_RANGE_COUNT: usize = 1024;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// The part of a [`Recipient`] that most lack. It is tagged, so a new field of a recipient belongs here.
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct GapDetails {
     /// The parts of the gap that purges have dropped, in order. The other parts have expired.
+    #[n(0)]
     purged_ranges: Vec<SequenceRange>,
     /// The last sequences of ended memberships, in order, each with a clock by which the gap had reached it.
+    #[n(1)]
     expiry_clocks: Vec<(Sequence, ClockMillis)>,
     /// Those of an archived former member's group, which may leave memory.
+    #[cbor(n(2), with = "as_positional")]
     fork_sequences: ForkSequences,
 }
+
+impl_serde_as_tagged!(GapDetails);
 
 impl Recipient {
     pub(super) fn get_purged_ranges(&self) -> &[SequenceRange] {

@@ -3,18 +3,21 @@
 use super::{Group, Recipient};
 use crate::state::entry::ClockMillis;
 use listcast_wire::{Incarnation, PeerId};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 /// A client library holds an ack back for up to 500 ms by default, so an application may be less idle than its node reports.
 pub(crate) const ACK_DELAY_MILLIS: u64 = 600;
 
 /// The idle times since a recipient's last progress or expiry.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Encode, Decode)]
 pub(crate) struct Idleness {
     /// The last process that has reported, and its idle time.
+    #[n(0)]
     pub incarnation: Incarnation,
+    #[n(1)]
     pub idle_millis: u64,
     /// The sum over the earlier processes, without their ack delays.
+    #[n(2)]
     earlier_millis: u64,
 }
 

@@ -5,7 +5,7 @@ use crate::state::Header;
 use crate::state::entry::{ClockMillis, EarlierKeys};
 use crate::state::rows::IndexedSend;
 use listcast_replication::IMPORTED_ROW_INDEX;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Decoder, Encode};
 
 /// What an idempotency key adds to its name's share of the disk.
 pub(crate) const KEY_ROW_BYTES: u64 = 40;
@@ -22,22 +22,34 @@ pub(crate) enum KeyOrigin {
 }
 
 /// The keys that a range of entries has saved, within about a quarter of their period.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
 struct KeySpan {
+    #[n(0)]
     first_index: u64,
+    #[n(1)]
     last_index: u64,
+    #[n(2)]
     first_clock: ClockMillis,
+    #[n(3)]
     last_clock: ClockMillis,
+    #[n(4)]
     key_count: u64,
     /// Present once the name has a later group: the `retention_ms` of the keys' own group, or 0.
+    #[n(5)]
     predecessor_millis: Option<u64>,
     /// Its rows hold sends of deleted groups whose keys last until this clock.
+    #[n(6)]
     min_expiry_clock: ClockMillis,
 }
 
 /// In the order of their indexes.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct KeySpans(Box<[KeySpan]>);
+#[derive(Clone, Default, Encode, Decode)]
+#[cbor(transparent)]
+pub(super) struct KeySpans(#[cbor(decode_with = "decode_key_spans")] Box<[KeySpan]>);
+
+fn decode_key_spans<C>(decoder: &mut Decoder, _: &mut C) -> Result<Box<[KeySpan]>, minicbor::decode::Error> {
+    decoder.array_iter()?.collect()
+}
 
 impl KeySpans {
     fn update_spans(&mut self, change: impl FnOnce(&mut Vec<KeySpan>)) {

@@ -31,9 +31,9 @@ use backlog::{Backlog, SequenceRange};
 use compaction::Compaction;
 use listcast_group::protocol::Interval;
 use listcast_group::{CreateOptions, GroupName, GroupSettings, Position, Sequence, get_head_position};
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, as_positional};
+use minicbor::{Decode, Encode};
 use recipient::get_sort_key;
-use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
@@ -43,50 +43,73 @@ const MAX_COMPLETED_MEMBERSHIP_COUNT: usize = 1024;
 
 static DEFAULT_EXTRAS: LazyLock<Extras> = LazyLock::new(Extras::default);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub(crate) enum Lifecycle {
+    #[n(0)]
     Live,
     /// Deleted, and in memory because something is still owed.
+    #[n(1)]
     Deleted,
     /// Deleted, and back in memory only for restored recipients. The true last sequence is in the row of the name.
     #[default]
+    #[n(2)]
     Retired,
 }
 
 /// What most groups do not need.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 struct Extras {
+    #[cbor(n(0), with = "as_positional")]
     settings: GroupSettings,
+    #[cbor(n(1), with = "as_positional")]
     former_members: SortedSet<Recipient>,
     /// The messages of the latest memberships that were acknowledged to their end, and when that happened.
+    #[n(2)]
     completed_memberships: VecDeque<(SequenceRange, ClockMillis)>,
     /// The last sequence at the last purge before the upgrade. Each recipient records the later ones.
+    #[n(3)]
     purged_through: Sequence,
     /// The history has the messages after this one.
+    #[n(4)]
     history_after: Sequence,
+    #[n(5)]
     archived_member_count: u32,
     /// Greater than the number of each page of archived members, and the clock of the newest page.
+    #[n(6)]
     page_count: u32,
+    #[n(7)]
     page_clock: ClockMillis,
     /// No membership of an archived former member has a later message.
+    #[n(8)]
     last_archived_sequence: Sequence,
+    #[n(9)]
     hold: Option<expiry::Hold>,
     /// The latest clock at which one of the archived members that are dormant became absent.
+    #[n(10)]
     dormant_progress_clock: Option<ClockMillis>,
+    #[cbor(n(11), with = "as_positional")]
     compaction: Option<Box<Compaction>>,
+    #[n(12)]
     predecessor: Option<Box<predecessor::Predecessor>>,
     /// The messages after this one are retained briefly, because a dormant member may have returned before them.
+    #[n(13)]
     recent_after: Option<Sequence>,
     /// The ranges that the recipients of `hold` were owed when they were archived, unless it started before the upgrade.
+    #[cbor(n(14), with = "as_positional", default)]
     held_ranges: Option<range_counts::RangeCounts>,
     /// Whether no predecessor had the cluster's retention period. Format version 2 did not record that.
+    #[cbor(n(15), default)]
     has_only_own_periods: bool,
     /// The recipients in memory that have reported an unacknowledged message.
+    #[cbor(n(16), default)]
     idle_peers: BTreeMap<PeerId, idleness::Idleness>,
     /// `hold` also retains the messages after this one, for members whose dormancy a longer period has ended. Their rows
     /// do not name the hold, so neither its count nor `held_ranges` includes them.
+    #[n(17)]
     resumed_after: Option<Sequence>,
     /// Oldest first.
+    #[cbor(n(18), default)]
     deferred_purges: Vec<purges::DeferredPurge>,
 }
 
@@ -138,35 +161,48 @@ impl Sizes {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 pub(crate) struct Group {
+    #[n(0)]
     pub lifecycle: Lifecycle,
+    #[n(1)]
     pub is_open: bool,
+    #[n(2)]
     pub is_compact: bool,
+    #[cbor(n(3), with = "as_positional")]
     pub admins: Admins,
+    #[n(4)]
     pub last_sequence: Sequence,
     /// The current members that are in memory.
+    #[cbor(n(5), with = "as_positional")]
     members: SortedSet<Recipient>,
     /// Includes every message that is owed or in the history, and after [`Group::trim_messages`] no other.
+    #[cbor(n(6), with = "as_positional")]
     pub backlog: Backlog,
     /// The acks since the last trim.
+    #[n(7)]
     untrimmed_count: u32,
+    #[n(8)]
     extras: Option<Box<Extras>>,
     /// The last message that an ended membership had not acknowledged when it was dropped.
+    #[cbor(n(9), default)]
     pub last_dropped_sequence: Sequence,
     /// The first sequence of the name's last group, or 0 if format version 2 has stored its creation.
+    #[cbor(n(10), default)]
     first_sequence: Sequence,
+    #[cbor(n(11), default)]
     keys: keys::KeySpans,
+    #[cbor(n(12), with = "as_positional", default)]
     fork_sequences: fork_sequences::ForkSequences,
     /// The messages that have no row yet. They are newer than those that have one. The first is retained.
-    #[serde(skip)]
+    #[cbor(skip)]
     unstored: VecDeque<StoredMessage>,
-    #[serde(skip)]
+    #[cbor(skip)]
     unstored_bytes: u64,
-    #[serde(skip)]
+    #[cbor(skip)]
     pub(super) is_dirty: bool,
     /// When the primary next looks for something to expire, or 0 for never. It is not replicated.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub review_clock: Cell<ClockMillis>,
 }
 

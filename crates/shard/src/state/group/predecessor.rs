@@ -3,16 +3,21 @@
 use super::{Admins, Group};
 use crate::state::Header;
 use listcast_group::Sequence;
-use serde::{Deserialize, Serialize};
+use listcast_wire::as_positional;
+use minicbor::{Decode, Encode};
 
 /// The deleted groups of a name. It exists while one of their messages is retained.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 pub(crate) struct Predecessor {
+    #[n(0)]
     pub last_sequence: Sequence,
+    #[n(1)]
     pub retained_bytes: u64,
     /// The longest of their own retention periods.
+    #[n(2)]
     pub retention_millis: u64,
     /// The peers that were an admin of each.
+    #[cbor(n(3), with = "as_positional")]
     pub admins: Admins,
 }
 

@@ -6,19 +6,24 @@ use super::{Extras, Group, Recipient};
 use crate::state::Header;
 use crate::state::entry::ClockMillis;
 use listcast_group::Sequence;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 const MAX_DEFERRED_PURGE_COUNT: usize = 1024;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
 pub(super) struct DeferredPurge {
     /// The index of the purge's entry.
+    #[n(0)]
     index: u64,
     /// The purge has spared the recipients that were owed a message up to this one.
+    #[n(1)]
     kept_through: Sequence,
     /// The hold at the time of the purge, or `index` without one, and the purged messages that had not expired in it.
+    #[n(2)]
     hold_id: u64,
+    #[n(3)]
     range: SequenceRange,
+    #[n(4)]
     clock: ClockMillis,
 }
 

@@ -7,12 +7,8 @@ use listcast_directory::Directory;
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Position, Sequence};
 use listcast_wire::{Endpoint, PeerId, PeerIndex};
-use serde::de::{Error, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-
-/// The bit of a stored `progress_clock` which says that [`GapDetails`] follow. Format version 2 never sets it.
-const GAP_DETAILS_FLAG: u64 = MAX_COUNTER << 1;
 
 /// The index that a peer had at the last lookup. It is atomic only because a static value contains its type.
 #[derive(Debug, Default)]
@@ -25,7 +21,7 @@ impl Clone for IndexHint {
 }
 
 /// A peer that is a member, is still owed something, or left within the retention period.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Recipient {
     pub peer: PeerId,
     pub acknowledged: Position,
@@ -37,42 +33,8 @@ pub(crate) struct Recipient {
     /// Empty once the peer has left and acknowledged everything. `acknowledged` is then the position of its leave.
     pub intervals: Intervals,
     pub gap_details: Option<Box<GapDetails>>,
+    #[serde(skip)]
     pub index_hint: IndexHint,
-}
-
-impl Serialize for Recipient {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let get_fields =
-            |flag| (self.peer, self.acknowledged, self.expired_through, self.progress_clock | flag, &self.intervals);
-        match &self.gap_details {
-            Some(details) => (get_fields(GAP_DETAILS_FLAG), details).serialize(serializer),
-            None => (get_fields(0),).serialize(serializer),
-        }
-    }
-}
-
-struct RecipientVisitor;
-
-impl<'de> Visitor<'de> for RecipientVisitor {
-    type Value = Recipient;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("a recipient")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Recipient, A::Error> {
-        let (peer, acknowledged, expired_through, flagged_clock, intervals): (_, _, _, u64, _) =
-            elements.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
-        let gap_details = if flagged_clock & GAP_DETAILS_FLAG == 0 { None } else { elements.next_element()? };
-        let (progress_clock, index_hint) = (flagged_clock & !GAP_DETAILS_FLAG, IndexHint::default());
-        Ok(Recipient { peer, acknowledged, expired_through, progress_clock, intervals, gap_details, index_hint })
-    }
-}
-
-impl<'de> Deserialize<'de> for Recipient {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, RecipientVisitor)
-    }
 }
 
 /// Has the order of [`PeerId`], and compares faster.

@@ -4,7 +4,7 @@ use super::*;
 use crate::state::Header;
 use listcast_group::MAX_UNCONFIRMED_MEMBERSHIPS;
 use listcast_group::protocol::Message;
-use listcast_wire::{decode, encode};
+use listcast_wire::{decode_tagged, encode_tagged};
 use proptest::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -119,7 +119,7 @@ proptest! {
             prop_assert!(is_exact, "{retained:?} instead of {expected:?}");
             prop_assert!((1..=sequence).all(|next| group.is_retained(next) == retained.contains(&next)));
             prop_assert!(retained.iter().all(|&next| group.find_unstored(next).is_some()));
-            let decoded: Group = decode(&encode(&group)).unwrap();
+            let decoded: Group = decode_tagged(&encode_tagged(&group)).unwrap();
             prop_assert!(decoded.is_valid() && decoded.get_sizes().message_count == retained.len() as u64);
         }
     }
