@@ -59,6 +59,8 @@ fn backup_with_a_scarce_disk_learns_each_commit_without_a_further_entry() -> Tes
     apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetQuota(peer, SMALL_QUOTA_BYTES)))?;
     fill_backlog(&mut simulation, 1000)?;
     let backup = list_replicas(&simulation)[1];
+    // Sends can be refused before the disk is scarce, so the messages alone must fill four fifths of it.
+    simulation.apply_fault(Fault::SetQuota(backup, get_stored_bytes(&simulation, backup) / 4 * 5))?;
     for _ in 0..10 {
         simulation.advance_time(MILLISECOND * 1100)?;
         simulation.complete_call(SENDER, GROUP, Action::Describe)?;
