@@ -46,23 +46,25 @@ fn measure_frames(lane: Lane, neighbor_count: usize, frame_size: usize) -> [Dura
     let (sender, receivers) = transports.split_last_mut().expect("there are at least two peers");
     let (directory, frame) = (Some(&directory), Bytes::from(vec![0; frame_size]));
     let (mut now, mut buffer, mut totals) = (Time(0), Vec::new(), [Duration::ZERO; 3]);
+    let mut batches = vec![(Vec::new(), 0); 8];
     for number in 0..neighbor_count + FRAME_COUNT {
         let index = number % neighbor_count;
         let receiver = &mut receivers[index];
+        batches.iter_mut().for_each(|(bytes, _)| bytes.clear());
         let start = Instant::now();
         let destination = Destination::Admitted(get_endpoint(index));
         sender.send_frame(now, directory, destination, lane, frame.clone()).expect("the queue is empty");
-        buffer.clear();
-        let transmit = sender.poll_transmit(now, directory, &mut buffer).expect("a frame is queued");
-        assert!(
-            sender.poll_transmit(now, directory, &mut Vec::new()).is_none() || lane == Lane::Data,
-            "only links probe"
-        );
+        let mut transmit_count = 0;
+        // A link's probe of the path's MTU is a transmit of its own.
+        while let Some(transmit) = sender.poll_transmit(now, directory, &mut batches[transmit_count].0) {
+            batches[transmit_count].1 = transmit.segment_size.unwrap_or(usize::MAX);
+            transmit_count += 1;
+        }
         let sent = Instant::now();
-        let datagrams = buffer.chunks_mut(transmit.segment_size.unwrap_or(usize::MAX));
-        let frame_count =
-            datagrams.filter_map(|datagram| receiver.handle_datagram(now, directory, ADDRESS, datagram)).count();
-        assert_eq!(frame_count, 1);
+        let datagrams = batches[..transmit_count].iter_mut().flat_map(|(bytes, size)| bytes.chunks_mut(*size));
+        let received_frames =
+            datagrams.filter_map(|datagram| receiver.handle_datagram(now, directory, ADDRESS, datagram));
+        assert_eq!(received_frames.map(|received| received.frames.len()).sum::<usize>(), 1);
         let received = Instant::now();
         now = now + ACK_DELAY;
         receiver.handle_timeout(now, directory);

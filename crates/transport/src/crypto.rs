@@ -1,15 +1,15 @@
 //! Identities, key derivation and packet encryption.
 
+pub(crate) use crate::cipher::TAG_SIZE;
+use crate::cipher::{self, Nonce};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use aws_lc_rs::{agreement, constant_time, digest};
 use listcast_wire::{PairMac, PeerId};
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::hmac;
 use siphasher::sip::SipHasher24;
 use std::fmt;
 use std::hash::Hasher;
 
-pub(crate) const TAG_SIZE: usize = 16;
 const SIGNATURE_LABEL: &[u8] = b"listcast 1 exchange key";
 
 /// A peer's permanent Ed25519 key.
@@ -184,7 +184,7 @@ impl ExchangeSecret {
 /// The keys of two processes. The first byte of the nonce separates the two directions.
 #[derive(Clone, Copy)]
 pub(crate) struct PairKey {
-    cipher_key: [u8; 16],
+    cipher_key: cipher::Key,
     mac_key: [u8; 16],
     is_local_lower: bool,
 }
@@ -205,22 +205,12 @@ impl PairKey {
 
     /// Encrypts `payload` in place and returns the tag.
     pub fn seal_payload(&self, number: u64, header: &[u8], payload: &mut [u8]) -> [u8; TAG_SIZE] {
-        let nonce = build_nonce(self.is_local_lower, number);
-        let tag = self.expand_key().seal_in_place_separate_tag(nonce, Aad::from(header), payload);
-        copy_prefix(tag.expect("a datagram is below the AES-GCM size limit").as_ref())
+        cipher::seal_in_place(&self.cipher_key, &build_nonce(self.is_local_lower, number), header, payload)
     }
 
     /// Decrypts `sealed`, which ends with the tag, in place.
     pub fn open_payload<'a>(&self, number: u64, header: &[u8], sealed: &'a mut [u8]) -> Option<&'a [u8]> {
-        let nonce = build_nonce(!self.is_local_lower, number);
-        Some(self.expand_key().open_in_place(nonce, Aad::from(header), sealed).ok()?)
-    }
-
-    /// An expanded key has over 500 bytes, so it is computed for each packet. `ring` does that on the stack, where
-    /// `aws-lc-rs` would allocate. See `journal/unacknowledged-frames.md`.
-    #[inline]
-    fn expand_key(&self) -> LessSafeKey {
-        LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &self.cipher_key).expect("AES-128 takes 16 bytes"))
+        cipher::open_in_place(&self.cipher_key, &build_nonce(!self.is_local_lower, number), header, sealed)
     }
 }
 
@@ -228,7 +218,7 @@ fn build_nonce(is_sender_lower: bool, number: u64) -> Nonce {
     let mut nonce = [0; 12];
     nonce[0] = u8::from(is_sender_lower);
     nonce[4..].copy_from_slice(&number.to_be_bytes());
-    Nonce::assume_unique_for_key(nonce)
+    nonce
 }
 
 #[cfg(test)]
@@ -257,6 +247,21 @@ mod tests {
             let low_order_key = std::array::from_fn(|index| if index == 0 { coordinate } else { 0 });
             assert!(local.derive_pair_key(&low_order_key, b"a", b"b").is_none());
         }
+    }
+
+    /// A process whose memory is reverted repeats a packet number for another payload.
+    #[test]
+    fn repeated_packet_number_does_not_repeat_the_key_stream() {
+        let [sender, receiver] = [1, 2].map(|seed| ExchangeSecret::from_seed([seed; 32]));
+        let key = sender.derive_pair_key(&receiver.compute_public_key(), b"a", b"b").unwrap();
+        // The payloads differ only in their last byte, so the ciphertexts of the zeros before it are the key streams.
+        let [first, second] = [0, 1].map(|last_byte| {
+            let mut payload = [0; 65];
+            payload[64] = last_byte;
+            key.seal_payload(1, b"header", &mut payload);
+            payload
+        });
+        assert!(first[..64].chunks(16).zip(second.chunks(16)).all(|(left, right)| left != right));
     }
 
     #[test]
