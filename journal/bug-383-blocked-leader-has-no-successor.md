@@ -1,4 +1,4 @@
-# Bug 383: A leader whose disk blocks just after its first entry has no successor (open)
+# Bug 383: A leader whose disk blocks just after its first entry has no successor
 
 **Found by.** A model that tested the fix of bug 377, of which this is a remainder. 11f5469 has it too.
 
@@ -6,6 +6,9 @@
 
 **Cause (from the code).** `transfer_if_stalled` covers only the time before that entry is durable. `iter_successors` lists only peers that are up, and their admission needs the leader's disk.
 
-**Fix.** None was tried, for lack of time. Left to try: fall back to any synchronized voter.
+**Fix.** A leader whose disk has stalled, and that has no admitted successor, hands over to a synchronized voter that the directory lists as down.
 
-**Test.** tests/known_bugs/histories/blocked_leader_has_no_admitted_successor.py, which is expected to fail. It can miss the window in each of its ten clusters.
+**Wrong guess.** The first test blocked the disk at a time after the election, and passed without the fix. The followers' admissions were then already in the leader's draft.
+The second one left the former leader listed as up, which made it a successor.
+
+**Test.** `a_cluster_of_down_peers_restarts_with_a_disk_that_blocks_at_any_sync` in crates/controller.

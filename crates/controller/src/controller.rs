@@ -9,7 +9,7 @@ use listcast_consensus::{Consensus, ConsensusOptions, LocalView, Origin, Output,
 use listcast_directory::control::{
     AdmissionRequest, CommandError, FromController, OperatorCommand, Refusal, Sender, ToController,
 };
-use listcast_directory::{ClusterSettings, Directory};
+use listcast_directory::{ClusterSettings, Directory, PeerState};
 use listcast_storage::{Storage, StorageError};
 use listcast_wire::{PeerId, Time};
 use serde::{Deserialize, Serialize};
@@ -323,8 +323,8 @@ impl Controller {
     pub fn is_drained(&self) -> bool {
         let Some(State { directory, .. }) = self.consensus.get_committed_state() else { return true };
         let (members, local_id) = (self.consensus.list_members(self.last_flush_time), self.options.peer_id);
-        let can_hand_over =
-            self.consensus.is_leader() && iter_successors(&members, directory, local_id).next().is_some();
+        let can_hand_over = self.consensus.is_leader()
+            && iter_successors(&members, directory, local_id, PeerState::Up).next().is_some();
         let has_timed_out = self.drain_deadline.is_some_and(|deadline| self.last_flush_time >= deadline);
         has_timed_out || !(can_hand_over || can_replace_member(directory, &local_id))
     }

@@ -42,15 +42,16 @@ pub(crate) fn can_replace_member(directory: &Directory, peer_id: &PeerId) -> boo
     })
 }
 
-/// Iterates over the voters to which the leader `local_id` could hand over.
+/// Iterates over the voters in `state` to which the leader `local_id` could hand over.
 pub(crate) fn iter_successors(
     members: &[Member],
     directory: &Directory,
     local_id: PeerId,
+    state: PeerState,
 ) -> impl Iterator<Item = PeerId> {
     let voters = members.iter().filter(|member| member.is_voting && member.health == MemberHealth::Synchronized);
-    let records = voters.filter_map(|voter| find_storage_peer(directory, &voter.peer_id)).filter(is_eligible);
-    records.map(|record| record.peer_id).filter(move |&peer_id| peer_id != local_id)
+    let records = voters.filter_map(|voter| find_storage_peer(directory, &voter.peer_id));
+    records.filter(move |record| record.state == state && record.peer_id != local_id).map(|record| record.peer_id)
 }
 
 impl GroupPlanner {

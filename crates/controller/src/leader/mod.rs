@@ -44,7 +44,7 @@ use draft::Draft;
 use group::GroupPlanner;
 use listcast_consensus::{Consensus, FinalId, Generation, MAX_DISK_DELAY, Member, MemberHealth};
 use listcast_directory::control::{FromController, OperatorCommand, Sender, ToController};
-use listcast_directory::{AcceptedLoss, Change, DeltaError, ShardReport};
+use listcast_directory::{AcceptedLoss, Change, DeltaError, PeerState, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -252,10 +252,16 @@ impl Leader {
     pub fn transfer_if_unfit(&mut self, now: Time, consensus: &mut Consensus<State>, must_resign: bool) -> bool {
         let directory = &self.draft.directory;
         let is_storage = find_peer(directory, &self.peer_id).is_some_and(|(_, record)| record.is_storage);
-        if is_storage && !must_resign && consensus.get_disk_delay(now) < MAX_DISK_DELAY {
+        let is_disk_stalled = consensus.get_disk_delay(now) >= MAX_DISK_DELAY;
+        if is_storage && !must_resign && !is_disk_stalled {
             return false;
         }
-        let successor = iter_successors(&consensus.list_members(now), directory, self.peer_id).choose(&mut self.random);
+        let members = consensus.list_members(now);
+        let mut choose_successor =
+            |state| iter_successors(&members, directory, self.peer_id, state).choose(&mut self.random);
+        // A restarted process votes before it is admitted, and its admission needs this disk.
+        let successor = choose_successor(PeerState::Up)
+            .or_else(|| is_disk_stalled.then(|| choose_successor(PeerState::Down)).flatten());
         successor.is_some_and(|peer_id| consensus.transfer_leadership(now, &peer_id))
     }
 

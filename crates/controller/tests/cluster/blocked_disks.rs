@@ -1,6 +1,8 @@
 //! A controller whose syncs block leaves the leadership and the recovery to the others.
 
 use crate::harness::Cluster;
+use listcast_directory::PeerState;
+use listcast_directory::control::ToController;
 use std::time::Duration;
 
 const BLOCKED_SYNC_TIME: Duration = Duration::from_secs(60);
@@ -151,4 +153,20 @@ fn a_leader_stays_if_disks_block_and_no_process_restarts() {
     cluster.nodes[1].extra_sync_time = Duration::ZERO;
     cluster.run_for(BLOCKED_SYNC_TIME);
     assert_eq!(cluster.monitor.leader_term, leader_term);
+}
+
+#[test]
+fn a_cluster_of_down_peers_restarts_with_a_disk_that_blocks_at_any_sync() {
+    for (blocked_node, fast_sync_count) in (0..5).flat_map(|node| (0..8).map(move |count| (node, count))) {
+        let mut cluster = Cluster::start_settled(1, 5, 1);
+        (0..5).for_each(|node| cluster.send_request(node, ToController::Exit));
+        cluster.wait_until(|cluster| (0..5).all(|node| cluster.get_state(node) == Some(PeerState::Down)));
+        restart_nodes(&mut cluster);
+        cluster.nodes[blocked_node].extra_sync_time = BLOCKED_SYNC_TIME;
+        cluster.nodes[blocked_node].fast_sync_count = fast_sync_count;
+        cluster.run_for(Duration::from_secs(15));
+        let mut other_nodes = (0..5).filter(|&node| node != blocked_node);
+        let are_admitted = other_nodes.all(|node| cluster.get_endpoint(node).is_some());
+        assert!(are_admitted, "blocked_node {blocked_node}, fast_sync_count {fast_sync_count}");
+    }
 }

@@ -44,6 +44,8 @@ pub struct Node {
     pub pause_deadline: Time,
     /// Added to `Cluster::sync_time`.
     pub extra_sync_time: Duration,
+    /// The number of further syncs to which `extra_sync_time` does not apply.
+    pub fast_sync_count: u32,
     timer: Option<Time>,
     is_disk_busy: bool,
 }
@@ -147,6 +149,7 @@ impl Cluster {
             partition: 0,
             pause_deadline: Time(0),
             extra_sync_time: Duration::ZERO,
+            fast_sync_count: 0,
             timer: None,
             is_disk_busy: false,
         });
@@ -430,7 +433,13 @@ impl Cluster {
         let disk = &self.get_process(node).disk;
         if (disk.get_pending_sync().is_some() || disk.is_checkpoint_running()) && !self.nodes[node].is_disk_busy {
             self.nodes[node].is_disk_busy = true;
-            self.schedule_local(self.sync_time + self.nodes[node].extra_sync_time, node, Input::DiskProgress);
+            let Node { extra_sync_time, fast_sync_count, .. } = self.nodes[node];
+            self.nodes[node].fast_sync_count = fast_sync_count.saturating_sub(1);
+            self.schedule_local(
+                self.sync_time + extra_sync_time * u32::from(fast_sync_count == 0),
+                node,
+                Input::DiskProgress,
+            );
         }
         let deadline = self.get_process(node).controller.poll_timeout();
         if let Some(deadline) = deadline.filter(|&deadline| self.nodes[node].timer.is_none_or(|timer| deadline < timer))
