@@ -164,6 +164,21 @@ pub struct LocalArguments {
     /// Search, starting at --rate, for the highest rate that passes for --duration
     #[arg(long, conflicts_with_all = ["kill", "terminate", "restart_share", "join_burst"])]
     pub search: bool,
+    /// Find the peak rate, starting at --rate. Then offer each of these multiples of it for --duration, first with the same
+    /// traffic and then as a flood on one group
+    #[arg(long, value_delimiter = ',', value_name = "FACTORS", conflicts_with_all = [
+        "search", "kill", "terminate", "restart_share", "churn", "join_burst", "max_group_rate", "large_groups",
+    ])]
+    pub overload: Vec<f64>,
+    /// With --overload, give all groups the same rate
+    #[arg(long, requires = "overload")]
+    pub uniform: bool,
+    /// Length of every payload [default: log-normal, with a median of 200]
+    #[arg(long, value_name = "BYTES")]
+    pub payload_bytes: Option<usize>,
+    /// Unresolved calls at which an application skips its sends [default: no limit]
+    #[arg(long, value_name = "COUNT")]
+    pub window: Option<NonZeroUsize>,
     /// Duration of each measured phase
     #[arg(long, default_value = "10s", value_parser = parse_seconds)]
     pub duration: u32,
@@ -197,7 +212,7 @@ pub struct LocalArguments {
     /// Run these phases instead, without pauses. See `bench fleet run --help` for the syntax
     #[arg(long, conflicts_with_all = [
         "rate", "search", "duration", "warm_up", "large_group_rate", "max_group_rate", "hot_group_share", "kill",
-        "terminate", "restart_share", "churn", "join_burst",
+        "terminate", "restart_share", "churn", "join_burst", "overload", "payload_bytes", "window",
     ])]
     pub phase: Vec<Phase>,
     /// Nodes that share a --host name
@@ -238,7 +253,7 @@ pub struct FleetRunArguments {
     #[arg(long)]
     pub output: PathBuf,
     /// One phase as KEY=VALUE,... with the keys name, duration, rate, max-group-rate, hot-group-share,
-    /// large-group-rate, payload-bytes, churn, joins, grow, kill, terminate and restart-share.
+    /// large-group-rate, payload-bytes, window, churn, joins, grow, kill, terminate and restart-share.
     /// Values are for the whole fleet. With audit=DRAIN_TIMEOUT, the load pauses after the phase for an audit
     #[arg(long, required = true)]
     pub phase: Vec<Phase>,

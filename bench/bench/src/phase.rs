@@ -4,7 +4,7 @@ use crate::clock::MICROSECONDS_PER_SECOND;
 use anyhow::{Context, Result, bail, ensure};
 use listcast_workload::Load;
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, str::FromStr};
+use std::{num::NonZeroUsize, ops::Range, str::FromStr};
 
 /// Rates and counts are for the whole cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -12,6 +12,8 @@ pub struct Phase {
     pub name: String,
     pub seconds: u32,
     pub load: Load,
+    /// An application with this many unresolved calls skips its sends.
+    pub window: Option<NonZeroUsize>,
     /// The share of the nodes that departs per minute.
     pub churn: f64,
     /// The number of joins and leaves, each in another group, starting with the busiest.
@@ -71,6 +73,7 @@ impl Phase {
             "hot-group-share" => self.load.hot_group_share = parse_share(value)?,
             "large-group-rate" => self.load.large_group_rate = value.parse()?,
             "payload-bytes" => self.load.payload_bytes = Some(value.parse()?),
+            "window" => self.window = Some(value.parse()?),
             "churn" => self.churn = parse_share(value)?,
             "joins" => self.join_count = value.parse()?,
             "grow" => self.growth_count = value.parse()?,

@@ -12,4 +12,4 @@ mod traffic;
 
 pub use groups::{Roster, Workload, WorkloadError, format_group_name, parse_group_name};
 pub use payload::{MAX_PAYLOAD_BYTES, MIN_PAYLOAD_BYTES, PayloadHeader};
-pub use traffic::{Load, PlannedSend, Senders, Traffic};
+pub use traffic::{HOT_GROUP, Load, PlannedSend, Senders, Traffic};

@@ -5,6 +5,8 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
+/// The group that [`Load::hot_group_share`] applies to.
+pub const HOT_GROUP: u32 = 0;
 const MEDIAN_PAYLOAD_BYTES: f64 = 200.0;
 
 /// The traffic of the whole cluster. Rates are in sends per second.
@@ -139,7 +141,7 @@ impl Traffic {
             if large_groups.contains(&group) {
                 return load.large_group_rate / large_groups.len() as f64;
             }
-            let hot_rate = if group == 0 { load.rate * load.hot_group_share } else { 0.0 };
+            let hot_rate = if group == HOT_GROUP { load.rate * load.hot_group_share } else { 0.0 };
             (scale / f64::from(group + 1)).min(load.max_group_rate.unwrap_or(f64::INFINITY)) + hot_rate
         };
         let cumulative_rates = senders.groups.iter().scan(0.0, |total, entry| {

@@ -49,6 +49,21 @@ fn find_free_ports(count: u16) -> u16 {
 }
 
 #[test]
+fn overload_test_offers_multiples_of_the_peak_rate() {
+    let directory = tempfile::tempdir().unwrap();
+    // The window makes the first probe the last.
+    let arguments = "--nodes 2 --groups 10 --rate 50000 --window 1 --overload 3 --uniform --duration 1s --warm-up 0s";
+    let report = get_report(directory.path(), arguments);
+    let phases = report["phases"].as_array().unwrap();
+    let peak_rate = phases[report["peak_phase"].as_u64().unwrap() as usize]["sends_per_second"].as_f64().unwrap();
+    for (name, factor) in [("overload 3x", 3.0), ("flood 3x", 3.3), ("after", 0.3)] {
+        let phase = phases.iter().find(|phase| phase["name"] == name).unwrap();
+        assert!((phase["load"]["rate"].as_f64().unwrap() / peak_rate - factor).abs() < 1e-6, "{phase}");
+        assert!(phase["owed_deliveries_per_second"].as_f64() >= phase["sends_per_second"].as_f64(), "{phase}");
+    }
+}
+
+#[test]
 fn every_delivery_is_right_through_restarts_replacements_and_joins() {
     let directory = tempfile::tempdir().unwrap();
     let report = get_report(

@@ -309,7 +309,7 @@ impl<S: Stream> Dispatcher<S> {
             Command::Request(request) | Command::RequestWithDeadline { request, .. } => {
                 self.subscribers.observe_request(peer, &request);
                 self.requests.refused_acks.observe_request(connection_id, token, &request);
-                peer.submit_request(now, token, Request { is_operator, ..request });
+                peer.submit_request(now, token, Request { is_operator, source: connection_id, ..request });
             }
             Command::FlushAcks { timeout } => {
                 self.requests.refused_acks.observe_flush(peer, connection_id, token);

@@ -1,6 +1,6 @@
 //! Operations on a group.
 
-use crate::{CreateOptions, EventId, GroupName, GroupQuery, GroupUpdate, SendOptions, Sequence};
+use crate::{CreateOptions, EventId, GroupName, GroupQuery, GroupUpdate, SendOptions, Sequence, SubscriberId};
 use bytes::Bytes;
 use listcast_wire::{Incarnation, PeerId};
 use serde::{Deserialize, Serialize};
@@ -218,12 +218,16 @@ pub struct Request {
     /// Whether the caller acts as an admin of any group. The node sets it from the client's token.
     #[serde(skip)]
     pub is_operator: bool,
+    /// The connection that the request came from, or the default for any other source. The node sets it.
+    #[serde(skip)]
+    pub source: SubscriberId,
 }
 
 impl Request {
     /// Creates a request without a session and with [`DEFAULT_TIMEOUT`].
     pub fn new(group: GroupName, operation: Operation) -> Self {
-        Self { group, operation, session: None, timeout: DEFAULT_TIMEOUT, is_operator: false }
+        let source = SubscriberId::default();
+        Self { group, operation, session: None, timeout: DEFAULT_TIMEOUT, is_operator: false, source }
     }
 
     /// Creates a request for [`Operation::ListGroups`], which ignores [`Self::group`].

@@ -100,7 +100,7 @@ impl Client {
         tracing::debug!(token, group, ?action, "call");
         journal.record_entry(Entry::CallStarted { token, group, action });
         let session = self.session.map(|id| SessionTag { id, counter: token + 1, floor: 0, is_retry: false });
-        let request = Request { group: format_group_name(group), operation, session, timeout, is_operator };
+        let request = Request { session, timeout, is_operator, ..Request::new(format_group_name(group), operation) };
         self.open_calls.insert(token, OpenCall { request, is_in_flight: false, attempt_count: 0 });
         self.start_attempt(process, journal, token);
         true

@@ -8,8 +8,8 @@ use crate::{
 };
 use anyhow::Result;
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use listcast_group::{Event, GroupName, Operation, OperationError, Outcome, Response};
-use listcast_workload::{PlannedSend, format_group_name};
+use listcast_group::{ErrorCode, Event, GroupName, Operation, OperationError, Outcome, Response};
+use listcast_workload::{HOT_GROUP, PlannedSend, format_group_name};
 use parking_lot::Mutex;
 use std::sync::{
     Arc,
@@ -105,7 +105,11 @@ impl Application {
     }
 
     pub fn has_unfinished_calls(&self) -> bool {
-        self.unfinished_call_count.load(Relaxed) > 0
+        self.count_unfinished_calls() > 0
+    }
+
+    pub fn count_unfinished_calls(&self) -> usize {
+        self.unfinished_call_count.load(Relaxed)
     }
 
     pub async fn queue_call(&self, call: Call) {
@@ -191,16 +195,22 @@ impl Application {
                 return statistics.membership_latency.record_duration(latency_us);
             }
             (Action::Join(_) | Action::Leave(_), Some(_)) => return statistics.membership_latency.record_infinite(1),
-            (Action::Send(_), None) => {
+            (Action::Send(send), None) => {
                 statistics.acknowledgment_latency.record_duration(latency_us);
-                measurements.get_second(now_us).acknowledged_count += 1;
+                let second = measurements.get_second(now_us);
+                second.acknowledged_count += 1;
+                second.owed_count += u64::from(send.group_size);
             }
             (Action::Send(send), Some(error)) => {
                 let class = SizeClass::classify_group(&self.shared.workload, send.group);
                 statistics.acknowledgment_latency.record_infinite(1);
                 statistics.get_delivery_latency(class).record_infinite(send.group_size.into());
                 statistics.last_member_latency.record_infinite((class == SizeClass::LARGE).into());
-                *statistics.failures.entry(format!("{:?} {:?}", error.outcome, error.code)).or_default() += 1;
+                if (error.outcome, error.code) == (Outcome::Refused, ErrorCode::Overloaded) {
+                    statistics.refusal_latency.record_duration(latency_us);
+                } else {
+                    *statistics.failures.entry(format!("{:?} {:?}", error.outcome, error.code)).or_default() += 1;
+                }
                 measurements.get_second(call.scheduled_us).failed_count += 1;
             }
         }
@@ -248,6 +258,9 @@ impl Application {
         let is_undisturbed = !self.has_been_offline.load(Relaxed);
         if is_undisturbed {
             statistics.undisturbed_latency.record_duration(latency_us);
+            if delivery.group != HOT_GROUP {
+                statistics.other_group_latency.record_duration(latency_us);
+            }
         }
         let second = recorder.measurements.get_second(header.scheduled_us);
         second.max_delivery_latency_us = second.max_delivery_latency_us.max(latency_us);

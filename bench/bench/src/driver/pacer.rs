@@ -66,7 +66,10 @@ impl Pacer {
             for send in traffic.by_ref().take(MAX_DRAW_COUNT) {
                 let application = self.applications[(send.sender - self.first_peer) as usize].read().clone();
                 if application.is_online() {
-                    application.queue_call(Call { action: Action::Send(send), phase: phase.index, scheduled_us }).await;
+                    if phase.phase.window.is_none_or(|window| application.count_unfinished_calls() < window.get()) {
+                        let call = Call { action: Action::Send(send), phase: phase.index, scheduled_us };
+                        application.queue_call(call).await;
+                    }
                     break;
                 }
             }

@@ -1,5 +1,6 @@
 //! The benchmark on one machine.
 
+mod overload;
 mod search;
 
 use crate::{
@@ -34,8 +35,13 @@ pub async fn run_local(arguments: LocalArguments) -> Result<()> {
     let steps = plan_steps(&arguments);
     validate_steps(&arguments, &steps.concat())?;
     let bench = LocalBench::start(&arguments).await?;
-    let report =
-        if arguments.search { bench.search_rate(steps.concat()).await? } else { bench.run_steps(steps).await? };
+    let report = if arguments.search {
+        bench.search_rate(steps.concat()).await?
+    } else if arguments.overload.is_empty() {
+        bench.run_steps(steps).await?
+    } else {
+        bench.run_overloads(steps.concat(), &arguments).await?
+    };
     publish_report(&report, &arguments.output)
 }
 
@@ -46,9 +52,11 @@ fn plan_steps(arguments: &LocalArguments) -> Vec<Vec<Phase>> {
     }
     let plan_step = |(index, &rate): (usize, &f64)| {
         let large_group_rate = if arguments.common.large_groups.is_empty() { 0.0 } else { arguments.large_group_rate };
-        let LocalArguments { max_group_rate, hot_group_share, churn, restart_share, .. } = *arguments;
+        let LocalArguments { max_group_rate, hot_group_share, churn, restart_share, payload_bytes, window, .. } =
+            *arguments;
         let base = Phase {
-            load: Load { rate, max_group_rate, hot_group_share, large_group_rate, payload_bytes: None },
+            load: Load { rate, max_group_rate, hot_group_share, large_group_rate, payload_bytes },
+            window,
             ..Phase::default()
         };
         let warm_up = Phase { name: "warm-up".into(), seconds: arguments.warm_up, ..base.clone() };
@@ -90,7 +98,16 @@ fn validate_steps(arguments: &LocalArguments, phases: &[Phase]) -> Result<()> {
         "only `fleet run` has the phase key audit"
     );
     let has_start_rate = matches!(arguments.rate[..], [rate] if rate >= 1.0);
-    ensure!(!arguments.search || has_start_rate, "--search needs one --rate of at least 1, got {:?}", arguments.rate);
+    ensure!(
+        has_start_rate || (!arguments.search && arguments.overload.is_empty()),
+        "--search and --overload need one --rate of at least 1, got {:?}",
+        arguments.rate
+    );
+    ensure!(
+        arguments.overload.iter().all(|factor| (1.0..=100.0).contains(factor)),
+        "each factor of --overload must be 1 to 100, got {:?}",
+        arguments.overload
+    );
     Ok(())
 }
 

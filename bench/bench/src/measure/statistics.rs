@@ -32,6 +32,10 @@ pub struct PhaseStatistics {
     pub delivery_latency: [Histogram; SizeClass::NAMES.len()],
     /// The same, only at members whose node has never been stopped, and without infinite samples.
     pub undisturbed_latency: Histogram,
+    /// The same, without the hot group.
+    pub other_group_latency: Histogram,
+    /// Scheduled send to its refusal as `overloaded`.
+    pub refusal_latency: Histogram,
     /// Scheduled send to a large group to its last delivery at a member that stayed online.
     pub last_member_latency: Histogram,
     /// The same, only at members whose node has never been stopped, and without infinite samples.
@@ -43,7 +47,7 @@ pub struct PhaseStatistics {
     pub catch_up_time: Histogram,
     /// Scheduled send to the call of the client library: the driver's own delay.
     pub schedule_lag: Histogram,
-    /// Sends that were not acknowledged, by outcome and error code.
+    /// The other sends that were not acknowledged, by outcome and error code.
     pub failures: BTreeMap<String, u64>,
     /// Sends that were not made, because their machine was late for the phase.
     pub skipped_send_count: u64,
@@ -57,6 +61,12 @@ impl PhaseStatistics {
         &mut self.delivery_latency[usize::from(class.0)]
     }
 
+    /// Returns the numbers of the sends that were not acknowledged, by outcome and error code.
+    pub fn count_failures(&self) -> BTreeMap<String, u64> {
+        let refusals = Some(self.refusal_latency.get_count()).filter(|&count| count > 0);
+        self.failures.clone().into_iter().chain(refusals.map(|count| ("Refused Overloaded".into(), count))).collect()
+    }
+
     /// Returns the delivery latency of all sizes together.
     pub fn merge_delivery_latencies(&self) -> Histogram {
         let mut total = Histogram::default();
@@ -67,6 +77,8 @@ impl PhaseStatistics {
     pub fn merge(&mut self, other: &Self) {
         self.delivery_latency.iter_mut().zip(&other.delivery_latency).for_each(|(total, other)| total.merge(other));
         self.undisturbed_latency.merge(&other.undisturbed_latency);
+        self.other_group_latency.merge(&other.other_group_latency);
+        self.refusal_latency.merge(&other.refusal_latency);
         self.last_member_latency.merge(&other.last_member_latency);
         self.last_undisturbed_latency.merge(&other.last_undisturbed_latency);
         self.acknowledgment_latency.merge(&other.acknowledgment_latency);
@@ -95,6 +107,8 @@ pub struct ClusterSample {
 pub struct Second {
     /// Sends that were acknowledged during this second.
     pub acknowledged_count: u64,
+    /// The deliveries that those sends owe to the groups' initial members.
+    pub owed_count: u64,
     /// Deliveries during this second.
     pub delivery_count: u64,
     /// Refused and unknown sends. This and the following fields are about the sends scheduled in this second.
@@ -113,6 +127,7 @@ pub struct Second {
 impl Second {
     pub fn merge(&mut self, other: &Self) {
         self.acknowledged_count += other.acknowledged_count;
+        self.owed_count += other.owed_count;
         self.delivery_count += other.delivery_count;
         self.failed_count += other.failed_count;
         self.late_count += other.late_count;

@@ -2,6 +2,7 @@
 
 mod audits;
 mod machines;
+mod overload;
 mod overview;
 mod plot;
 mod result;

@@ -167,13 +167,19 @@ pub struct PhaseSummary {
     pub has_passed: bool,
     pub sends_per_second: f64,
     pub deliveries_per_second: f64,
+    /// The deliveries that the acknowledged sends owe to the groups' initial members.
+    pub owed_deliveries_per_second: f64,
     pub acknowledged_share: Option<f64>,
     pub delivery: Option<Latency>,
     pub delivery_by_group_size: Vec<(&'static str, Option<Latency>)>,
     pub delivery_to_undisturbed_members: Option<Latency>,
+    /// The same, without the hot group.
+    pub delivery_in_other_groups: Option<Latency>,
     pub delivery_to_last_member: Option<Latency>,
     pub delivery_to_last_undisturbed_member: Option<Latency>,
     pub acknowledgment: Option<Latency>,
+    /// Of the sends that were refused as `overloaded`.
+    pub refusal: Option<Latency>,
     pub membership_change: Option<Latency>,
     pub catch_up: Option<Latency>,
     pub schedule_lag: Option<Latency>,
@@ -214,19 +220,22 @@ impl PhaseSummary {
                 && tail.late_count * 100 <= tail.delivery_count,
             sends_per_second: total.acknowledged_count as f64 / seconds,
             deliveries_per_second: total.delivery_count as f64 / seconds,
+            owed_deliveries_per_second: total.owed_count as f64 / seconds,
             acknowledged_share: acknowledgment.map(|latency| latency.get_finite_share()),
             delivery,
             delivery_by_group_size: SizeClass::NAMES.into_iter().zip(by_size).collect(),
             delivery_to_undisturbed_members: Latency::summarize(&statistics.undisturbed_latency),
+            delivery_in_other_groups: Latency::summarize(&statistics.other_group_latency),
             delivery_to_last_member: Latency::summarize(&statistics.last_member_latency),
             delivery_to_last_undisturbed_member: Latency::summarize(&statistics.last_undisturbed_latency),
             acknowledgment,
+            refusal: Latency::summarize(&statistics.refusal_latency),
             membership_change: Latency::summarize(&statistics.membership_latency),
             catch_up: Latency::summarize(&statistics.catch_up_time),
             schedule_lag: Latency::summarize(&statistics.schedule_lag),
             longest_stall_ms: total.max_stall_us as f64 / 1e3,
             longest_stall_second: worst_second.map_or(0, |(second, _)| second.saturating_sub(first_second)),
-            failures: statistics.failures.clone(),
+            failures: statistics.count_failures(),
             departures: statistics.departures.clone(),
             skipped_send_count: statistics.skipped_send_count,
             machines: results.iter().filter_map(|result| MachineSummary::summarize(result, &[scheduled])).collect(),
@@ -269,6 +278,8 @@ pub struct Report {
     pub overviews: Vec<Overview>,
     /// The index of the phase that a search ended with, if it passed.
     pub search_result: Option<usize>,
+    /// The index of the phase with the peak rate of an overload test.
+    pub peak_phase: Option<usize>,
     pub timeline: Vec<TimelineRow>,
 }
 
@@ -330,6 +341,7 @@ impl Report {
             phases: phases.iter().copied().map(summarize).collect(),
             overviews: Overview::summarize_all(&phases, &measurements, results),
             search_result: None,
+            peak_phase: None,
             timeline: rows.map(|(second, &counts)| TimelineRow { second: second - start_time, counts }).collect(),
             description,
         })

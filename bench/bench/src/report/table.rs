@@ -3,6 +3,7 @@
 use super::{
     PhaseSummary, Report,
     machines::format_machines,
+    overload::format_overload,
     overview::format_overviews,
     summary::{Latency, Resources},
 };
@@ -37,6 +38,7 @@ pub fn format_report(report: &Report, has_timeline: bool, has_logs: bool) -> Str
             report.description.latency_limit_ms, best.sends_per_second, best.deliveries_per_second
         ));
     }
+    lines.extend(format_overload(report));
     lines.push(report.format_verdict());
     let examples = report.verdict.examples.iter().flat_map(|example| example.lines());
     lines.extend(examples.map(|line| format!("  {}", line.replace(char::is_control, " "))));
@@ -138,6 +140,7 @@ fn format_latencies(summary: &PhaseSummary) -> Vec<String> {
             summary.delivery_to_last_undisturbed_member.filter(|_| summary.phase.has_faults()),
         ),
         ("acknowledgment", summary.acknowledgment),
+        ("refusal as overloaded", summary.refusal),
         ("join or leave", summary.membership_change),
         ("catch-up after a return", summary.catch_up),
         ("driver's schedule lag", summary.schedule_lag),

@@ -224,13 +224,8 @@ pub(super) async fn trace_group(state: SharedState, target: GroupTarget) -> Resu
 
 pub(super) async fn submit_operation(state: &ApiState, target: GroupTarget, operation: Operation) -> OperationResult {
     let timer = RequestTimer::start(&operation);
-    let request = Request {
-        group: target.group,
-        operation,
-        session: None,
-        timeout: target.timeout,
-        is_operator: target.is_operator,
-    };
+    let request =
+        Request { timeout: target.timeout, is_operator: target.is_operator, ..Request::new(target.group, operation) };
     let submission = async {
         if is_change(&request) {
             target.connection.refresh_presence(request.timeout).await?;

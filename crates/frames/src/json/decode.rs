@@ -183,6 +183,7 @@ impl Fields<'_> {
         };
         Ok(Command::Request(Request {
             is_operator: false,
+            source: Default::default(),
             group: take_field(&mut self.group, "group")?,
             operation,
             session: self.session.as_ref().map(parse_session).transpose()?,
