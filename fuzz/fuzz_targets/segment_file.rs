@@ -9,15 +9,12 @@ mod directory;
 mod integrity;
 #[path = "../../crates/storage/src/interface.rs"]
 mod interface;
-#[path = "../../crates/storage/src/key_overhead.rs"]
-mod key_overhead;
 #[path = "../../crates/storage/src/region.rs"]
 mod region;
 #[path = "../../crates/storage/src/segment/mod.rs"]
 mod segment;
 
 use interface::Row;
-use key_overhead::KeyOverhead;
 use region::{KeyRange, Region};
 use segment::{Cursor, Segment, Summary};
 use std::io;

@@ -69,7 +69,7 @@ pub enum GroupOrder {
     /// By name.
     #[default]
     Name,
-    /// The most bytes besides the history first: owed messages, a compact group's values and idempotency keys.
+    /// The most bytes of messages and idempotency keys first.
     Backlog,
     /// The most sends per second first. The rate is measured while the request waits, for about a second.
     Rate,

@@ -199,16 +199,16 @@ pub struct GroupSummary {
 }
 
 impl GroupSummary {
-    /// Returns what the name stores besides its history: owed messages, a compact group's values and idempotency keys.
-    pub fn get_backlog_bytes(&self) -> u64 {
-        self.retained_bytes.saturating_sub(self.history_bytes).saturating_add(self.idempotency_key_bytes)
+    /// Returns what counts toward the name's share of the disk: its messages and idempotency keys.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.retained_bytes.saturating_add(self.idempotency_key_bytes)
     }
 
     /// Returns the key that ascends in `order`.
     pub fn get_sort_key(&self, order: GroupOrder) -> GroupSortKey<'_> {
         let value = match order {
             GroupOrder::Name => 0,
-            GroupOrder::Backlog => self.get_backlog_bytes(),
+            GroupOrder::Backlog => self.get_stored_bytes(),
             GroupOrder::Rate => self.send_rate.unwrap_or(0),
         };
         (Reverse(value), self.name.as_str())

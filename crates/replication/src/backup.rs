@@ -114,10 +114,6 @@ impl<M: StateMachine> Backup<M> {
             (ToBackup::Heartbeat { is_last }, _) => self.watch.handle_heartbeat(environment.context.now, is_last),
             (ToBackup::ShareRefused, _) => environment.host.has_refused_share = true,
             (ToBackup::RequestMove, _) => environment.host.disk_watch.request_move(environment.context.now),
-            (ToBackup::ExemptGrowth, _) => environment.host.disk_watch.exempt_growth(environment.storage.get_space()),
-            (ToBackup::RequireSpace(bytes), _) => {
-                environment.host.disk_watch.require_space(environment.storage.get_space(), bytes)
-            }
             (ToBackup::Release, _) => {
                 if let Some(copy) = copy.take() {
                     delete_keys(environment.storage, copy.get_keys());

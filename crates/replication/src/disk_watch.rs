@@ -1,8 +1,7 @@
 //! Observes the host's storage, so that the primaries learn in time when it is full or makes no progress.
 
-use crate::live_size::LiveSize;
 use crate::message::DiskReport;
-use listcast_storage::{ReadId, Space, Storage};
+use listcast_storage::{ReadId, Storage};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -23,11 +22,6 @@ pub(crate) struct DiskWatch {
     /// While the storage is congested, its completed checkpoint count, and since when it has had that value.
     congestion: Option<(u64, Time)>,
     pub is_stalled: bool,
-    pub live: LiveSize,
-    /// The number of copies when `live` was last updated.
-    copy_count: Option<usize>,
-    /// The highest lasting capacity since `live` has last counted a decrease.
-    capacity_bytes: u64,
     /// Rises whenever the condition has changed so much that idle shards must learn of it.
     pub announcement_count: u64,
     announced: Option<DiskReport>,
@@ -37,8 +31,6 @@ pub(crate) struct DiskWatch {
     pub is_requesting_move: bool,
     /// The end of that request. It stays until the space is no longer scarce.
     move_deadline: Option<Time>,
-    /// Whether a shard has required space since it became scarce.
-    is_space_required: bool,
     /// Present while the disk is reported as slow.
     slow_deadline: Option<Time>,
 }
@@ -48,7 +40,6 @@ fn is_significant_change(previous: DiskReport, current: DiskReport) -> bool {
     previous.is_stalled != current.is_stalled
         || previous.are_writes_failing != current.are_writes_failing
         || previous.is_slow != current.is_slow
-        || current.live.has_shrunk_from(previous.live, current.space)
         || (previous_bytes == 0) != (free_bytes == 0)
         || previous_bytes.abs_diff(free_bytes) > (previous_bytes / 4).max(current.space.capacity_bytes / 1024)
 }
@@ -59,33 +50,7 @@ impl DiskWatch {
         let were_writes_failing = storage.are_writes_failing();
         let space = storage.get_space();
         let are_writes_failing = were_writes_failing || storage.are_writes_failing();
-        DiskReport {
-            space,
-            live: self.live,
-            is_stalled: self.is_stalled,
-            are_writes_failing,
-            is_slow: self.slow_deadline.is_some(),
-        }
-    }
-
-    /// Records the size of the copies. A change of `copy_count` means that log entries have not caused its change.
-    pub fn record_live_bytes(
-        &mut self,
-        storage: &mut dyn Storage,
-        byte_count: u64,
-        copy_count: usize,
-        has_refused_share: bool,
-    ) {
-        let space = storage.get_space();
-        let restore_size = |record| LiveSize::from_record(record, byte_count, copy_count, space);
-        match self.copy_count.replace(copy_count) {
-            None => self.live = storage.get_live_record().map_or(LiveSize::new(byte_count), restore_size),
-            Some(previous_count) if previous_count != copy_count => self.live.record_copy(byte_count, space),
-            Some(_) => {}
-        }
-        self.capacity_bytes = self.live.record_capacity(self.capacity_bytes, space);
-        self.live.record_size(byte_count, space, has_refused_share);
-        storage.set_live_record(self.live.create_record(copy_count, space));
+        DiskReport { space, is_stalled: self.is_stalled, are_writes_failing, is_slow: self.slow_deadline.is_some() }
     }
 
     pub fn mark_slow(&mut self, now: Time) {
@@ -94,20 +59,6 @@ impl DiskWatch {
 
     pub fn request_move(&mut self, now: Time) {
         self.move_deadline.get_or_insert(now + MOVE_REQUEST_DURATION);
-    }
-
-    /// Does nothing if the disk has gained room since the report that the primary has seen, or if another shard needs it.
-    pub fn exempt_growth(&mut self, space: Space) {
-        if self.live.has_outgrown(space) && !self.is_space_required {
-            self.live.exempt_growth();
-        }
-    }
-
-    pub fn require_space(&mut self, space: Space, required_bytes: u64) {
-        if space.get_lasting().get_free_bytes() < required_bytes {
-            self.is_space_required = true;
-            self.live.limit_base(space.get_lasting(), required_bytes);
-        }
     }
 
     fn get_stall_deadline(&self) -> Option<Time> {
@@ -131,7 +82,6 @@ impl DiskWatch {
         self.slow_deadline.take_if(|deadline| *deadline <= now);
         let report = self.create_report(storage);
         self.move_deadline = self.move_deadline.filter(|_| report.space.is_scarce());
-        self.is_space_required &= report.space.is_scarce();
         self.is_requesting_move = self.move_deadline.is_some_and(|deadline| now < deadline);
         self.is_announcement_due = is_significant_change(*self.announced.get_or_insert(report), report);
         if !self.is_announcement_due || now < self.next_announcement_time {

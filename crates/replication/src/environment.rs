@@ -61,7 +61,7 @@ pub(crate) struct HostState {
     pub has_refused_share: bool,
     /// Whether the cluster has more storage hosts than a shard has replicas, and until when that answer is used.
     pub spare_host_check: (bool, Time),
-    /// The lasting space that each follower has last reported, and this host's live size at that time.
+    /// The space that each follower has last reported, and this host's used bytes at that time.
     pub reported_spaces: rustc_hash::FxHashMap<listcast_wire::PeerIndex, (listcast_storage::Space, u64)>,
     pub row_request_count: u64,
     /// Whether an appended record is waited for.

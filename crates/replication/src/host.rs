@@ -9,7 +9,7 @@ use crate::replica::{Role, report_undone_split};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_key_hash, get_replica_key};
 use crate::{Event, LogHandle, Output, ReplicaMessage, ReplicationStatistics, StateMachine};
 use listcast_directory::{Assignment, Context, DirectoryUpdate, ShardId};
-use listcast_storage::{ReadId, ReadResult, RowKeys, Storage, StorageError};
+use listcast_storage::{ReadId, ReadResult, Storage, StorageError};
 use listcast_wire::{Endpoint, Lane, Time, Timers};
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
@@ -80,7 +80,7 @@ impl<M: StateMachine> ReplicaHost<M> {
         let (Role::Primary(primary), Some(copy)) = (&mut replica.role, &mut replica.copy) else { return None };
         let key = get_replica_key(replica.shard);
         self.touched.extend((self.touched.last() != Some(&key)).then_some(key));
-        Some(primary.open_log(copy, &self.state.disk_watch.live))
+        Some(primary.open_log(copy))
     }
 
     /// Returns the newest primary of the shard that has `hash`, as far as its replica on this host knows.
@@ -228,20 +228,14 @@ impl<M: StateMachine> ReplicaHost<M> {
         let (table, environment) = (&mut self.table, &mut Environment { context, storage, host: &mut self.state });
         self.remote_reads.run_timers(environment, table);
         self.filler.run(environment, table, &mut self.touched);
-        let (mut copy_count, mut unstaged_bytes, mut live_bytes, mut row_keys) = (0, 0, 0u64, RowKeys::default());
+        let (mut unstaged_bytes, mut live_bytes) = (0, 0u64);
         for copy in table.iter_copies() {
-            copy_count += 1;
             unstaged_bytes += copy.state.get_unstaged_bytes();
             live_bytes = live_bytes.saturating_add(copy.state.estimate_stored_bytes());
-            row_keys = row_keys + copy.state.get_row_keys();
         }
         let seed = FxBuildHasher.hash_one((context.local_id, context.now.0));
         let Environment { storage, host, .. } = environment;
-        let live_bytes = storage.get_key_overhead().estimate_stored_bytes(live_bytes, row_keys);
-        // A checkpoint that starts below must store the record of its own copies.
-        storage.set_unstaged_bytes(unstaged_bytes);
-        host.disk_watch.record_live_bytes(*storage, live_bytes, copy_count, host.has_refused_share);
-        host.scheduler.is_refusing_data = host.has_refused_share;
+        (host.scheduler.is_refusing_data, host.scheduler.live_bytes) = (host.has_refused_share, live_bytes);
         let is_started = host.scheduler.run(context.now, seed, *storage, unstaged_bytes, table.iter_copies_mut());
         host.statistics.checkpoint_count += u64::from(is_started);
         let progress =
@@ -303,8 +297,8 @@ impl<M: StateMachine> ReplicaHost<M> {
         timeouts.into_iter().flatten().chain(self.timers.get_earliest()).min()
     }
 
-    /// Returns whether this host's scarce space limits a shard: a group has been refused for its share, or data is about
-    /// to be dropped although most replicas have room.
+    /// Returns whether this host's scarce space limits a shard: a group has been refused for its share, or most replicas
+    /// have room and the cluster has a spare host.
     pub fn is_limiting_shard(&self) -> bool {
         self.state.has_refused_share || self.state.disk_watch.is_requesting_move
     }

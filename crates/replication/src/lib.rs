@@ -18,7 +18,6 @@ mod evacuation;
 mod heartbeat;
 mod holes;
 mod host;
-mod live_size;
 mod log;
 mod message;
 mod persistence;

@@ -1,6 +1,5 @@
 //! The messages between the replicas of a shard.
 
-use crate::live_size::LiveSize;
 use crate::log::{Batch, LogHistory};
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
@@ -92,12 +91,8 @@ pub(crate) enum ToBackup {
     Heartbeat { is_last: bool },
     /// A group has been refused for its share of the space, so a receiver whose space is scarce counts as full.
     ShareRefused,
-    /// Data is about to be dropped for the receiver's disk, although most replicas have room.
+    /// The receiver's space is scarce, although most replicas have room.
     RequestMove,
-    /// The receiver is full, and the shard commits without it, so its growth is no reason to drop data.
-    ExemptGrowth,
-    /// Calls have long been refused because the receiver has fewer free bytes than these.
-    RequireSpace(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,7 +150,6 @@ pub(crate) struct Ack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DiskReport {
     pub space: Space,
-    pub live: LiveSize,
     /// Whether its reads or its checkpoints make no progress.
     pub is_stalled: bool,
     /// Whether `space` is full because of a device error.

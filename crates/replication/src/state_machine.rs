@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use listcast_directory::{ClusterSettings, ShardId};
-use listcast_storage::{RowKeys, Storage, StorageError};
+use listcast_storage::{Storage, StorageError};
 
 /// The deterministic state of one shard. It has three parts:
 ///
@@ -59,16 +59,6 @@ pub trait StateMachine: Sized {
 
     /// Estimates the size of the records and the live rows.
     fn estimate_stored_bytes(&self) -> u64;
-
-    /// Returns the keys of live rows that [`Self::estimate_stored_bytes`] omits.
-    fn get_row_keys(&self) -> RowKeys {
-        RowKeys::default()
-    }
-
-    /// Returns whether it may have data that gives way when the space is scarce.
-    fn has_droppable_data(&self) -> bool {
-        false
-    }
 
     /// Returns whether the rows take so long to copy that the shard should have one replica more than `settings` say.
     fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool;

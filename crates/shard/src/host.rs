@@ -9,8 +9,8 @@ use listcast_group::GroupName;
 use listcast_group::credit::CALL_OVERHEAD_BYTES;
 use listcast_group::delivery::Report;
 use listcast_group::protocol::{Call, ToShard};
-use listcast_replication::{EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage, StateMachine};
-use listcast_storage::{RowKeys, Storage, StorageError, StorageHealth};
+use listcast_replication::{EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage};
+use listcast_storage::{Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -100,7 +100,7 @@ pub struct ShardHost {
     /// Until when this host counts as an active primary, and as an active replica of any kind.
     primary_active_until: Time,
     replica_active_until: Time,
-    /// When history and deleted names may next be dropped to make room.
+    /// When deleted names and notices may next be folded to free space.
     next_reclaim_time: Time,
     /// Until when the last commit shows a quorum, and from when a further one is needed.
     quorum_until: Time,
@@ -278,23 +278,18 @@ impl ShardHost {
         }
     }
 
-    /// While space is scarce, makes every shard that this host leads give up some, also one that gets no calls.
+    /// While space is scarce, folds the records of every shard that this host leads, also of one that gets no calls.
     fn reclaim_space(&mut self, context: &Context) {
         if self.services.is_empty() || context.now < self.next_reclaim_time {
             return;
         }
         self.next_reclaim_time = context.now + RECLAIM_INTERVAL;
-        let sizes = self.replicas.iter_copies().map(|(_, state, _)| state.sizes.history_group_bytes);
-        let row_keys =
-            self.replicas.iter_copies().fold(RowKeys::default(), |sum, (_, state, _)| sum + state.get_row_keys());
-        let key_overhead = self.environment.storage.get_key_overhead();
-        let history_bytes = key_overhead.estimate_stored_bytes(sizes.fold(0, u64::saturating_add), row_keys);
         let is_scarce = |&hash: &u64| {
             let log = self.replicas.open_log(hash);
-            log.is_some_and(|(log, _)| log.get_lasting_space(&*self.environment.storage).get_droppable_bytes() > 0)
+            log.is_some_and(|(log, _)| log.get_quorum_space(&*self.environment.storage).is_scarce())
         };
         for hash in self.services.keys().copied().filter(is_scarce).collect::<Vec<_>>() {
-            self.open_server(context, hash).iter_mut().for_each(|server| server.reclaim_space(history_bytes));
+            self.open_server(context, hash).iter_mut().for_each(Server::fold_records);
         }
     }
 

@@ -10,18 +10,21 @@ const STRIPE_UNIT_BYTES: usize = 32;
 const DATA_UNIT_BYTES: usize = 4096;
 
 /// The outcome of [`unseal`].
-pub(crate) struct Unsealed {
+pub struct Unsealed {
+    /// The size of the data.
     pub data_bytes: usize,
+    /// Whether the parity has corrected damage.
     pub is_corrected: bool,
 }
 
-pub(crate) const fn get_sealed_bytes(data_bytes: usize) -> usize {
+/// Returns the size that `data_bytes` of data have once they are sealed.
+pub const fn get_sealed_bytes(data_bytes: usize) -> usize {
     let checked_bytes = data_bytes + CHECKSUM_BYTES;
     checked_bytes + checked_bytes.div_ceil(DATA_UNIT_BYTES) * STRIPE_UNIT_BYTES
 }
 
 /// Seals `buffer[start..]`. `seed` names the location, so that bytes that were written for another one are invalid.
-pub(crate) fn seal(buffer: &mut Vec<u8>, start: usize, seed: u64) {
+pub fn seal(buffer: &mut Vec<u8>, start: usize, seed: u64) {
     let end = start + get_sealed_bytes(buffer.len() - start);
     buffer.extend(xxh3_64_with_seed(&buffer[start..], seed).to_le_bytes());
     let checked_bytes = buffer.len() - start;
@@ -36,7 +39,7 @@ pub(crate) fn find_checksum(bytes: &[u8]) -> Option<u64> {
 }
 
 /// Verifies `sealed`, whose start is then the data. Returns `None`, and changes nothing, if it cannot be corrected.
-pub(crate) fn unseal(sealed: &mut [u8], seed: u64) -> Option<Unsealed> {
+pub fn unseal(sealed: &mut [u8], seed: u64) -> Option<Unsealed> {
     let stripe_bytes = sealed.len().div_ceil(DATA_UNIT_BYTES + STRIPE_UNIT_BYTES) * STRIPE_UNIT_BYTES;
     let data_bytes = sealed.len().checked_sub(stripe_bytes + CHECKSUM_BYTES)?;
     let (checked, parity) = sealed.split_at_mut(data_bytes + CHECKSUM_BYTES);

@@ -35,51 +35,21 @@ pub enum StorageHealth {
 pub struct Space {
     /// The size of the state and the rows, in files and in memory. Dead rows count until a compaction drops them.
     pub used_bytes: u64,
-    /// The value of `used_bytes` at which the storage is full: the quota, or less if the file system has no room.
+    /// The value of `used_bytes` at which the storage is full: the quota, or less if the file system has no room or
+    /// writes are failing.
     pub capacity_bytes: u64,
-    /// The capacity that may return: writes are failing, or another program has taken it.
-    pub unavailable_bytes: u64,
 }
 
 impl Space {
-    /// Returns the space without its passing shortages, which justify refusing data but not dropping any.
-    pub fn get_lasting(self) -> Self {
-        Self {
-            capacity_bytes: self.capacity_bytes.saturating_add(self.unavailable_bytes),
-            unavailable_bytes: 0,
-            ..self
-        }
-    }
-
     /// Returns the size of the data that may still be added.
     pub fn get_free_bytes(self) -> u64 {
         self.capacity_bytes.saturating_sub(self.used_bytes)
-    }
-
-    /// Returns by how much `used_bytes` exceeds two thirds of the capacity, to which a scarce disk's histories shrink.
-    pub fn get_droppable_bytes(self) -> u64 {
-        self.used_bytes.saturating_sub(self.capacity_bytes / 3 * 2)
     }
 
     /// Returns whether three quarters of the capacity are used.
     pub fn is_scarce(self) -> bool {
         self.used_bytes >= self.capacity_bytes / 4 * 3
     }
-}
-
-/// The user's account of the live data. A checkpoint stores it, so it always describes the copies in that checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LiveRecord {
-    /// The size of the live data.
-    pub live_bytes: u64,
-    /// The part of `live_bytes` that is no reason to drop data.
-    pub base_bytes: u64,
-    /// The part of `base_bytes` that recent copies have added.
-    pub copied_bytes: u64,
-    /// The number of partitions.
-    pub copy_count: usize,
-    /// The capacity without passing shortages.
-    pub capacity_bytes: u64,
 }
 
 /// Identifies a read within one run.
@@ -245,12 +215,6 @@ pub trait Storage: Send {
     /// Sets the size of the data that the caller holds in memory and has yet to stage.
     fn set_unstaged_bytes(&mut self, byte_count: u64);
 
-    /// Sets the record that the next checkpoint stores.
-    fn set_live_record(&mut self, record: LiveRecord);
-
-    /// Returns the record that was last set, which at the start is that of the last checkpoint.
-    fn get_live_record(&self) -> Option<LiveRecord>;
-
     /// Starts an atomic write that applies the staged changes and discards every log record appended so far.
     /// It implies [`Storage::start_sync`], and must not be called while a checkpoint is running.
     fn start_checkpoint(&mut self);
@@ -284,9 +248,6 @@ pub trait Storage: Send {
 
     /// Returns how much the storage holds, and may hold.
     fn get_space(&self) -> Space;
-
-    /// Returns what keys add to the size of the rows.
-    fn get_key_overhead(&self) -> crate::KeyOverhead;
 
     /// Returns whether the storage can take more data.
     fn get_health(&self) -> StorageHealth {

@@ -18,7 +18,6 @@ mod image;
 mod import;
 mod integrity;
 mod interface;
-mod key_overhead;
 mod memory;
 mod region;
 mod scheduler;
@@ -30,11 +29,11 @@ pub use engine::EngineStatistics;
 pub use file::{FileStorage, FileStorageOptions, OpenError, StorageMonitor, import_version_1};
 pub use image::{DiskImage, FileFault};
 pub use import::{Conversion, ImportTarget, RowVisitor, Version1Storage, copy_unchanged};
+pub use integrity::{Unsealed, get_sealed_bytes, seal, unseal};
 pub use interface::{
-    LiveRecord, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage,
-    StorageError, StorageHealth,
+    Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage, StorageError,
+    StorageHealth,
 };
-pub use key_overhead::{KeyOverhead, RowKeys};
 pub use memory::{CrashOutcome, MemoryDisk, MemoryStorage};
 pub use region::{KeyRange, Region};
 pub use scheduler::{Partition, Scheduler};

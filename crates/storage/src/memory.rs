@@ -2,7 +2,7 @@
 
 use crate::Space;
 use crate::directory::Directory;
-use crate::engine::{Command, Engine, EngineStatistics, Event, Header};
+use crate::engine::{Command, Engine, EngineStatistics, Event};
 use crate::image::{DiskImage, FileFault, MemoryDirectory};
 use crate::store::{Backend, Progress, Store, StoredRecord};
 use crate::{StateItem, StorageError};
@@ -279,16 +279,14 @@ impl Backend for MemoryDisk {
 
     fn get_progress(&self) -> Progress {
         let DiskState { engine, durable_count, .. } = &*self.lock_state();
-        let EngineStatistics {
-            checkpoint_count, segment_bytes, state_bytes, replaced_state_bytes, key_overhead, ..
-        } = engine.statistics;
+        let EngineStatistics { checkpoint_count, segment_bytes, state_bytes, replaced_state_bytes, .. } =
+            engine.statistics;
         Progress {
             durable_count: *durable_count,
             checkpoint_count,
             segment_bytes,
             state_bytes,
             replaced_state_bytes,
-            key_overhead,
             size_shift: engine.size_shift,
         }
     }
@@ -297,7 +295,7 @@ impl Backend for MemoryDisk {
         self.lock_state().are_writes_failing
     }
 
-    fn get_capacity_bytes(&self, used_bytes: u64) -> (u64, u64) {
+    fn get_capacity_bytes(&self, used_bytes: u64) -> u64 {
         let mut state = self.lock_state();
         let quota_bytes = state.quota_bytes.unwrap_or(1 << 50);
         let capacity_bytes = if state.is_full || state.are_writes_failing {
@@ -305,10 +303,10 @@ impl Backend for MemoryDisk {
         } else {
             quota_bytes.saturating_sub(state.unavailable_bytes)
         };
-        let space = Space { used_bytes, capacity_bytes, unavailable_bytes: quota_bytes.saturating_sub(capacity_bytes) };
+        let space = Space { used_bytes, capacity_bytes };
         state.last_space = Some(space);
         state.fullest_space = [space].into_iter().chain(state.fullest_space).min_by_key(|next| next.get_free_bytes());
-        (capacity_bytes, quota_bytes)
+        capacity_bytes
     }
 }
 
@@ -335,10 +333,10 @@ impl MemoryStorage {
             engine.directory.list_names().expect(INFALLIBLE).iter().for_each(|name| engine.directory.remove_file(name));
             records.clear();
         }
-        let Header { holes, live_record, .. } = engine.get_header().clone();
+        let holes = engine.get_header().holes.clone();
         let mut state = DiskState { engine, records, run_count, ..DiskState::default() };
         state.retry_lost_blocks();
-        Self::from_backend(MemoryDisk(Arc::new(Mutex::new(state))), holes, live_record)
+        Self::from_backend(MemoryDisk(Arc::new(Mutex::new(state))), holes)
     }
 
     /// Opens `image`. Writes complete as soon as they start.

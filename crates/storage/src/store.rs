@@ -3,8 +3,8 @@
 use crate::engine::{Batch, Command, Event, LossId, Table};
 use crate::holes::Holes;
 use crate::{
-    KeyRange, LiveRecord, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Row, Space,
-    StateItem, Storage, StorageError, StorageHealth,
+    KeyRange, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Row, Space, StateItem, Storage,
+    StorageError, StorageHealth,
 };
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -26,7 +26,6 @@ pub struct Progress {
     /// See [`crate::EngineStatistics`].
     pub state_bytes: u64,
     pub replaced_state_bytes: u64,
-    pub key_overhead: crate::KeyOverhead,
     /// Multiplies the sizes that make checkpoints due by `2^size_shift`.
     pub size_shift: u32,
 }
@@ -45,8 +44,8 @@ pub trait Backend: Send {
     fn send_command(&mut self, command: Command);
     fn poll_event(&mut self) -> Option<Event>;
     fn get_progress(&self) -> Progress;
-    /// Returns the present capacity, and the one without passing shortages.
-    fn get_capacity_bytes(&self, used_bytes: u64) -> (u64, u64);
+    /// See [`Space::capacity_bytes`].
+    fn get_capacity_bytes(&self, used_bytes: u64) -> u64;
     /// See [`Storage::are_writes_failing`].
     fn are_writes_failing(&self) -> bool;
 }
@@ -69,7 +68,6 @@ pub struct Store<B> {
     unstaged_bytes: u64,
     started_checkpoint_count: u64,
     holes: Holes,
-    live_record: Option<LiveRecord>,
     /// For each unanswered read, the holes that have overlapped it since it started.
     running_reads: VecDeque<Vec<Region>>,
     started_read_count: u64,
@@ -83,7 +81,7 @@ pub struct Store<B> {
 }
 
 impl<B: Backend> Store<B> {
-    pub(crate) fn from_backend(backend: B, holes: Vec<Region>, live_record: Option<LiveRecord>) -> Self {
+    pub(crate) fn from_backend(backend: B, holes: Vec<Region>) -> Self {
         let mut store = Self {
             backend,
             batch: Batch::default(),
@@ -92,7 +90,6 @@ impl<B: Backend> Store<B> {
             unstaged_bytes: 0,
             started_checkpoint_count: 0,
             holes: Holes::new(holes),
-            live_record,
             running_reads: VecDeque::new(),
             started_read_count: 0,
             finished_reads: VecDeque::new(),
@@ -140,7 +137,7 @@ impl<B: Backend> Store<B> {
                 }
                 Event::Loss(id, regions) => self.add_loss(id, regions),
                 Event::LossEnded(id) => self.holes.end_loss(id),
-                Event::LossPersists(id) if self.get_space().get_lasting().get_free_bytes() == 0 => {
+                Event::LossPersists(id) if self.get_space().get_free_bytes() == 0 && !self.are_writes_failing() => {
                     self.holes.replace_loss(id)
                 }
                 Event::LossPersists(_) => {}
@@ -291,20 +288,12 @@ impl<B: Backend> Storage for Store<B> {
         self.unstaged_bytes = byte_count;
     }
 
-    fn set_live_record(&mut self, record: LiveRecord) {
-        self.live_record = Some(record);
-    }
-
-    fn get_live_record(&self) -> Option<LiveRecord> {
-        self.live_record
-    }
-
     fn start_checkpoint(&mut self) {
         assert!(!self.is_checkpoint_running(), "start_checkpoint was called while a checkpoint is running");
         let (holes, replaced_ids) = (self.holes.stored.clone(), std::mem::take(&mut self.holes.replaced_ids));
         self.has_requested_checkpoint = false;
-        let (space, live_record) = (self.get_space(), self.live_record);
-        self.send_in_order(Command::StartCheckpoint { holes, replaced_ids, space, live_record });
+        let space = self.get_space();
+        self.send_in_order(Command::StartCheckpoint { holes, replaced_ids, space });
         self.checkpointed = std::mem::take(&mut self.staged);
         self.started_checkpoint_count += 1;
         self.backend.start_sync(true);
@@ -359,10 +348,6 @@ impl<B: Backend> Storage for Store<B> {
         is_confirmed
     }
 
-    fn get_key_overhead(&self) -> crate::KeyOverhead {
-        self.backend.get_progress().key_overhead
-    }
-
     fn get_space(&self) -> Space {
         let progress = self.backend.get_progress();
         let Sizes { state_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
@@ -370,7 +355,6 @@ impl<B: Backend> Storage for Store<B> {
         let stored_state_bytes = progress.state_bytes.saturating_sub(progress.replaced_state_bytes);
         let stored_bytes = progress.segment_bytes.saturating_sub(progress.replaced_state_bytes);
         let used_bytes = stored_bytes + state_bytes.saturating_sub(stored_state_bytes) + row_bytes;
-        let (capacity_bytes, lasting_bytes) = self.backend.get_capacity_bytes(used_bytes);
-        Space { used_bytes, capacity_bytes, unavailable_bytes: lasting_bytes.saturating_sub(capacity_bytes) }
+        Space { used_bytes, capacity_bytes: self.backend.get_capacity_bytes(used_bytes) }
     }
 }

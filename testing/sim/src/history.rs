@@ -239,8 +239,6 @@ pub struct History {
     pub features: FeatureHistory,
     /// The start and the end of each period in which some disk may have had no room for a call, in order.
     pub disk_shortages: Vec<(Time, Time)>,
-    /// When data first filled a disk so far that histories may shrink. Write errors and other programs do not count.
-    pub history_drop_time: Option<Time>,
     /// The sequence after which every group starts, which is 0 unless an operator accepted a loss before the first call.
     pub sequence_floor: Sequence,
     /// The newest stamp.

@@ -1,4 +1,4 @@
-//! Records when the disks have so little room that a shard may refuse data, or drop history.
+//! Records when the disks have so little room that a shard may refuse data.
 
 use std::collections::BTreeMap;
 
@@ -34,9 +34,6 @@ impl Simulation {
         }
         let is_short = |space: Space| space.get_free_bytes() <= (max_name_bytes + MAX_CALL_BYTES) / FREE_SPACE_MULTIPLE;
         let mut spaces = self.limited_disks.values().flatten().copied();
-        if spaces.clone().map(Space::get_lasting).any(|space| is_short(space) || space.get_droppable_bytes() > 0) {
-            self.history.history_drop_time.get_or_insert(start);
-        }
         if spaces.any(is_short) {
             let shortages = &mut self.history.disk_shortages;
             let start = shortages.pop_if(|(_, end)| *end == start).map_or(start, |(start, _)| start);

@@ -4,7 +4,6 @@ use super::Primary;
 use super::space::QuorumSpace;
 use crate::StateMachine;
 use crate::copy::{BatchWriter, ShardCopy};
-use crate::live_size::LiveSize;
 use listcast_directory::{Assignment, ClusterSettings};
 use listcast_storage::{Space, Storage};
 use listcast_wire::Time;
@@ -46,7 +45,6 @@ pub struct LogHandle<'a> {
     writer: BatchWriter<'a>,
     batcher: &'a mut Batcher,
     space: &'a mut QuorumSpace,
-    local_live: &'a LiveSize,
     assignment: &'a Assignment,
 }
 
@@ -54,19 +52,9 @@ impl Primary {
     pub(crate) fn open_log<'a, M: StateMachine>(
         &'a mut self,
         copy: &'a mut ShardCopy<M>,
-        local_live: &'a LiveSize,
     ) -> (LogHandle<'a>, &'a mut M) {
         let (writer, state) = copy.split_writer(self.assignment.epoch);
-        (
-            LogHandle {
-                writer,
-                batcher: &mut self.batcher,
-                space: &mut self.space,
-                local_live,
-                assignment: &self.assignment,
-            },
-            state,
-        )
+        (LogHandle { writer, batcher: &mut self.batcher, space: &mut self.space, assignment: &self.assignment }, state)
     }
 }
 
@@ -105,12 +93,6 @@ impl LogHandle<'_> {
         self.space.get_present(storage.get_space())
     }
 
-    /// Returns the space by which data may be dropped to make room: the live data and the lasting capacity of a
-    /// write quorum of any replicas. A primary that is fuller hands its role over.
-    pub fn get_lasting_space(&self, storage: &dyn Storage) -> Space {
-        self.space.get_lasting(storage.get_space(), *self.local_live)
-    }
-
     /// Records that the last entry adds data, which a full follower must not receive unless the quorum needs it.
     pub fn record_new_data(&mut self) {
         self.space.data_index = self.get_last_index();
@@ -119,12 +101,6 @@ impl LogHandle<'_> {
     /// Records that a group was refused for its share of the space. The replicas whose space is scarce then count as full.
     pub fn record_refused_share(&mut self) {
         self.space.has_refused_share = true;
-    }
-
-    /// Records that a call was refused at `now` because less than `required_bytes` were free.
-    pub fn record_shortage(&mut self, now: Time, required_bytes: u64) {
-        let (_, max_bytes) = self.space.shortage.get_or_insert((now, 0));
-        *max_bytes = required_bytes.max(*max_bytes);
     }
 
     /// Appends `entry`, whose replication should start by `deadline`, and returns its index.

@@ -246,7 +246,7 @@ impl Primary {
             let skip = Batch::new_skip(copy.log.get_last_position(), self.assignment.epoch, index_floor);
             copy.append_batch(environment.storage, skip);
         }
-        let (mut log, _) = self.open_log(copy, &environment.host.disk_watch.live);
+        let (mut log, _) = self.open_log(copy);
         self.start_index = Some(log.append_entry(environment.storage, &[], now));
         self.phase_start = now;
         self.update_followers(environment);

@@ -11,8 +11,7 @@ use super::follower::Follower;
 use crate::StateMachine;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
-use crate::live_size::{DropConditions, LiveSize, compute_lasting_space};
-use crate::message::{DiskReport, ToBackup};
+use crate::message::ToBackup;
 use listcast_directory::Context;
 use listcast_storage::Space;
 use listcast_wire::{Backoff, Endpoint, Lane, Time};
@@ -26,10 +25,6 @@ const MAX_SLACK_BYTES: u64 = 32 << 20;
 const SHRINKAGE_DIVISOR: u64 = 8;
 const MIN_SNAPSHOT_DELAY: Duration = Duration::from_secs(15);
 const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(300);
-/// An absent replica may return with an empty disk, so its absence justifies refusing data but not dropping any.
-const ABSENT_SPACE: Space = Space { used_bytes: 0, capacity_bytes: u64::MAX, unavailable_bytes: 0 };
-/// After a refusal, replicas have this long to move, and substitutes to leave, before data below the bases is dropped.
-const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Counting the hosts can take a scan of all peers.
 const SPARE_HOST_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -39,11 +34,6 @@ pub(super) struct QuorumSpace {
     limit: Option<Space>,
     /// The full followers that are members only if the floor needs them.
     pub excluded_followers: Vec<Endpoint>,
-    /// The space and the live size of each follower that the shard has when no host is absent.
-    lasting_spaces: SmallVec<[(Space, LiveSize); 8]>,
-    drop_conditions: DropConditions,
-    /// Since when calls have been refused for space, and the free bytes that they need.
-    pub shortage: Option<(Time, u64)>,
     /// The index of the last entry that adds data.
     pub data_index: u64,
     /// Whether a group has been refused for its share of the space since the last flush.
@@ -54,32 +44,6 @@ impl QuorumSpace {
     /// Returns the space of the fullest replica that a write quorum needs, which may be the `local` one.
     pub fn get_present(&self, local: Space) -> Space {
         self.limit.filter(|limit| limit.get_free_bytes() < local.get_free_bytes()).unwrap_or(local)
-    }
-
-    /// See [`compute_lasting_space`].
-    pub fn get_lasting(&self, local: Space, local_live: LiveSize) -> Space {
-        compute_lasting_space(self.lasting_spaces.iter().copied().chain([(local, local_live)]), self.drop_conditions)
-    }
-
-    fn iter_lasting_spaces(&self, local: Space) -> impl Iterator<Item = Space> {
-        self.lasting_spaces.iter().map(|(space, _)| *space).chain([local]).map(Space::get_lasting)
-    }
-
-    /// Ends the shortage unless the lasting space of the complete shard has it too. Returns the required bytes once it is overdue.
-    fn poll_shortage(&mut self, now: Time, local: Space) -> Option<u64> {
-        self.shortage = self.shortage.filter(|&(_, required_bytes)| {
-            let sufficient = self.iter_lasting_spaces(local).filter(|space| space.get_free_bytes() >= required_bytes);
-            sufficient.count() < self.drop_conditions.write_quorum.min(1 + self.lasting_spaces.len())
-        });
-        let overdue = self.shortage.take_if(|(start_time, _)| *start_time + SHORTAGE_TIMEOUT <= now);
-        overdue.map(|(_, required_bytes)| required_bytes)
-    }
-
-    /// Returns whether a replica is over two thirds full while most are under half full.
-    fn has_scarce_minority(&self, local: Space) -> bool {
-        let has_room = |space: &Space| space.used_bytes < space.capacity_bytes / 2;
-        self.iter_lasting_spaces(local).any(|space| space.get_droppable_bytes() > 0)
-            && 2 * self.iter_lasting_spaces(local).filter(has_room).count() > 1 + self.lasting_spaces.len()
     }
 }
 
@@ -92,8 +56,6 @@ pub(super) struct Pause {
     backoff: Backoff,
     is_refusal_reported: bool,
     is_move_requested: bool,
-    /// The last report that was answered with [`ToBackup::ExemptGrowth`].
-    exempted_size: LiveSize,
 }
 
 impl Pause {
@@ -129,32 +91,23 @@ fn has_spare_host(environment: &mut Environment) -> bool {
 }
 
 impl Primary {
-    /// Asks a scarce minority to move before data is dropped for it. See `journal/bug-342-minority-disk-decides-history.md`.
-    fn request_moves(&mut self, environment: &mut Environment) {
-        let local = environment.storage.get_space();
-        let can_move = self.space.has_scarce_minority(local) && has_spare_host(environment);
-        let local_live = environment.host.disk_watch.live;
-        let is_drop_due = can_move && self.space.get_lasting(local, local_live).get_droppable_bytes() > 0;
-        self.space.drop_conditions.can_move = can_move;
-        let must_move = |space: Space| is_drop_due && space.get_lasting().is_scarce();
-        if must_move(local) {
+    /// Asks the scarce replicas to move before they refuse data, if most of the `target_count` replicas are under half
+    /// full and the cluster has a spare host. An absent replica may return with an empty disk, so it counts as such.
+    fn request_moves(&mut self, environment: &mut Environment, working_spaces: &[(Space, usize)], target_count: usize) {
+        let local = Some(environment.storage.get_space()).filter(|_| !environment.storage.are_writes_failing());
+        let spaces = working_spaces.iter().map(|(space, _)| *space).chain(local);
+        let half_full_count = spaces.clone().filter(|space| space.used_bytes >= space.capacity_bytes / 2).count();
+        let can_move =
+            spaces.clone().any(Space::is_scarce) && 2 * half_full_count < target_count && has_spare_host(environment);
+        if can_move && local.is_some_and(Space::is_scarce) {
             environment.host.disk_watch.request_move(environment.context.now);
         }
-        for follower in &mut self.followers {
-            let must_move = follower.disk.is_some_and(|disk| must_move(disk.space));
+        for &(space, rank) in working_spaces {
+            let follower = &mut self.followers[rank];
+            // A copy that is still being filled stops by itself, and leaves a margin for new data.
+            let must_move = can_move && space.is_scarce() && follower.is_complete;
             if !std::mem::replace(&mut follower.pause.is_move_requested, must_move) && must_move {
                 follower.send_message(environment, Lane::Data, ToBackup::RequestMove);
-            }
-        }
-    }
-
-    /// Lowers the bases of the replicas that cause an overdue shortage, so that all shards on their disks drop data.
-    fn review_shortage(&mut self, environment: &mut Environment) {
-        let local = environment.storage.get_space();
-        if let Some(required_bytes) = self.space.poll_shortage(environment.context.now, local) {
-            environment.host.disk_watch.require_space(local, required_bytes);
-            for follower in &self.followers {
-                follower.send_message(environment, Lane::Data, ToBackup::RequireSpace(required_bytes));
             }
         }
     }
@@ -162,14 +115,14 @@ impl Primary {
     /// Records the `working_spaces`, and returns those of the other holders, the emptiest first. Each is the last report,
     /// plus this host's growth since. A holder that has never reported to this host is left out.
     fn estimate_absent_spaces(&self, environment: &mut Environment, working_spaces: &[(Space, usize)]) -> Vec<Space> {
-        let live_bytes = environment.storage.get_live_record().map_or(0, |record| record.live_bytes);
+        let local_bytes = environment.storage.get_space().used_bytes;
         let working = working_spaces.iter().map(|&(space, rank)| (self.followers[rank].endpoint.index, space));
         let reports = &mut environment.host.reported_spaces;
-        reports.extend(working.clone().map(|(index, space)| (index, (space.get_lasting(), live_bytes))));
+        reports.extend(working.clone().map(|(index, space)| (index, (space, local_bytes))));
         let holders = self.assignment.get_members().iter().chain(self.assignment.get_former_members());
         let absent_holders = holders.filter(|holder| working.clone().all(|(index, _)| index != holder.index));
         let add_growth = |&(space, earlier_bytes): &(Space, u64)| Space {
-            used_bytes: space.used_bytes.saturating_add(live_bytes).saturating_sub(earlier_bytes),
+            used_bytes: space.used_bytes.saturating_add(local_bytes).saturating_sub(earlier_bytes),
             ..space
         };
         let mut spaces = Vec::from_iter(absent_holders.filter_map(|holder| reports.get(&holder.index)).map(add_growth));
@@ -241,19 +194,7 @@ impl Primary {
         awaited.truncate(quorum.saturating_sub(1 + needed.len()));
         self.space.limit =
             needed.iter().map(|(space, _)| *space).chain(awaited).chain(absent_spaces).max_by_key(get_excess_bytes);
-        self.space.drop_conditions.write_quorum = target_quorum;
-        self.space.lasting_spaces =
-            spaces.iter().filter_map(|&(space, rank)| Some((space, self.followers[rank].disk?.live))).collect();
-        self.space
-            .lasting_spaces
-            .resize(spaces.len().max(target_count.saturating_sub(1)), (ABSENT_SPACE, LiveSize::default()));
-        self.space.drop_conditions.can_move = false;
-        if copy.state.has_droppable_data() {
-            self.request_moves(environment);
-        }
-        if self.space.shortage.is_some() {
-            self.review_shortage(environment);
-        }
+        self.request_moves(environment, &spaces[..working_count], target_count);
 
         if std::mem::take(&mut self.space.has_refused_share) {
             environment.host.has_refused_share = true;
@@ -267,13 +208,6 @@ impl Primary {
         for (position, &(space, rank)) in needed.iter().chain(unneeded).enumerate() {
             let (follower, is_needed) = (&mut self.followers[rank], position < needed.len());
             follower.pause.is_refusal_reported &= space.is_scarce();
-            if let Some(DiskReport { live, .. }) = follower.disk
-                && !is_needed
-                && live.has_outgrown(space)
-                && std::mem::replace(&mut follower.pause.exempted_size, live) != live
-            {
-                follower.send_message(environment, Lane::Data, ToBackup::ExemptGrowth);
-            }
             if let Some(snapshot_time) = follower.pause.snapshot_time {
                 let Some(log) = follower.get_probed_log() else { continue };
                 let (position, stored_bytes) = (log.map(|log| log.position), copy.state.estimate_stored_bytes());
@@ -304,8 +238,9 @@ impl Primary {
                 }
             } else if !is_needed
                 && is_quorum_active
-                // Write errors lower only the present capacity, and a drain may need this follower's copy.
-                && is_over_capacity(if follower.are_writes_failing() { space.get_lasting() } else { space })
+                // Write errors make a disk report itself as full, and a drain may need this follower's copy.
+                && !follower.are_writes_failing()
+                && is_over_capacity(space)
                 && follower.lacks_entry(self.space.data_index)
             {
                 let delay = follower.pause.backoff.next_delay(MIN_SNAPSHOT_DELAY, MAX_SNAPSHOT_DELAY);

@@ -137,7 +137,7 @@ impl Primary {
             let sample_time = self.batcher.release_time + interval;
             deadlines.push(sample_time);
             if sample_time <= now {
-                let (mut log, _) = self.open_log(copy, &environment.host.disk_watch.live);
+                let (mut log, _) = self.open_log(copy);
                 log.append_barrier(environment.storage, now);
                 log.request_commit(now);
             }

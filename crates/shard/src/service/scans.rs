@@ -30,9 +30,6 @@ pub(super) enum Scan {
     ExpireKeys,
     /// Has the maximum of each size so far.
     FindLargestGroup(Sizes),
-    ShrinkHistories {
-        fraction: f64,
-    },
     RemovePeers(Removal),
     ListGroups(Box<Listing>),
 }
@@ -98,7 +95,6 @@ impl Server<'_> {
             Scan::ForgetCallers => next_cursor = self.forget_departed_callers(cursor),
             Scan::ExpireKeys => self.expire_keys(range),
             Scan::FindLargestGroup(largest) => self.find_largest_group(range, largest),
-            &mut Scan::ShrinkHistories { fraction } => self.shrink_histories(range, fraction),
             Scan::RemovePeers(removal) => self.remove_peers(range, removal),
             Scan::ListGroups(listing) => self.list_groups(range, listing),
         }

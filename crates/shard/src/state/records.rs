@@ -10,7 +10,7 @@ use bytes::Bytes;
 use listcast_directory::{ClusterSettings, ShardId};
 use listcast_group::GroupName;
 use listcast_replication::StateMachine;
-use listcast_storage::{RowKeys, Storage, StorageError};
+use listcast_storage::{Storage, StorageError};
 use listcast_wire::{DecodeError, PeerId, decode, decode_stored, encode, encode_tagged};
 
 /// The usual stored sizes of a group without its recipients, of a recipient, of a caller and of an archived recipient.
@@ -18,8 +18,6 @@ const GROUP_BYTES: u64 = 64;
 const RECIPIENT_BYTES: u64 = 30;
 const CALLER_BYTES: u64 = 96;
 const ARCHIVED_BYTES: u64 = 64;
-/// The kind, the name's length and the sequence in the key of a message.
-const MESSAGE_KEY_BYTES: u64 = 10;
 const NOTICE_BYTES: u64 = 40;
 
 /// A backlog gets an extra replica once its messages could have this size, which takes minutes to copy. It loses the
@@ -94,7 +92,7 @@ impl ShardState {
             Some(group) => Some(std::mem::replace(self.groups.get_or_insert_default(&name), group)),
             None => self.groups.remove(&name),
         };
-        self.sizes.replace_group(&name, replaced.as_ref().map(Group::get_sizes).unwrap_or_default(), new_sizes);
+        self.sizes.replace_part(replaced.as_ref().map(Group::get_sizes).unwrap_or_default(), new_sizes);
     }
 }
 
@@ -130,10 +128,7 @@ impl StateMachine for ShardState {
         let groups = self.groups.split_off(get_hash_prefix(*high.get_hash_range().start()));
         let mut other =
             Self { header, groups, history, archive, notices: self.notices.extract_shard(high), ..Self::new(high) };
-        other
-            .groups
-            .iter_mut()
-            .for_each(|(name, group)| other.sizes.replace_group(name, Sizes::default(), group.get_sizes()));
+        other.groups.iter_mut().for_each(|(_, group)| other.sizes.replace_part(Sizes::default(), group.get_sizes()));
         self.sizes.replace_part(other.sizes, Sizes::default());
         (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
             RecordKey::Group(name) => high.contains_hash(name.get_hash()),
@@ -284,19 +279,6 @@ impl StateMachine for ShardState {
                 + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),
         )
-    }
-
-    fn get_row_keys(&self) -> RowKeys {
-        let Sizes { message_count, message_name_bytes, .. } = self.sizes;
-        RowKeys {
-            row_count: message_count,
-            total_bytes: message_name_bytes.saturating_add(message_count.saturating_mul(MESSAGE_KEY_BYTES)),
-            distinct_bytes: self.groups.get_key_bytes() as u64 + self.groups.len() as u64 * MESSAGE_KEY_BYTES,
-        }
-    }
-
-    fn has_droppable_data(&self) -> bool {
-        self.sizes.history_group_bytes > 0
     }
 
     /// A cluster without replication gets none.

@@ -2,6 +2,7 @@
 
 mod absences;
 mod calls;
+mod disk_pressure;
 mod harness;
 mod keys;
 mod lifetime;

@@ -6,12 +6,12 @@ use listcast_group::{
     CreateOptions, ErrorCode, GroupOrder, GroupSettings, MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, Operation, Response,
     SendOptions,
 };
-use listcast_storage::{CrashOutcome, MemoryStorage, StorageHealth};
+use listcast_storage::StorageHealth;
 
-const QUOTA_BYTES: u64 = 8 << 20;
+pub const QUOTA_BYTES: u64 = 8 << 20;
 
 /// Returns the number of sends of 4,000 bytes that `name` takes before one is refused.
-fn fill_group(harness: &mut Harness, name: &str) -> u64 {
+pub fn fill_group(harness: &mut Harness, name: &str) -> u64 {
     let is_saved = |_: &u64| harness.call_group(name, create_send()) != Err(ErrorCode::StorageFull);
     (0..10_000).take_while(is_saved).count() as u64
 }
@@ -42,7 +42,7 @@ fn largest_backlog_is_refused_first_and_a_purge_frees_it_after_the_deletion() {
 }
 
 #[test]
-fn history_gives_way_before_a_send_is_refused_at_max_bytes() {
+fn history_is_evicted_before_a_send_is_refused_at_max_bytes() {
     let mut harness = Harness::new(DAY);
     let settings = GroupSettings { max_bytes: Some(10 * 4032), history_ms: 3_600_000, ..GroupSettings::default() };
     harness.create_group("chat", &[], settings);
@@ -55,10 +55,10 @@ fn history_gives_way_before_a_send_is_refused_at_max_bytes() {
 }
 
 #[test]
-fn histories_and_deleted_names_do_not_fill_the_disk() {
+fn deleted_names_and_bounded_histories_do_not_fill_the_disk() {
     let mut harness = Harness::new(DAY);
     harness.disk.set_quota(Some(QUOTA_BYTES));
-    let settings = GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() };
+    let settings = GroupSettings { history_ms: 3_600_000, max_bytes: Some(20_000), ..GroupSettings::default() };
     (0..100).for_each(|number| _ = harness.create_group(&format!("chat-{number}"), &[], settings));
     for number in 0..50_000 {
         let name = &format!("{number:0200}");
@@ -73,7 +73,7 @@ fn histories_and_deleted_names_do_not_fill_the_disk() {
 }
 
 #[test]
-fn history_after_an_owed_message_gives_way() {
+fn history_after_an_owed_message_is_evicted_at_max_bytes() {
     let mut harness = Harness::new(DAY);
     let settings = GroupSettings { max_bytes: Some(1000), history_ms: 3_600_000, ..GroupSettings::default() };
     harness.create_group("chat", &[OFFLINE_PEER], settings);
@@ -135,7 +135,7 @@ fn messages_of_a_predecessor_change_nothing_about_max_bytes() {
 }
 
 #[test]
-fn list_by_backlog_ignores_acknowledged_history() {
+fn list_by_backlog_counts_the_history() {
     let mut harness = Harness::new(DAY);
     harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
     for name in ["chat", "chat", "room"] {
@@ -143,7 +143,7 @@ fn list_by_backlog_ignores_acknowledged_history() {
     }
     let groups = harness.list_groups(GroupOrder::Backlog);
     let sizes = groups.iter().map(|group| (group.name.as_str(), group.retained_bytes, group.history_bytes));
-    assert_eq!(sizes.collect::<Vec<_>>(), [("room", 100, 0), ("chat", 200, 200)]);
+    assert_eq!(sizes.collect::<Vec<_>>(), [("chat", 200, 200), ("room", 100, 0)]);
 }
 
 #[test]
@@ -201,25 +201,6 @@ fn removals_that_are_owed_do_not_count_as_keys() {
 }
 
 #[test]
-fn history_of_other_groups_gives_way_before_a_backlog_is_refused() {
-    let mut harness = Harness::new(DAY);
-    harness.disk.set_quota(Some(QUOTA_BYTES));
-    let settings = GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() };
-    let names = Vec::from_iter((0..20).map(|number| format!("chat-{number}")));
-    names.iter().for_each(|name| _ = harness.create_group(name, &[], settings));
-    for name in names.iter().cycle().take(1400) {
-        harness.call_group(name, create_send()).unwrap();
-    }
-    assert_eq!(harness.host.statistics().retained_messages, 1400);
-    let mut saved_count = 0;
-    while harness.call_group("room", create_send()).is_ok() {
-        harness.advance_time(SECOND / 2);
-        saved_count += 1;
-    }
-    assert_eq!(harness.host.statistics().retained_messages, saved_count, "the history is gone at the first refusal");
-}
-
-#[test]
 fn storage_is_full_only_until_the_refused_backlog_is_gone() {
     let mut harness = Harness::new(DAY);
     harness.disk.set_quota(Some(QUOTA_BYTES));
@@ -234,98 +215,6 @@ fn storage_is_full_only_until_the_refused_backlog_is_gone() {
     harness.advance_time(30 * SECOND);
     assert!(harness.get_stored_bytes() > QUOTA_BYTES / 4 * 3);
     assert_eq!(harness.host.get_storage_health(), StorageHealth::Healthy);
-}
-
-#[test]
-fn shortage_from_another_program_refuses_the_largest_backlog_first_and_keeps_the_history() {
-    let mut harness = Harness::new(DAY);
-    harness.disk.set_quota(Some(QUOTA_BYTES));
-    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
-    (0..700).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
-    harness.disk.set_unavailable_bytes(QUOTA_BYTES / 2);
-    assert!(fill_group(&mut harness, "room") > 0);
-    harness.call_group("chat", create_send()).unwrap();
-    assert_eq!(harness.describe_group("chat").retained_message_count, 701);
-}
-
-/// Returns a harness whose group `chat` has a history of half the quota.
-fn create_history() -> Harness {
-    let mut harness = Harness::new(DAY);
-    harness.disk.set_quota(Some(QUOTA_BYTES));
-    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
-    (0..1040).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
-    harness.advance_time(30 * SECOND);
-    harness
-}
-
-#[test]
-fn history_on_a_disk_that_has_become_smaller_gives_way_only_to_new_data() {
-    let mut harness = create_history();
-    harness.disk.set_quota(Some(QUOTA_BYTES * 5 / 8));
-    harness.advance_time(30 * SECOND);
-    assert_eq!(harness.describe_group("chat").retained_message_count, 1040);
-    for _ in 0..1000 {
-        harness.call_group("chat", create_send()).unwrap();
-        harness.advance_time(SECOND / 10);
-    }
-    assert!((700..1060).contains(&harness.describe_group("chat").retained_message_count));
-}
-
-#[test]
-fn excess_is_dropped_once_while_its_rows_wait_for_a_compaction() {
-    let mut harness = create_history();
-    harness.is_disk_stalled = true;
-    harness.disk.set_quota(Some(QUOTA_BYTES * 3 / 8));
-    harness.call_host(|_, _| {});
-    harness.advance_time(10 * SECOND);
-    assert!((510..=521).contains(&harness.host.statistics().retained_messages));
-}
-
-#[test]
-fn histories_of_many_small_groups_shrink_only_to_two_thirds_of_the_disk() {
-    let mut harness = Harness::new(DAY);
-    harness.disk.set_quota(Some(QUOTA_BYTES));
-    let mut peak_bytes = 0;
-    for number in 0..10_000 {
-        let name = &format!("chat-{number}");
-        harness.create_group(name, &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
-        (0..3).for_each(|_| _ = harness.send_text(name, &"x".repeat(300)));
-        harness.advance_time(SECOND / 100);
-        let retained_bytes = harness.host.statistics().retained_bytes;
-        peak_bytes = peak_bytes.max(retained_bytes);
-        assert!(retained_bytes > peak_bytes * 3 / 4, "{retained_bytes} of {peak_bytes} bytes are left");
-    }
-}
-
-#[test]
-fn history_gives_way_to_groups_with_long_names() {
-    let mut harness = create_history();
-    for number in 0..12_000 {
-        let name = &format!("{number:x<255}");
-        harness.create_group(name, &[OFFLINE_PEER], GroupSettings::default());
-        harness.send_text(name, "x");
-        harness.advance_time(SECOND / 100);
-        if harness.describe_group("chat").retained_message_count == 0 {
-            return;
-        }
-    }
-    panic!("the history has not given way");
-}
-
-#[test]
-fn history_gives_way_to_archived_former_members_of_long_names() {
-    let mut harness = create_history();
-    harness.disk.set_size_shift(6);
-    for round in 0..32 {
-        let (name, members) = (format!("{round:x<255}"), (0..500).map(create_absent_peer).collect());
-        for operation in [Operation::Create { members, is_open: false }, Operation::Delete] {
-            harness.call_group(&name, operation).unwrap_or_else(|code| panic!("round {round}: {code:?}"));
-        }
-        harness.advance_time(5 * SECOND);
-    }
-    assert!(harness.host.statistics().archived_recipients > 15_000);
-    let retained_count = harness.describe_group("chat").retained_message_count;
-    assert!((1..500).contains(&retained_count), "{retained_count} messages are retained");
 }
 
 #[test]
@@ -394,167 +283,6 @@ fn deleted_groups_make_room_for_a_refused_backlog() {
         }
         let saved_count = fill_group(&mut harness, "backlog");
         assert!(saved_count > 550, "{saved_count} sends were saved with {} members", members.len());
-    }
-}
-
-#[test]
-fn capacity_that_falls_slightly_at_run_time_drops_no_history() {
-    // The last `message_count` is just below three quarters of the quota, where history gives way to the sends.
-    for message_count in [1430, 1500, 1535] {
-        let mut harness = Harness::new(DAY);
-        harness.disk.set_quota(Some(QUOTA_BYTES));
-        harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
-        for _ in 0..message_count {
-            harness.call_group("chat", create_send()).unwrap();
-        }
-        harness.advance_time(30 * SECOND);
-        assert_eq!(harness.describe_group("chat").retained_message_count, message_count);
-        harness.disk.set_quota(Some(QUOTA_BYTES / 10 * 9));
-        harness.describe_group("chat");
-        harness.advance_time(30 * SECOND);
-        assert_eq!(harness.describe_group("chat").retained_message_count, message_count);
-    }
-}
-
-#[test]
-fn capacity_that_falls_in_small_steps_drops_no_history() {
-    let (mut harness, message_count) = (Harness::new(DAY), 1430);
-    harness.disk.set_quota(Some(QUOTA_BYTES));
-    harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
-    (0..message_count).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
-    harness.advance_time(30 * SECOND);
-    for permille in (880..=996).rev().step_by(4) {
-        harness.disk.set_quota(Some(QUOTA_BYTES * permille / 1000));
-        harness.describe_group("chat");
-        harness.advance_time(5 * SECOND);
-    }
-    assert_eq!(harness.describe_group("chat").retained_message_count, message_count);
-}
-
-#[test]
-fn long_name_of_another_group_does_not_count_toward_short_messages() {
-    let (mut harness, long_name) = (Harness::new(DAY), "x".repeat(250));
-    harness.disk.set_quota(Some(QUOTA_BYTES));
-    let short_names = Vec::from_iter((0..1000).map(|number| number.to_string()));
-    for name in short_names.iter().chain([&long_name]) {
-        harness.create_group(name, &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
-    }
-    let (payload, mut retained_counts) = ("x".repeat(100), Vec::new());
-    for _ in 0..50 {
-        short_names.iter().for_each(|name| _ = harness.send_text(name, "x"));
-        (0..1200).for_each(|_| _ = harness.send_text(&long_name, &payload));
-        harness.advance_time(10 * SECOND);
-        retained_counts.push(harness.describe_group(&long_name).retained_message_count);
-    }
-    let (min_count, max_count) = (retained_counts[25..].iter().min().unwrap(), retained_counts.iter().max().unwrap());
-    assert!(!retained_counts.is_sorted() && *min_count > max_count / 4 * 3, "{retained_counts:?}");
-}
-
-#[test]
-fn short_messages_in_many_groups_displace_their_history() {
-    for name_bytes in [8, 64, 255] {
-        let mut harness = Harness::new(DAY);
-        harness.disk.set_quota(Some(QUOTA_BYTES / 2));
-        let names: Vec<_> = (0..1000).map(|number| format!("{number:x<name_bytes$}")).collect();
-        for name in &names {
-            harness.create_group(name, &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
-        }
-        for _ in 0..120 {
-            names.iter().for_each(|name| _ = harness.send_text(name, "x"));
-            harness.advance_time(10 * SECOND);
-        }
-        let retained_count: u64 = names.iter().map(|name| harness.describe_group(name).retained_message_count).sum();
-        let retained_bytes = retained_count * (name_bytes as u64 + 44) + 1000 * name_bytes as u64;
-        assert!(retained_count < 120_000 && retained_bytes > QUOTA_BYTES / 4, "{name_bytes}: {retained_count}");
-    }
-}
-
-fn restart_with_quota(harness: &mut Harness, quota_bytes: u64) {
-    let storage = MemoryStorage::open(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
-    storage.get_disk().set_quota(Some(quota_bytes));
-    harness.restart_on_storage(storage);
-}
-
-#[test]
-fn restarts_under_traffic_do_not_raise_the_size_to_which_history_shrinks() {
-    let mut harness = create_history();
-    for _ in 0..60 {
-        (0..20).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
-        restart_with_quota(&mut harness, QUOTA_BYTES);
-        harness.advance_time(5 * SECOND);
-        let retained_bytes = harness.describe_group("chat").retained_bytes;
-        assert!(retained_bytes < QUOTA_BYTES * 3 / 4, "the history has {retained_bytes} bytes");
-    }
-}
-
-#[test]
-fn restarts_with_a_lower_quota_drop_no_history_that_the_previous_quota_allowed() {
-    let mut harness = create_history();
-    (0..100).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
-    for _ in 0..2 {
-        restart_with_quota(&mut harness, QUOTA_BYTES * 11 / 16);
-        harness.advance_time(30 * SECOND);
-        assert_eq!(harness.describe_group("chat").retained_message_count, 1140);
-    }
-}
-
-fn create_compact_group(harness: &mut Harness, name: &str, history_ms: u64) {
-    let settings = GroupSettings { history_ms, ..GroupSettings::default() };
-    let options = CreateOptions { is_compact: true, settings, ..CreateOptions::default() }.into();
-    harness.call_group(name, Operation::CreateWithOptions { members: Vec::new(), options }).unwrap();
-}
-
-fn set_key(harness: &mut Harness, name: &str, key: String, text: &str) {
-    harness.call_group(name, create_text_send(text, SendOptions { key: Some(key), ..Default::default() })).unwrap();
-}
-
-/// Grows the history of `chat` until it gives way, and returns the percentage of the quota that is then in use.
-fn measure_use_after_drop(harness: &mut Harness) -> u64 {
-    let mut previous_count = 0;
-    while let count = harness.describe_group("chat").retained_message_count
-        && count > std::mem::replace(&mut previous_count, count)
-    {
-        harness.call_group("chat", create_send()).unwrap();
-        harness.advance_time(SECOND);
-    }
-    restart_with_quota(harness, QUOTA_BYTES);
-    let history_bytes = harness.describe_group("chat").retained_bytes;
-    harness.call_group("chat", Operation::Purge).unwrap();
-    harness.advance_time(30 * SECOND);
-    (history_bytes + harness.get_stored_bytes()) * 100 / QUOTA_BYTES
-}
-
-#[test]
-fn neither_one_long_compact_key_nor_empty_groups_displace_more_history_than_they_take() {
-    for is_compact in [true, false] {
-        let mut harness = create_history();
-        create_compact_group(&mut harness, "list", 0);
-        set_key(&mut harness, "list", "!".repeat(255), "x");
-        if is_compact {
-            (0..10_000).for_each(|number| set_key(&mut harness, "list", number.to_string(), "x"));
-        } else {
-            (0..4000).for_each(|number| _ = harness.create_group(&format!("{number:x<255}"), &[], Default::default()));
-        }
-        let percent = measure_use_after_drop(&mut harness);
-        assert!((62..70).contains(&percent), "is_compact {is_compact}: {percent}% are in use");
-    }
-}
-
-#[test]
-fn history_of_removals_gives_way_before_a_refusal_and_by_no_more_than_is_needed() {
-    let mut harness = Harness::new(DAY);
-    harness.disk.set_quota(Some(QUOTA_BYTES));
-    (0..50).for_each(|number| create_compact_group(&mut harness, &number.to_string(), 3_600_000));
-    for number in 0..30_000 {
-        for text in ["x", ""] {
-            set_key(&mut harness, &(number % 50).to_string(), format!("{number:x<200}"), text);
-        }
-        harness.advance_time(SECOND / 20);
-        let stored_bytes = harness.host.statistics().retained_messages * 3 * 220;
-        assert!(
-            stored_bytes < QUOTA_BYTES * 4 / 5 && (number < 10_000 || stored_bytes > QUOTA_BYTES * 3 / 5),
-            "{number}: {stored_bytes}"
-        );
     }
 }
 

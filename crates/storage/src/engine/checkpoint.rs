@@ -2,9 +2,9 @@
 
 use super::manifest::TableSegment;
 use super::{Engine, Layer, LossId, STEP_BYTES, Table};
+use crate::Region;
 use crate::directory::Directory;
 use crate::segment::SegmentWriter;
-use crate::{LiveRecord, Region};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::io;
@@ -22,7 +22,6 @@ pub(super) struct Checkpoint {
     pub layers: [Layer; 2],
     holes: Vec<Region>,
     replaced_ids: Vec<LossId>,
-    live_record: Option<LiveRecord>,
     pub first_frame: Option<u64>,
     outputs: [TableOutput; 2],
     /// The size of the rows that no writer has received.
@@ -30,25 +29,11 @@ pub(super) struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub fn new(
-        layers: [Layer; 2],
-        holes: Vec<Region>,
-        replaced_ids: Vec<LossId>,
-        live_record: Option<LiveRecord>,
-        writer: SegmentWriter,
-    ) -> Self {
+    pub fn new(layers: [Layer; 2], holes: Vec<Region>, replaced_ids: Vec<LossId>, writer: SegmentWriter) -> Self {
         let output = TableOutput { writer, next_row: Some(Bound::Unbounded) };
         let rows = layers.iter().flat_map(|layer| &layer.rows);
         let remaining_bytes = rows.map(|((key, _), value)| (key.len() + value.len()) as u64).sum();
-        Self {
-            remaining_bytes,
-            layers,
-            holes,
-            replaced_ids,
-            live_record,
-            first_frame: None,
-            outputs: [output.clone(), output],
-        }
+        Self { remaining_bytes, layers, holes, replaced_ids, first_frame: None, outputs: [output.clone(), output] }
     }
 }
 
@@ -82,7 +67,6 @@ impl<D: Directory> Engine<D> {
 
         let mut manifest = self.manifest.clone();
         (manifest.header.first_frame, manifest.header.holes) = (first_frame, checkpoint.holes.clone());
-        manifest.header.live_record = checkpoint.live_record;
         let masks = checkpoint.layers.each_ref().map(|layer| layer.masks.clone());
         for ((segments, masks), output) in manifest.tables.iter_mut().zip(&masks).zip(&checkpoint.outputs) {
             segments.retain(|next| !masks.iter().any(|mask| mask.covers(&next.segment.summary.region)));

@@ -111,7 +111,7 @@ impl<D: Directory> Engine<D> {
             }
             return true;
         }
-        let space = compaction.space.unwrap_or(Space { used_bytes: 0, capacity_bytes: u64::MAX, unavailable_bytes: 0 });
+        let space = compaction.space.unwrap_or(Space { used_bytes: 0, capacity_bytes: u64::MAX });
         let (table, inputs) = match std::mem::replace(&mut compaction.is_state_rewritten, true) {
             false => (Table::State, select_state_inputs(state, space, self.get_segment_bytes(space))),
             true => (Table::Rows, select_row_inputs(rows, space, self.get_segment_bytes(space))),

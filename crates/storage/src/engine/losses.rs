@@ -147,9 +147,8 @@ impl<D: Directory> Engine<D> {
             let condition = if next.segment.is_block_indexed(block) {
                 next.segment.read_block_from_device(&self.directory, block)?
             } else {
-                let (mut segment, condition) = Segment::read_index(&self.directory, next.segment.summary.clone())?;
+                let (segment, condition) = Segment::read_index(&self.directory, next.segment.summary.clone())?;
                 if !condition.is_lost() {
-                    segment.measure_keys(&self.directory)?;
                     next.segment = Arc::new(segment);
                 }
                 condition
@@ -218,12 +217,11 @@ mod tests {
     fn device_counts_as_failing_after_an_intermittent_error_but_not_for_a_bad_sector() {
         for (failure_count, expected) in [(1, [true, true]), (2, [false, true]), (u32::MAX, [false, false])] {
             let mut engine = Engine::new(FlakyDirectory::default(), 0);
-            let space = Space { used_bytes: 0, capacity_bytes: u64::MAX, unavailable_bytes: 0 };
+            let space = Space { used_bytes: 0, capacity_bytes: u64::MAX };
             for key in [b"a", b"b"] {
                 let mut batch = Batch::default();
                 batch.add_row(Table::Rows, key, 1, b"value");
-                let checkpoint =
-                    Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space, live_record: None };
+                let checkpoint = Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space };
                 engine.commands.extend([Command::Put(batch), checkpoint, Command::SetFirstFrame(0)]);
                 engine.run_commands().unwrap();
                 while engine.step_checkpoint().unwrap() {}

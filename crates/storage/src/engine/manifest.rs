@@ -2,10 +2,10 @@
 
 use super::Table;
 use super::losses::{LossCounters, LostBlock};
+use crate::Region;
 use crate::directory::{Directory, is_resource_shortage};
 use crate::integrity::{seal, unseal};
 use crate::segment::{Condition, Finding, Segment, SegmentId, Summary};
-use crate::{LiveRecord, Region};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -68,9 +68,6 @@ pub(crate) struct Header {
     /// The number of the log frame at which replay starts.
     pub first_frame: u64,
     pub holes: Vec<Region>,
-    /// It is at the end of the file, and absent in format version 2.
-    #[serde(skip)]
-    pub live_record: Option<LiveRecord>,
 }
 
 #[derive(Clone, Default)]
@@ -160,10 +157,7 @@ impl ManifestFiles {
         for (table, stored_segments) in [Table::State, Table::Rows].into_iter().zip(stored_tables) {
             for (summary, masks) in stored_segments {
                 let segment_id = summary.id;
-                let (mut segment, condition) = Segment::open(directory, summary)?;
-                if table == Table::Rows {
-                    segment.measure_keys(directory)?;
-                }
+                let (segment, condition) = Segment::open(directory, summary)?;
                 // Lost state is discarded, which an error of the whole device must not cause.
                 if let Some(error) = condition.get_error().filter(|_| table == Table::State) {
                     return Err(error.into());
@@ -221,7 +215,6 @@ fn encode_manifest(manifest: &Manifest, number: u64) -> Vec<u8> {
     let stored: StoredManifest = (Header { number, ..manifest.header.clone() }, tables, losses.collect());
     let mut bytes = Vec::new();
     listcast_wire::encode_into(&(FORMAT_VERSION, stored), &mut bytes);
-    manifest.header.live_record.iter().for_each(|record| listcast_wire::encode_into(record, &mut bytes));
     seal(&mut bytes, 0, 0);
     bytes
 }
@@ -240,9 +233,9 @@ fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, StoredManifest)>, 
     match postcard::take_from_bytes(&bytes[..unsealed.data_bytes]).map_err(io::Error::other)? {
         (version, rest) if READABLE_VERSIONS.contains(&version) => {
             let ((header, tables), rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
-            let (losses, rest) = take_trailing_field(rest)?;
-            let (live_record, _) = take_trailing_field(rest)?;
-            Ok(Some((version, (Header { live_record, ..header }, tables, losses.unwrap_or_default()))))
+            // Format version 3 has further bytes after the losses, which have no meaning now.
+            let (losses, _) = take_trailing_field(rest)?;
+            Ok(Some((version, (header, tables, losses.unwrap_or_default()))))
         }
         (version, _) => Err(ManifestError::UnsupportedVersion(version)),
     }

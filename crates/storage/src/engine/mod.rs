@@ -18,7 +18,7 @@ pub(crate) use manifest::{Header, ManifestError};
 
 use crate::directory::Directory;
 use crate::segment::{BlockCache, FILE_PREFIX, SegmentId, SegmentWriter, get_file_name};
-use crate::{KeyOverhead, LiveRecord, Liveness, MaintenanceRequest, Read, Region, Row, Space};
+use crate::{Liveness, MaintenanceRequest, Read, Region, Row, Space};
 use bytes::{Buf, BufMut, Bytes};
 use checkpoint::Checkpoint;
 use compaction::Compaction;
@@ -75,7 +75,6 @@ pub enum Command {
         /// The lost blocks whose rows the checkpoint has, or has in `holes`.
         replaced_ids: Vec<LossId>,
         space: Space,
-        live_record: Option<LiveRecord>,
     },
     /// Lets the checkpoint run: the log is durable up to this frame, with which the log after the checkpoint starts.
     SetFirstFrame(u64),
@@ -112,8 +111,6 @@ pub struct EngineStatistics {
     pub state_bytes: u64,
     /// The part of `state_bytes` that a checkpoint has replaced, and that the next compaction frees if space is scarce.
     pub replaced_state_bytes: u64,
-    /// What keys add to the rows at present.
-    pub key_overhead: KeyOverhead,
     /// The size of the segments that compactions wrote.
     pub compacted_bytes: u64,
     /// The size of the blocks that the scrub verified.
@@ -206,8 +203,6 @@ impl<D: Directory> Engine<D> {
         (self.statistics.state_bytes, self.statistics.segment_bytes) = (state_bytes, state_bytes + row_bytes);
         let live_bytes = policy::estimate_live_state_bytes(&self.manifest.tables[Table::State as usize]);
         self.statistics.replaced_state_bytes = state_bytes.saturating_sub(live_bytes + live_bytes / 8).min(live_bytes);
-        let row_segments = self.manifest.tables[Table::Rows as usize].iter().map(|next| &*next.segment);
-        self.statistics.key_overhead = row_segments.fold(KeyOverhead::default(), KeyOverhead::add_segment);
     }
 
     fn get_segment_names(&self) -> BTreeSet<String> {
@@ -242,9 +237,9 @@ impl<D: Directory> Engine<D> {
                         return Err(error);
                     }
                 }
-                Command::StartCheckpoint { holes, replaced_ids, space, live_record } => {
+                Command::StartCheckpoint { holes, replaced_ids, space } => {
                     let (layers, writer) = (std::mem::take(&mut self.staged), self.create_writer(space));
-                    self.checkpoint = Some(Box::new(Checkpoint::new(layers, holes, replaced_ids, live_record, writer)));
+                    self.checkpoint = Some(Box::new(Checkpoint::new(layers, holes, replaced_ids, writer)));
                 }
                 Command::SetFirstFrame(frame) => {
                     self.checkpoint.iter_mut().for_each(|next| next.first_frame = Some(frame))

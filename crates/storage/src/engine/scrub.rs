@@ -69,12 +69,11 @@ mod tests {
     #[test]
     fn pass_ends_although_segments_are_written_faster_than_they_are_read() {
         let mut engine = Engine::new(MemoryDirectory::default(), 0);
-        let space = Space { used_bytes: 0, capacity_bytes: u64::MAX, unavailable_bytes: 0 };
+        let space = Space { used_bytes: 0, capacity_bytes: u64::MAX };
         let is_pass_finished = |index| {
             let mut batch = Batch::default();
             batch.add_row(Table::Rows, b"key", index, b"value");
-            let checkpoint =
-                Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space, live_record: None };
+            let checkpoint = Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space };
             engine.commands.extend([Command::Put(batch), checkpoint, Command::SetFirstFrame(0)]);
             engine.run_commands().unwrap();
             while engine.step_checkpoint().unwrap() {}

@@ -4,10 +4,9 @@ use super::disk::{DiskSpace, get_parent};
 use super::log_format::LOG_NAMES;
 use super::open::get_damaged_paths;
 use super::shared::Shared;
-use crate::integrity::{seal, unseal};
 use crate::segment::FILE_PREFIX;
 use std::cell::Cell;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -18,8 +17,6 @@ const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Holds a part of the reserve, which other programs could otherwise take.
 const RESERVE_FILE: &str = "reserve";
-/// Holds [`Shared::budget_bytes`].
-const BUDGET_FILE: &str = "budget";
 
 /// Measures the file system of the storage, which may be a mount point, or may have yet to be created.
 fn measure_file_system(shared: &Shared) -> io::Result<DiskSpace> {
@@ -104,30 +101,10 @@ pub(super) fn admit_checkpoint(shared: &Shared, byte_count: u64) -> io::Result<(
     Err(io::Error::new(io::ErrorKind::StorageFull, message))
 }
 
-/// Returns the budget that was last stored, or 0 if the file is absent or damaged.
-pub(super) fn load_budget(directory: &Path) -> u64 {
-    let mut bytes = std::fs::read(directory.join(BUDGET_FILE)).unwrap_or_default();
-    unseal(&mut bytes, 0).and_then(|_| bytes.first_chunk().copied()).map_or(0, u64::from_le_bytes)
-}
-
-/// Stores the budget if it differs from `stored_bytes` by over a 64th. Overwriting the file needs no free space.
-pub(super) fn store_budget(shared: &Shared, stored_bytes: &mut u64) -> io::Result<()> {
-    let budget_bytes = shared.budget_bytes.load(Ordering::Relaxed);
-    if budget_bytes.abs_diff(*stored_bytes) > budget_bytes / 64 {
-        let mut bytes = budget_bytes.to_le_bytes().to_vec();
-        seal(&mut bytes, 0, 0);
-        let path = shared.directory.join(BUDGET_FILE);
-        std::fs::File::options().write(true).create(true).truncate(false).open(path)?.write_all(&bytes)?;
-        *stored_bytes = budget_bytes;
-    }
-    Ok(())
-}
-
 #[derive(Clone, Copy)]
 struct Reading {
     time: Instant,
     capacity_bytes: u64,
-    lasting_bytes: u64,
 }
 
 pub(super) struct Capacity {
@@ -140,37 +117,30 @@ impl Capacity {
         Self { quota_bytes: quota_bytes.unwrap_or(1 << 50), last_reading: Cell::new(None) }
     }
 
-    /// Returns the size that `used_bytes` may reach now, and the size that the budget allows.
-    pub(super) fn get_bytes(&self, shared: &Shared, now: Instant, used_bytes: u64) -> (u64, u64) {
+    /// Returns the size that `used_bytes` may reach now.
+    pub(super) fn get_bytes(&self, shared: &Shared, now: Instant, used_bytes: u64) -> u64 {
         let segment_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
         let reading = self.last_reading.get().filter(|reading| now < reading.time + SPACE_CHECK_INTERVAL);
-        let reading = reading.unwrap_or_else(|| self.read_space(shared, now, segment_bytes, used_bytes));
+        let reading = reading.unwrap_or_else(|| self.read_space(shared, now, segment_bytes));
         self.last_reading.set(Some(reading));
         let is_retrying = shared.retrying_thread_count.load(Ordering::Relaxed) > 0;
         let capacity_bytes = if is_retrying { segment_bytes.min(used_bytes) } else { reading.capacity_bytes };
-        (capacity_bytes.min(self.quota_bytes), reading.lasting_bytes.min(self.quota_bytes))
+        capacity_bytes.min(self.quota_bytes)
     }
 
-    fn read_space(&self, shared: &Shared, time: Instant, segment_bytes: u64, used_bytes: u64) -> Reading {
+    fn read_space(&self, shared: &Shared, time: Instant, segment_bytes: u64) -> Reading {
         let Ok(space) = measure_file_system(shared) else {
-            return Reading { time, capacity_bytes: u64::MAX, lasting_bytes: u64::MAX };
+            return Reading { time, capacity_bytes: u64::MAX };
         };
         let log_bytes: u64 = LOG_NAMES.iter().map(|name| get_file_bytes(&shared.directory, name)).sum();
-        let yielding_bytes = get_reserve_file_bytes(&shared.directory) + shared.damaged_bytes.load(Ordering::Relaxed);
+        let yielding_bytes = get_reserve_file_bytes(&shared.directory)
+            + shared.damaged_bytes.load(Ordering::Relaxed)
+            + shared.evictable_bytes.load(Ordering::Relaxed);
         let left_bytes = space.available_bytes.saturating_add(segment_bytes + log_bytes + yielding_bytes);
         // Acks and purges can change every record, and a checkpoint then writes the whole state again.
         let replaced_bytes = shared.replaced_state_bytes.load(Ordering::Relaxed);
         let state_bytes = shared.state_bytes.load(Ordering::Relaxed).saturating_sub(replaced_bytes);
         let kept_bytes = log_bytes + get_reserve_bytes(&space) + state_bytes;
-        let capacity_bytes = left_bytes.saturating_sub(kept_bytes);
-        // Another program alone never makes the budget scarce: it lowers it only until two thirds are in use, and not at
-        // all while the disk is full. An unknown budget starts as the whole disk.
-        let stored_bytes = shared.budget_bytes.load(Ordering::Relaxed);
-        let previous_bytes = if stored_bytes == 0 { u64::MAX } else { stored_bytes };
-        let min_budget_bytes =
-            if used_bytes >= capacity_bytes { previous_bytes } else { previous_bytes.min(used_bytes / 2 * 3) };
-        let lasting_bytes = capacity_bytes.max(min_budget_bytes.min(space.total_bytes.saturating_sub(kept_bytes)));
-        shared.budget_bytes.store(lasting_bytes, Ordering::Relaxed);
-        Reading { time, capacity_bytes, lasting_bytes }
+        Reading { time, capacity_bytes: left_bytes.saturating_sub(kept_bytes) }
     }
 }

@@ -1,8 +1,6 @@
 //! The thread that runs the engine: reads, checkpoints, compactions and the scrub.
 
-use super::capacity::{
-    admit_checkpoint, load_budget, measure_damaged_segments, remove_damaged_segments, resize_reserve_file, store_budget,
-};
+use super::capacity::{admit_checkpoint, measure_damaged_segments, remove_damaged_segments, resize_reserve_file};
 use super::directory::FileDirectory;
 use super::shared::{RETRY_INTERVAL, Shared};
 use crate::MaintenanceRequest;
@@ -47,7 +45,6 @@ pub(super) struct EngineThread {
     pass_start_time: Instant,
     /// The checkpoint count, and since when it has had that value.
     last_checkpoint: (u64, Instant),
-    stored_budget_bytes: u64,
 }
 
 impl EngineThread {
@@ -55,7 +52,6 @@ impl EngineThread {
         let now = Instant::now();
         let (check_time, last_checkpoint) = (now + CHECK_INTERVAL, (0, now));
         Self {
-            stored_budget_bytes: load_budget(&shared.directory),
             engine,
             shared,
             events,
@@ -192,9 +188,6 @@ impl EngineThread {
         }
         if let Err(error) = resize_reserve_file(&self.shared) {
             tracing::debug!(%error, "cannot resize the reserve file");
-        }
-        if let Err(error) = store_budget(&self.shared, &mut self.stored_budget_bytes) {
-            tracing::debug!(%error, "cannot store the budget");
         }
         let statistics = self.engine.statistics;
         if self.pass_start_time <= now {

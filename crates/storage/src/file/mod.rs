@@ -20,7 +20,7 @@ pub use open::OpenError;
 pub use shared::StorageMonitor;
 pub use version_1::import_version_1;
 
-use crate::engine::{Command, Event, Header};
+use crate::engine::{Command, Event};
 use crate::store::{Backend, Progress, Store, StoredRecord};
 use crate::{StateItem, Storage, StorageError};
 use capacity::Capacity;
@@ -31,7 +31,7 @@ use open::Opened;
 use shared::Shared;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
@@ -72,7 +72,7 @@ impl FileStorage {
         let shared = Arc::new(Shared::new(directory, disk, options.on_progress));
         shared.store_statistics(opened.engine.statistics);
         capacity::measure_damaged_segments(&shared);
-        let Header { holes, live_record, .. } = opened.engine.get_header().clone();
+        let holes = opened.engine.get_header().holes.clone();
         let backend = FileBackend {
             shared,
             capacity: Capacity::new(options.quota_bytes),
@@ -81,12 +81,18 @@ impl FileStorage {
             opened: Some(opened),
             threads: None,
         };
-        Ok(Self::from_backend(backend, holes, live_record))
+        Ok(Self::from_backend(backend, holes))
     }
 
     /// Returns a handle that observes this storage after it has been passed to a state machine.
     pub fn create_monitor(&self) -> StorageMonitor {
         self.backend.shared.create_monitor()
+    }
+
+    /// Returns the size of other files on this file system that their owner deletes before the space becomes scarce. The
+    /// owner sets it, and the capacity includes it.
+    pub fn share_evictable_bytes(&self) -> Arc<AtomicU64> {
+        self.backend.shared.evictable_bytes.clone()
     }
 
     /// Waits until every appended record and a started checkpoint are durable. A failed write is not retried.
@@ -217,12 +223,11 @@ impl Backend for FileBackend {
             segment_bytes: self.shared.observed.row_bytes.load(Ordering::Relaxed),
             state_bytes: self.shared.state_bytes.load(Ordering::Relaxed),
             replaced_state_bytes: self.shared.replaced_state_bytes.load(Ordering::Relaxed),
-            key_overhead: *self.shared.key_overhead.lock(),
             size_shift: 0,
         }
     }
 
-    fn get_capacity_bytes(&self, used_bytes: u64) -> (u64, u64) {
+    fn get_capacity_bytes(&self, used_bytes: u64) -> u64 {
         self.capacity.get_bytes(&self.shared, std::time::Instant::now(), used_bytes)
     }
 

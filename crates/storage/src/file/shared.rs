@@ -1,6 +1,6 @@
 //! The state that the caller's thread, the log thread and the engine thread share.
 
-use super::capacity::{is_lack_of_space, load_budget, release_reserve_file, remove_damaged_segments};
+use super::capacity::{is_lack_of_space, release_reserve_file, remove_damaged_segments};
 use super::disk::Disk;
 use super::log_writer::FileIdentity;
 use crate::EngineStatistics;
@@ -111,12 +111,10 @@ pub(super) struct Shared {
     /// The size of the state's segments.
     pub(super) state_bytes: AtomicU64,
     pub(super) replaced_state_bytes: AtomicU64,
-    pub(super) key_overhead: Mutex<crate::KeyOverhead>,
     /// The size of the segments of the storage that was set aside as damaged.
     pub(super) damaged_bytes: AtomicU64,
-    /// The capacity by which data may be dropped, or 0 if it is unknown. It is at least what other programs
-    /// leave. See `journal/bug-324-other-program-erases-history.md`.
-    pub(super) budget_bytes: AtomicU64,
+    /// See [`super::FileStorage::share_evictable_bytes`].
+    pub(super) evictable_bytes: Arc<AtomicU64>,
     pub(super) is_closing: AtomicBool,
     pub(super) observed: Arc<Observed>,
 }
@@ -124,7 +122,6 @@ pub(super) struct Shared {
 impl Shared {
     pub(super) fn new(directory: PathBuf, disk: Arc<dyn Disk>, on_progress: Box<dyn Fn() + Send + Sync>) -> Self {
         Self {
-            budget_bytes: load_budget(&directory).into(),
             directory,
             disk,
             on_progress,
@@ -136,8 +133,8 @@ impl Shared {
             is_device_error: AtomicBool::default(),
             state_bytes: AtomicU64::default(),
             replaced_state_bytes: AtomicU64::default(),
-            key_overhead: Mutex::default(),
             damaged_bytes: AtomicU64::default(),
+            evictable_bytes: Arc::default(),
             is_closing: AtomicBool::default(),
             observed: Arc::default(),
         }
@@ -147,7 +144,6 @@ impl Shared {
     pub(super) fn store_statistics(&self, statistics: EngineStatistics) -> bool {
         self.state_bytes.store(statistics.state_bytes, Ordering::Relaxed);
         self.replaced_state_bytes.store(statistics.replaced_state_bytes, Ordering::Relaxed);
-        *self.key_overhead.lock() = statistics.key_overhead;
         self.observed.store_statistics(statistics)
     }
 

@@ -50,6 +50,8 @@ pub trait Partition {
 pub struct Scheduler {
     /// Whether the user refuses some data for space, although the storage may not be full.
     pub is_refusing_data: bool,
+    /// The user's estimate of its live data. It only decides when a checkpoint is worth its cost.
+    pub live_bytes: u64,
     started_count: u64,
     is_checkpoint_requested: bool,
     /// Chosen anew for each checkpoint.
@@ -115,7 +117,7 @@ impl Scheduler {
         storage.set_unstaged_bytes(0);
         storage.start_checkpoint();
         self.started_count += 1;
-        self.checkpoint_live_bytes = storage.get_live_record().map(|record| record.live_bytes);
+        self.checkpoint_live_bytes = Some(self.live_bytes);
         (self.is_checkpoint_requested, self.jitter_percent, self.deferral_end, self.staging) =
             (false, None, None, None);
         true
@@ -137,8 +139,7 @@ impl Scheduler {
     /// Returns whether much of the last checkpoint's data is dead. Before this run's first checkpoint,
     /// the replayed log may have deleted any amount.
     fn has_storage_shrunk(&self, storage: &dyn Storage, unstaged_bytes: u64) -> bool {
-        let Some(record) = storage.get_live_record() else { return false };
-        let remaining_bytes = record.live_bytes.saturating_sub(unstaged_bytes);
+        let remaining_bytes = self.live_bytes.saturating_sub(unstaged_bytes);
         let shrinkage_bytes = self.checkpoint_live_bytes.unwrap_or(u64::MAX).saturating_sub(remaining_bytes);
         shrinkage_bytes > storage.get_space().capacity_bytes / SHRINKAGE_DIVISOR
     }

@@ -1,6 +1,5 @@
 //! Decodes the rows of a block.
 
-use super::key_size::get_overhead_bytes;
 use crate::{Region, Row};
 use bytes::Bytes;
 
@@ -19,17 +18,6 @@ pub(crate) struct Block {
 impl Block {
     pub fn new(bytes: Bytes) -> Self {
         Self { bytes, ..Self::default() }
-    }
-
-    /// Returns the overhead of all keys, or `None` if the block is malformed.
-    pub fn count_key_bytes(&self) -> Option<u64> {
-        let (mut key_bytes, mut bytes) = (0, &self.bytes[..]);
-        while !bytes.is_empty() {
-            let ((_, suffix, ..), rest): (EncodedRow, _) = postcard::take_from_bytes(bytes).ok()?;
-            key_bytes += get_overhead_bytes(suffix.len());
-            bytes = rest;
-        }
-        Some(key_bytes)
     }
 
     /// Returns the rows of `region`, or `None` if the block is malformed. Ascending regions take one pass in all.

@@ -18,10 +18,6 @@ impl Filter {
         Self(bytes.into())
     }
 
-    pub fn get_hash_count(&self) -> usize {
-        self.0.len() * 8 / BITS_PER_HASH
-    }
-
     pub fn may_contain(&self, hash: u64) -> bool {
         !self.0.is_empty() && iter_probes(hash, self.0.len()).all(|(offset, mask)| self.0[offset] & mask != 0)
     }

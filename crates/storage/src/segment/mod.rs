@@ -3,7 +3,6 @@
 mod block;
 mod cursor;
 mod filter;
-mod key_size;
 mod rebuild;
 mod writer;
 
@@ -66,7 +65,6 @@ struct Index {
 pub(crate) struct Segment {
     pub summary: Summary,
     index: Index,
-    measured_key_bytes: Option<u64>,
 }
 
 /// Whether stored bytes were as they had been written.
@@ -141,7 +139,7 @@ impl Segment {
         };
         let decode = |bytes: Bytes| postcard::from_bytes(&bytes).ok().filter(is_valid);
         let (index, condition) = read_sealed(directory, summary.id, summary.index_offsets.clone(), decode)?;
-        Ok((Self { summary, index, measured_key_bytes: None }, condition))
+        Ok((Self { summary, index }, condition))
     }
 
     /// Returns whether the index on the device is intact.
@@ -166,10 +164,6 @@ impl Segment {
 
     pub fn get_samples(&self) -> &[Sample] {
         &self.index.samples
-    }
-
-    pub fn get_prefix_count(&self) -> usize {
-        self.index.filter.get_hash_count()
     }
 
     /// `hash` comes from [`hash_key_prefix`].

@@ -1,7 +1,6 @@
 //! Writes sorted rows to one or more new segments.
 
 use super::filter::Filter;
-use super::key_size::get_overhead_bytes;
 use super::{BlockEntry, Index, Sample, Segment, SegmentId, Summary, get_file_name, get_seed, hash_key_prefix};
 use crate::directory::Directory;
 use crate::integrity::seal;
@@ -31,9 +30,6 @@ pub(super) struct OpenSegment {
     prefix_hashes: Vec<u64>,
     samples: Vec<Sample>,
     sample_bytes: u32,
-    /// The overhead of the keys of each closed block.
-    block_key_bytes: Vec<u64>,
-    open_block_key_bytes: u64,
 }
 
 /// Adding rows only fills memory, so that [`SegmentWriter::write_files`] can be repeated after an error.
@@ -78,10 +74,7 @@ impl SegmentWriter {
         seal(&mut open.buffer, open.block_start, get_seed(id, index_start));
         let index_offsets = index_start..open.buffer_offset + open.buffer.len() as u64;
         let summary = Summary { id, index_offsets, region: Region { keys, indexes: first_index..=last_index } };
-        let mut segment = Segment { summary, index, measured_key_bytes: None };
-        let block_key_bytes: Vec<_> = segment.iter_measured_blocks().map(|block| open.block_key_bytes[block]).collect();
-        segment.set_measured_key_bytes(&block_key_bytes);
-        self.closed.push(Arc::new(segment));
+        self.closed.push(Arc::new(Segment { summary, index }));
         self.unwritten.push_back((id, open.buffer_offset, open.buffer));
     }
 
@@ -150,7 +143,6 @@ impl OpenSegment {
         let start = self.buffer.len();
         encode_into(&(shared_bytes, key.len() - shared_bytes), &mut self.buffer);
         self.buffer.extend_from_slice(&key[shared_bytes..]);
-        self.open_block_key_bytes += get_overhead_bytes(key.len() - shared_bytes);
         encode_into(&(index, value.len()), &mut self.buffer);
         self.buffer.extend_from_slice(value);
         key.clone_into(&mut self.last_key);
@@ -180,7 +172,6 @@ impl OpenSegment {
         let Some((first_index, last_index)) = self.block_indexes.take() else { return };
         seal(&mut self.buffer, self.block_start, get_seed(self.id, self.buffer_offset + self.block_start as u64));
         self.block_start = self.buffer.len();
-        self.block_key_bytes.push(std::mem::take(&mut self.open_block_key_bytes));
         self.last_keys.extend_from_slice(&self.last_key);
         let end_offset = u32::try_from(self.get_end_offset()).expect("a segment is smaller than 4 GiB");
         self.blocks.push(BlockEntry { end_offset, key_end: self.last_keys.len() as u32, first_index, last_index });

@@ -92,8 +92,7 @@ fn check_history_page(
     after: Sequence,
     page: &MessagePage,
 ) -> Result<(), Violation> {
-    let is_retained = page.first_available_sequence == history.sequence_floor + 1
-        || history.history_drop_time.is_some_and(|time| call.end.as_ref().is_some_and(|(end, _)| time <= end.time));
+    let is_retained = page.first_available_sequence == history.sequence_floor + 1;
     require(Promise::ExactReads, is_retained, "the history has lost its first messages", call)?;
     let first = page.first_available_sequence.max(after + 1);
     let end = first + page.messages.len() as u64;

@@ -304,7 +304,7 @@ fn small_disk_that_every_commit_would_need_costs_neither_the_history_nor_the_sen
 }
 
 #[test]
-fn history_that_has_outgrown_an_absent_needed_disk_gives_way_after_its_return() -> TestResult {
+fn history_that_has_outgrown_an_absent_needed_disk_stays_after_its_return() -> TestResult {
     let mut simulation = start_without_receiver(|configuration| configuration.settings.write_quorum = 5)?;
     create_history(&mut simulation)?;
     let backup = list_replicas(&simulation)[1];
@@ -313,45 +313,38 @@ fn history_that_has_outgrown_an_absent_needed_disk_gives_way_after_its_return() 
     grow_history(&mut simulation, 1000, MILLISECOND * 5)?;
     simulation.apply_fault(Fault::Start(backup))?;
     simulation.advance_time(SECOND * 30)?;
-    assert!((SMALL_QUOTA_BYTES / 2..SMALL_QUOTA_BYTES).contains(&get_stored_bytes(&simulation, backup)));
+    assert_eq!(count_retained_messages(&simulation), 1005);
+    call_history_group(&mut simulation, Operation::Purge)?;
+    simulation.advance_time(SECOND * 30)?;
     assert_eq!(fill_backlog(&mut simulation, 10)?, 10);
     Ok(())
 }
 
 #[test]
-fn history_gives_way_to_refused_sends_after_the_quota_of_one_needed_disk_is_lowered() -> TestResult {
+fn lowered_quota_of_a_needed_disk_refuses_sends_until_a_purge_and_drops_no_history() -> TestResult {
+    check_lowered_quota(|configuration| configuration.settings.write_quorum = 5, SECOND)?;
     check_lowered_quota(
         |configuration| {
             shrink_thresholds(configuration);
             configuration.settings.write_quorum = 5;
         },
         SECOND * 30,
-        0,
     )
 }
 
-#[test]
-fn history_gives_way_to_refused_sends_also_if_the_quota_is_lowered_right_after_its_growth() -> TestResult {
-    // One message gives way before any refusal, which a disk over three quarters full permits.
-    check_lowered_quota(|configuration| configuration.settings.write_quorum = 5, SECOND, 1)
-}
-
-fn check_lowered_quota(
-    configure: fn(&mut RunConfiguration),
-    idle_duration: Duration,
-    max_early_drop_count: u64,
-) -> TestResult {
+fn check_lowered_quota(configure: fn(&mut RunConfiguration), idle_duration: Duration) -> TestResult {
     let mut simulation = start_without_receiver(configure)?;
     create_history(&mut simulation)?;
     grow_history(&mut simulation, 600, MILLISECOND * 5)?;
     simulation.advance_time(idle_duration)?;
     simulation.apply_fault(Fault::SetQuota(list_replicas(&simulation)[1], SMALL_QUOTA_BYTES))?;
     simulation.advance_time(SECOND * 90)?;
-    assert!((605 - max_early_drop_count..=605).contains(&count_retained_messages(&simulation)));
+    assert_eq!(count_retained_messages(&simulation), 605);
     assert_eq!(fill_backlog(&mut simulation, 1)?, 0);
     simulation.advance_time(SECOND * 90)?;
-    let retained_count = count_retained_messages(&simulation);
-    assert!((400..440).contains(&retained_count), "{retained_count} messages are retained");
+    assert_eq!(count_retained_messages(&simulation), 605);
+    call_history_group(&mut simulation, Operation::Purge)?;
+    simulation.advance_time(SECOND * 30)?;
     assert_eq!(fill_backlog(&mut simulation, 10)?, 10);
     Ok(())
 }
@@ -382,7 +375,7 @@ fn growth_on_a_disk_that_no_commit_needed_drops_no_history_when_another_host_is_
 }
 
 #[test]
-fn history_gives_way_on_the_second_smallest_disk_after_it_has_outgrown_the_smallest() -> TestResult {
+fn second_smallest_disk_limits_a_history_that_has_outgrown_the_smallest() -> TestResult {
     for absent_count in 0..2 {
         let (mut simulation, replicas) = start_with_outgrown_disk()?;
         simulation.apply_fault(Fault::SetQuota(replicas[1], 4 * SMALL_QUOTA_BYTES))?;
@@ -392,6 +385,8 @@ fn history_gives_way_on_the_second_smallest_disk_after_it_has_outgrown_the_small
             simulation.advance_time(SECOND * 2)?;
             assert_eq!(fill_backlog(&mut simulation, 1)?, 1, "round {round} with {absent_count} absent hosts");
         }
+        let stored_bytes = count_retained_messages(&simulation) * PAYLOAD_BYTES as u64;
+        assert!((3 * SMALL_QUOTA_BYTES..4 * SMALL_QUOTA_BYTES * 5 / 6).contains(&stored_bytes), "{stored_bytes}");
     }
     Ok(())
 }
@@ -457,7 +452,7 @@ fn disk_that_fills_while_another_host_is_down_causes_no_refusal() -> TestResult 
 }
 
 #[test]
-fn replica_on_a_small_disk_moves_to_a_spare_host_before_history_is_dropped() -> TestResult {
+fn replica_on_a_small_disk_moves_to_a_spare_host_before_a_send_is_refused() -> TestResult {
     for rank in 0..2 {
         let mut simulation = start_without_receiver(|configuration| {
             (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)

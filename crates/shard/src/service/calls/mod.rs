@@ -29,9 +29,6 @@ pub(super) struct Calls {
     rate_samples: listing::RateSamples,
     /// When the last scan for expired idempotency keys started.
     key_scan_clock: Option<ClockMillis>,
-    /// The index of the last entry that has shrunk the histories, and whether it was uncommitted at the last review.
-    shrink_index: u64,
-    was_shrink_uncommitted: bool,
 }
 
 /// A call that has yet to be answered.
@@ -112,10 +109,7 @@ impl Server<'_> {
                 }
                 match row.map(|row| self.decide_call(received.caller, &received.call, row)) {
                     Ok(Ok((sequence, effect))) => self.log_call(received, Ok(sequence), effect),
-                    Ok(Err(refusal)) => {
-                        self.record_shortage(refusal);
-                        self.log_call(received, Err(refusal), None);
-                    }
+                    Ok(Err(refusal)) => self.log_call(received, Err(refusal), None),
                     Err(waiting::RowUnavailable) => self.request_repetition(received.from, received.call.group.clone()),
                 }
             }
@@ -169,7 +163,12 @@ impl Server<'_> {
             (Some(send), Ok(sequence)) if is_effective => {
                 fan_out = self.finish_send(name, sequence, (from, caller), send)
             }
-            _ if is_effective => self.review_changed_group(name, &call.operation),
+            _ if is_effective => {
+                if let Operation::Update(_) = call.operation {
+                    self.evict_above_max_bytes(name);
+                }
+                self.review_changed_group(name, &call.operation);
+            }
             _ => {}
         }
         changed_recipients.into_iter().for_each(|peer| self.handle_recipient_change(name, peer));

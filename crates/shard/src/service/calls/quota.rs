@@ -1,18 +1,16 @@
 //! Shares the disk among groups by a dynamic threshold, as a switch shares its buffer among ports: a group may retain a
-//! multiple of the free space. The largest backlogs are therefore refused first, and no group is ever ranked.
+//! multiple of the free space. The largest names are therefore refused first, and no group is ever ranked.
+//!
+//! A lack of disk space drops no message. See `journal/disk-pressure.md`.
 
 use super::require;
 use crate::service::Server;
-use crate::service::scans::Scan;
 use crate::state::entry::Entry;
 use crate::state::group::{Group, KEY_ROW_BYTES, get_retained_size};
-use crate::state::hash_ordered_map::HashPrefix;
 use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyCompactMessages, TooManyKeys};
 use listcast_group::{GroupName, MAX_COMPACT_MESSAGES, Refusal, SendRef, Sequence};
 use listcast_storage::Space;
 use listcast_wire::PeerId;
-use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One group can take four fifths of the disk, and `n` groups leave `1 / (4n + 1)` of it free.
 const FREE_SPACE_MULTIPLE: u64 = 4;
@@ -43,36 +41,9 @@ fn compute_excess(group: &Group, share: u64, (message_bytes, key_bytes): (u64, u
     ]
 }
 
-/// Returns the last sequence of the oldest `byte_count` bytes of releasable history, or 0 if that is no message. The
-/// number of messages is rounded down after `rounding`, which is below 1, has been added.
-fn find_release_end(group: &Group, mut byte_count: f64, rounding: f64) -> Sequence {
-    let mut through = 0;
-    for (last_sequence, part_bytes) in group.iter_releasable_history() {
-        let part_bytes = part_bytes as f64;
-        if byte_count < part_bytes {
-            // A compact group's span has no bytes, and its parts are single removals.
-            let span = group.backlog.get_spans_after(last_sequence - 1).first().filter(|span| span.byte_count > 0);
-            let message_bytes =
-                span.map_or(part_bytes, |span| span.byte_count as f64 / (span.last - span.first + 1) as f64);
-            let message_count = (part_bytes / message_bytes).round() as u64;
-            return match ((byte_count / message_bytes + rounding) as u64).min(message_count) {
-                0 => through,
-                released_count => last_sequence.saturating_sub(message_count - released_count),
-            };
-        }
-        (through, byte_count) = (last_sequence, byte_count - part_bytes);
-    }
-    through
-}
-
 impl Server<'_> {
     fn get_space(&self) -> Space {
         self.log.get_quorum_space(&*self.environment.storage)
-    }
-
-    /// Dropping history cannot be undone, so it follows this space, and only refusals the present one.
-    fn get_lasting_space(&self) -> Space {
-        self.log.get_lasting_space(&*self.environment.storage)
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -89,19 +60,18 @@ impl Server<'_> {
             && send.key.is_none()
     }
 
-    /// Drops as much of the history of the live group `name` as `send` needs, or refuses it.
+    /// Refuses `send` if the live group `name` has no space for it. Only the group's own limits drop its oldest history.
     pub(super) fn make_room(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
         require(self.get_free_bytes() > 0, DiskFull)?;
-        let share = self.get_lasting_space().get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE);
-        let present_share = self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE).min(share);
+        let share = self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE);
         let group = &self.state.groups[name];
         let (mut added_bytes, mut replaced_sequence) = (get_retained_size(send.key, send.payload), None);
         let key_bytes = if send.idempotency_key.is_some() { KEY_ROW_BYTES } else { 0 };
         if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
             require(send.payload.is_empty() || compaction.has_room_for_value(key), TooManyKeys)?;
             // The replaced message stays if an ended membership is owed it, which is only worth a scan near a limit.
-            let is_near_limit = has_max_message_count(group)
-                || compute_excess(group, present_share, (added_bytes, key_bytes)) != [0; 2];
+            let is_near_limit =
+                has_max_message_count(group) || compute_excess(group, share, (added_bytes, key_bytes)) != [0; 2];
             let is_freed = |&(sequence, _): &(Sequence, u64)| {
                 is_near_limit && !(compaction.precedes_leave(sequence) && group.is_owed_after_leave(sequence))
             };
@@ -112,25 +82,24 @@ impl Server<'_> {
                 require(!has_max_message_count(&self.state.groups[name]), TooManyCompactMessages)?;
             }
         }
-        let get_excess =
-            |server: &Self, share| compute_excess(&server.state.groups[name], share, (added_bytes, key_bytes));
-        if get_excess(self, present_share) == [0; 2] {
+        let get_excess = |server: &Self| compute_excess(&server.state.groups[name], share, (added_bytes, key_bytes));
+        if get_excess(self) == [0; 2] {
             return Ok(());
         }
         if self.state.groups[name].needs_trim() {
             self.release_history(name, 0);
         }
-        let [own_excess, share_excess] = get_excess(self, share);
-        self.release_history(name, own_excess.max(share_excess));
+        // A send that the disk would refuse anyway must not cost the group its history.
+        let [own_excess, share_excess] = get_excess(self);
+        if own_excess > 0 && share_excess <= own_excess {
+            self.release_history(name, own_excess);
+        }
         let group = &self.state.groups[name];
         if replaced_sequence.is_some_and(|sequence| !group.is_retained(sequence)) {
             // The replaced message was a removal that has just been dropped, so the send frees nothing more.
             return self.make_room(name, send);
         }
-        // During a passing shortage the history stays, and the rest is limited by the present space.
-        let history_bytes = if present_share < share { group.compute_history_bytes() } else { 0 };
-        match (get_excess(self, share.min(present_share.saturating_add(history_bytes))), group.get_settings().max_bytes)
-        {
+        match (get_excess(self), group.get_settings().max_bytes) {
             ([0, 0], _) => Ok(()),
             ([_, 0], Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
             _ => {
@@ -161,17 +130,12 @@ impl Server<'_> {
         space.get_free_bytes() > ARCHIVE_MARGIN_BYTES.min(space.capacity_bytes / 8)
     }
 
-    /// Makes histories give way to a call that was refused for space, if that shortage lasts.
-    pub(super) fn record_shortage(&mut self, refusal: Refusal) {
-        let required_bytes = match refusal.reason {
-            DiskFull => 1,
-            DiskShareReached => {
-                let payload_bytes = u64::from(self.context.directory.settings().max_payload_bytes);
-                refusal.value / FREE_SPACE_MULTIPLE + payload_bytes
-            }
-            _ => return,
-        };
-        self.log.record_shortage(self.context.now, required_bytes);
+    /// Folds the records of deleted names and of notices, which are no messages, to free some of the scarce space.
+    pub fn fold_records(&mut self) {
+        if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(self.get_free_bytes() / 64) {
+            self.append_entry(Entry::FoldNames);
+        }
+        self.request_notice_folding(true);
     }
 
     /// Drops the message that a send has replaced, if [`Self::make_room`] may have counted on that.
@@ -179,6 +143,16 @@ impl Server<'_> {
         let is_above = |group: &Group| group.get_settings().max_bytes.is_some_and(|max| get_own_bytes(group) > max);
         if self.state.groups.get(name).is_some_and(|group| group.needs_trim() && is_above(group)) {
             self.release_history(name, 0);
+        }
+    }
+
+    /// Drops the oldest history that exceeds a lowered `max_bytes`. A full disk accepts no send that would do so.
+    pub(super) fn evict_above_max_bytes(&mut self, name: &GroupName) {
+        self.trim_above_max_bytes(name);
+        let group = &self.state.groups[name];
+        let excess_bytes = get_own_bytes(group).saturating_sub(group.get_settings().max_bytes.unwrap_or(u64::MAX));
+        if excess_bytes > 0 {
+            self.release_history(name, excess_bytes);
         }
     }
 
@@ -193,44 +167,6 @@ impl Server<'_> {
         }
         if through > 0 || group.needs_trim() {
             self.append_lazy_entry(Entry::ReleaseHistory { group: name.clone(), through });
-        }
-    }
-
-    /// Shrinks the shard's histories by their part of the droppable bytes, of which there must be some, and folds deleted
-    /// names. `host_history_bytes` is the size of the groups with a history in all shards on this disk.
-    ///
-    /// A group can reach its share only once four fifths of the disk are used, so the live data must shrink to two thirds.
-    pub fn reclaim_space(&mut self, host_history_bytes: u64) {
-        // The backups' reports must show the previous drop, or it would be repeated.
-        let is_uncommitted = self.log.get_commit_index() < self.service.calls.shrink_index;
-        if std::mem::replace(&mut self.service.calls.was_shrink_uncommitted, is_uncommitted) || is_uncommitted {
-            return;
-        }
-        let space = self.get_lasting_space();
-        if self.state.header.generations.get_name_bytes() >= MIN_FOLDED_BYTES.max(space.get_free_bytes() / 64) {
-            self.append_entry(Entry::FoldNames);
-        }
-        self.request_notice_folding(true);
-        if self.state.sizes.history_group_bytes > 0 {
-            let fraction = space.get_droppable_bytes() as f64 / host_history_bytes.max(1) as f64;
-            self.request_scan(Scan::ShrinkHistories { fraction });
-        }
-    }
-
-    /// Frees `fraction` of the retained bytes of each group in `range`, as far as its history has them. Each part is
-    /// rounded to whole messages at random, so that many small groups lose no more in all than one large group.
-    pub(in crate::service) fn shrink_histories(&mut self, range: Range<HashPrefix>, fraction: f64) {
-        let releases = self.state.groups.iter_range(range).filter_map(|(name, group)| {
-            let random_number = xxh3_64_with_seed(&self.context.now.0.to_le_bytes(), name.get_hash());
-            let byte_count =
-                group.get_history_start().map_or(0, |_| group.get_sizes().retained_bytes) as f64 * fraction;
-            let through = find_release_end(group, byte_count, f64::from(random_number as u32) / 2f64.powi(32));
-            (through > 0 || (byte_count > 0.0 && group.needs_trim()))
-                .then(|| Entry::ReleaseHistory { group: name.clone(), through })
-        });
-        for entry in releases.collect::<Vec<_>>() {
-            self.append_entry(entry);
-            self.service.calls.shrink_index = self.log.get_last_index();
         }
     }
 }

@@ -30,7 +30,7 @@ use super::sorted_set::SortedSet;
 use backlog::{Backlog, SequenceRange};
 use compaction::Compaction;
 use listcast_group::protocol::Interval;
-use listcast_group::{CreateOptions, GroupName, GroupSettings, Position, Sequence, get_head_position};
+use listcast_group::{CreateOptions, GroupSettings, Position, Sequence, get_head_position};
 use listcast_wire::{PeerId, as_positional};
 use minicbor::{Decode, Encode};
 use recipient::get_sort_key;
@@ -119,11 +119,7 @@ pub(crate) struct Sizes {
     /// The recipients in memory.
     pub recipient_count: u64,
     pub message_count: u64,
-    /// The size of each message's group name. A group does not know its name, so only a total has it.
-    pub message_name_bytes: u64,
     pub retained_bytes: u64,
-    /// `retained_bytes` and the compact keys in the record if the group has a history, and otherwise 0.
-    pub history_group_bytes: u64,
     /// The size of the rows of idempotency keys.
     pub key_bytes: u64,
     /// An estimate of the size of the further admins and of the compact keys in the record.
@@ -138,23 +134,12 @@ impl Sizes {
         self.retained_bytes.saturating_add(self.key_bytes)
     }
 
-    /// Updates a total after the group `name` has changed.
-    pub(super) fn replace_group(&mut self, name: &GroupName, old: Self, new: Self) {
-        let add_names = |sizes: Self| Self {
-            message_name_bytes: sizes.message_count.saturating_mul(name.as_str().len() as u64),
-            ..sizes
-        };
-        self.replace_part(add_names(old), add_names(new));
-    }
-
     /// Updates a total after one of its parts has changed.
     pub(super) fn replace_part(&mut self, old: Self, new: Self) {
         let replace = |total: &mut u64, old: u64, new: u64| *total = total.wrapping_sub(old).wrapping_add(new);
         replace(&mut self.recipient_count, old.recipient_count, new.recipient_count);
         replace(&mut self.message_count, old.message_count, new.message_count);
-        replace(&mut self.message_name_bytes, old.message_name_bytes, new.message_name_bytes);
         replace(&mut self.retained_bytes, old.retained_bytes, new.retained_bytes);
-        replace(&mut self.history_group_bytes, old.history_group_bytes, new.history_group_bytes);
         replace(&mut self.key_bytes, old.key_bytes, new.key_bytes);
         replace(&mut self.list_bytes, old.list_bytes, new.list_bytes);
         replace(&mut self.unstored_bytes, old.unstored_bytes, new.unstored_bytes);
@@ -233,11 +218,7 @@ impl Group {
         let mut sizes = Sizes {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
-            message_name_bytes: 0,
             retained_bytes,
-            history_group_bytes: self
-                .get_history_start()
-                .map_or(0, |_| retained_bytes.saturating_add(compact_key_bytes)),
             key_bytes: self.keys.get_byte_count(),
             list_bytes: compact_key_bytes,
             unstored_bytes: self.unstored_bytes,

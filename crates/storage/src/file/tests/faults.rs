@@ -404,7 +404,7 @@ fn checkpoint_completes_at_the_limit_on_threads() {
 }
 
 #[test]
-fn failed_sync_is_a_passing_shortage() {
+fn failed_sync_makes_the_storage_full() {
     let fixture = Fixture::create();
     let mut storage = fixture.open_storage();
     append_durably(&mut storage, b"record");
@@ -413,58 +413,7 @@ fn failed_sync_is_a_passing_shortage() {
     storage.append_record(b"record");
     storage.start_sync();
     wait_for_retry(&storage);
-    assert!(!storage.get_space().get_lasting().is_scarce());
-}
-
-/// Returns a storage with 2 MB of rows, and a function that returns its lasting space ten minutes after another program
-/// has resized its file on their disk of 20 MiB.
-fn create_shared_disk(fixture: &Fixture) -> (FileStorage, impl FnMut(&FileStorage, u64) -> crate::Space) {
-    let parent = fixture.parent.path().to_owned();
-    std::fs::create_dir(parent.join("other")).unwrap();
-    let other_file = File::create(parent.join("other/file")).unwrap();
-    fixture.set_faults(Faults { file_system: Some((20 << 20, parent)), ..Faults::default() });
-    let mut storage = fixture.open_storage();
-    (0..400u16).for_each(|key| storage.put_row(&key.to_be_bytes(), 1, &[1; 5000]));
-    run_checkpoint(&mut storage);
-    let mut now = Instant::now();
-    (storage, move |storage, other_bytes| {
-        other_file.set_len(other_bytes).unwrap();
-        now += Duration::from_secs(600);
-        let (backend, used_bytes) = (&storage.backend, storage.get_space().used_bytes);
-        let capacity_bytes = backend.capacity.get_bytes(&backend.shared, now, used_bytes).1;
-        crate::Space { used_bytes, capacity_bytes, unavailable_bytes: 0 }
-    })
-}
-
-#[test]
-fn other_program_causes_no_lasting_shortage_also_after_a_restart() {
-    for (step_kib, final_kib) in [(20 << 10, 20 << 10), (128, 20 << 10), (128, 16_640)] {
-        let fixture = Fixture::create();
-        let (storage, mut resize_other_file) = create_shared_disk(&fixture);
-        for other_kib in (0..final_kib).step_by(step_kib).chain([final_kib; 3]) {
-            assert!(!resize_other_file(&storage, other_kib << 10).is_scarce(), "{other_kib} KiB");
-        }
-        crate::file::capacity::store_budget(&storage.backend.shared, &mut 0).unwrap();
-        drop(storage);
-        let storage = fixture.open_storage();
-        (0..3).for_each(|_| assert!(!resize_other_file(&storage, final_kib << 10).is_scarce()));
-    }
-}
-
-#[test]
-fn full_disk_that_a_start_without_a_budget_finds_is_no_lasting_shortage() {
-    let fixture = Fixture::create();
-    fixture.set_faults(Faults { is_full: true, ..Faults::default() });
-    let space = fixture.open_storage().get_space();
-    assert!(space.is_scarce() && !space.get_lasting().is_scarce());
-}
-
-#[test]
-fn other_program_that_a_start_without_a_budget_finds_is_no_lasting_shortage() {
-    let fixture = Fixture::create();
-    let (storage, mut resize_other_file) = create_shared_disk(&fixture);
-    storage.backend.shared.budget_bytes.store(0, std::sync::atomic::Ordering::Relaxed);
-    assert!(!resize_other_file(&storage, 16_640 << 10).is_scarce());
+    assert!(storage.are_writes_failing() && storage.get_space().get_free_bytes() == 0);
 }
 
 #[test]
@@ -473,15 +422,4 @@ fn space_is_that_of_the_storage_if_it_is_a_mount_point() {
     append_durably(&mut fixture.open_storage(), b"record");
     fixture.set_faults(Faults { full_directory: Some(fixture.parent.path().into()), ..Faults::default() });
     assert!(!fixture.open_storage().get_space().is_scarce());
-}
-
-#[test]
-fn own_rows_make_a_shortage_lasting_but_the_log_does_not() {
-    let fixture = Fixture::create();
-    let (mut storage, mut resize_other_file) = create_shared_disk(&fixture);
-    assert!(!resize_other_file(&storage, 16_640 << 10).is_scarce());
-    storage.backend.shared.observed.written_log_bytes.fetch_add(1 << 20, std::sync::atomic::Ordering::Relaxed);
-    assert!(!resize_other_file(&storage, 16_640 << 10).is_scarce());
-    (0..70u16).for_each(|key| storage.put_row(&key.to_be_bytes(), 2, &[1; 5000]));
-    assert!(resize_other_file(&storage, 16_640 << 10).is_scarce());
 }
