@@ -16,4 +16,18 @@ The library gets the same calls from both, so no rule is right for both. A timeo
 **Cost.** One integer per group.
 
 **Test.** `test_earlier_handlers_stay_independent_after_the_next_subscription_delivers` in sdk/conformance.
-tests/known_bugs/retries/ack_after_cursor_covers_running_handlers.py shows the limit, and is expected to fail.
+
+## Removing the limit
+
+One of the two programs above has to change, so the question is which rule breaks fewer programs, and how badly.
+
+| Rule | Result |
+|---|---|
+| Refuse a `subscribe` whose cursor covers an unacknowledged delivery | Built first, in all three libraries. Two unrelated conformance tests failed, because they read without acks and resume with a cursor. It also refuses programs that use only `ack`, and those whose handlers do finish. Dropped |
+| A cursor never covers a message that the same client has delivered | Chosen. Only a program that uses `ack_message` and never acknowledges some delivered message changes: its saved cursor stops, as after any missing ack, so messages repeat and none is skipped |
+
+The first delivery now adopts all of the earlier progress, and the list of adopted cursors (bug 784) is gone. A wrong guess: adopting only up to the cursor lost track of the
+handlers if a subscription in between had repeated some of their messages. The progress therefore keeps the last sequence of earlier subscriptions.
+Messages that a compact group has replaced, and that no cursor skips, still need no ack.
+
+**Tests.** Those with `independent` in their names in sdk/conformance/test_acks.py.

@@ -125,7 +125,9 @@ def test_handlers_acknowledge_after_their_client_has_subscribed_again_with_a_cur
     assert environment.get_cursor() == 2
 
 
-@pytest.mark.parametrize(("sequences", "expected_cursor"), [((1,), 2), ((1, 3), 3), ((1, 3, 4, 5), 5), ((5,), 5)])
+@pytest.mark.parametrize(
+    ("sequences", "expected_cursor"), [((1,), 2), ((1, 3), 3), ((1, 3, 4, 5), 5), ((5,), 0), ((5, 1, 4), 2)]
+)
 def test_earlier_handlers_stay_independent_after_the_next_subscription_delivers(
     environment, sequences: tuple[int, ...], expected_cursor: int
 ) -> None:
@@ -142,8 +144,10 @@ def test_earlier_handlers_stay_independent_after_the_next_subscription_delivers(
     assert environment.get_cursor() == expected_cursor
 
 
-@pytest.mark.parametrize("sequence", [2, 3])
-def test_ack_after_a_cursor_covers_it_although_the_client_has_subscribed_again(environment, sequence: int) -> None:
+@pytest.mark.parametrize(("sequences", "expected_cursor"), [((2, 3), 0), ((3, 1), 1), ((3, 2, 1), 3)])
+def test_handlers_of_several_earlier_subscriptions_stay_independent(
+    environment, sequences: tuple[int, ...], expected_cursor: int
+) -> None:
     client = environment.connect_member()
     send_messages(client, environment.group, 3)
     client.call("subscribe")
@@ -152,9 +156,56 @@ def test_ack_after_a_cursor_covers_it_although_the_client_has_subscribed_again(e
         client.call("unsubscribe")
         client.call("subscribe", cursors={environment.group: cursor})
         assert client.call("receive", count=1)[0]["sequence"] == cursor + 1
-    ack_messages(client, sequence)
+    ack_messages(client, *sequences)
     client.call("close")
-    assert environment.get_cursor() == sequence
+    assert environment.get_cursor() == expected_cursor
+
+
+@pytest.mark.parametrize(("last_indexes", "expected_cursor"), [((), 3), ((4,), 5)])
+def test_handlers_stay_independent_of_a_cursor_after_a_partial_repeat(
+    environment, last_indexes: tuple[int, ...], expected_cursor: int
+) -> None:
+    client = environment.connect_member()
+    send_messages(client, environment.group, 5)
+    client.call("subscribe")
+    assert receive_sequences(client, 4) == [1, 2, 3, 4]
+    ack_messages(client, 3)
+    client.call("subscribe", takeover=True)
+    assert client.call("receive", count=1)[0]["sequence"] == 1
+    ack_messages(client, 1, 2)
+    client.call("subscribe", cursors={environment.group: 4}, takeover=True)
+    assert client.call("receive", count=1)[0]["sequence"] == 5
+    ack_messages(client, 6, *last_indexes)
+    client.call("close")
+    assert environment.get_cursor() == expected_cursor
+
+
+@pytest.mark.parametrize("op", ["ack", "ack_durably", "ack_message"])
+def test_cursor_covers_the_messages_that_were_not_delivered_or_have_an_ack(environment, op: str) -> None:
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 5)
+    client.call("subscribe")
+    assert receive_sequences(client, 1) == [1]
+    client.call("subscribe", cursors={group: 4}, takeover=True)
+    client.call(op, **{"index": 1} if op == "ack_message" else {"group": group, "sequence": 4})
+    assert client.call("receive", count=1)[0]["sequence"] == 5
+    ack_messages(client, 2)
+    client.call("close")
+    assert environment.get_cursor() == 5
+
+
+def test_cursor_of_the_processed_messages_repeats_those_of_running_handlers(environment) -> None:
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 5)
+    client.call("subscribe")
+    assert receive_sequences(client, 4) == [1, 2, 3, 4]
+    ack_messages(client, 1, 2)
+    client.call("subscribe", cursors={group: 2}, takeover=True)
+    assert [event["sequence"] for event in client.call("receive", count=3)] == [3, 4, 5]
+    # The handlers of the first delivery of 3, and of 5
+    ack_messages(client, 3, 7)
+    client.call("close")
+    assert environment.get_cursor() == 3
 
 
 def test_ack_durably_lets_a_shared_group_move(environment):

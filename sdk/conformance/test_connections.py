@@ -173,3 +173,43 @@ def test_silently_dropped_connection_is_replaced_and_an_idle_one_is_kept(environ
     for environment, client in zip(environments, subscribers, strict=True):
         assert receive_sequences(client, 1) == [1]
         assert environment.proxy.request_bytes.lower().count(b"authorization:") == 1, "the idle client reconnected"
+
+
+@pytest.mark.parametrize("op", ["send", "show", "subscribe", "close"])
+def test_silently_dropped_connection_is_replaced_before_an_operation_times_out(environments, op: str) -> None:
+    """All clients run at once, with the default timeout."""
+    clients = [environment.connect_member(timeout_ms=10_000) for environment in environments]
+    calls = []
+    for environment, client in zip(environments, clients, strict=True):
+        group = environment.group
+        send_messages(client, group, 1)
+        environment.proxy.drop_silently()
+        if op == "close":
+            client.call("ack", group=group, sequence=1)
+        fields = {"send": {"group": group, "payload": ""}, "show": {"group": group}}
+        calls.append(client.start_call(op, **fields.get(op, {})))
+    for environment, call in zip(environments, calls, strict=True):
+        get_result(call)
+        assert (environment.get_last_sequence(), environment.get_cursor()) == (1 + (op == "send"), int(op == "close"))
+
+
+def test_silently_dropped_connection_is_replaced_within_the_shortest_timeout(environments) -> None:
+    clients = [environment.connect_member() for environment in environments]
+    sends = []
+    for environment, client in zip(environments, clients, strict=True):
+        environment.proxy.drop_silently()
+        client.start_send(environment.group, "")
+        sends.append(client.start_send(environment.group, "", timeout_ms=6000))
+    assert [get_result(send) for send in sends] == [2] * len(sends)
+
+
+def test_connection_is_kept_while_a_call_waits_for_a_live_node(environments) -> None:
+    clients = [environment.connect_member(timeout_ms=6000) for environment in environments]
+    waits = []
+    for environment, client in zip(environments, clients, strict=True):
+        send_messages(client, environment.group, 1)
+        environment.proxy.request_bytes.clear()
+        waits.append(client.start_call("receipts", group=environment.group, sequence=1, wait_ms=5000))
+    for environment, wait in zip(environments, waits, strict=True):
+        get_result(wait)
+        assert b"authorization:" not in environment.proxy.request_bytes.lower(), "the client reconnected"

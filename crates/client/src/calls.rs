@@ -43,6 +43,7 @@ pub(crate) struct CallTable {
 
 struct Call {
     command: Command,
+    timeout: Duration,
     deadline: Instant,
     attempt_count: u32,
     result_sender: oneshot::Sender<CallResult>,
@@ -75,6 +76,10 @@ impl CallTable {
         if self.is_empty() { None } else { self.deadlines.first().map(|(deadline, _)| *deadline) }
     }
 
+    pub fn list_timeouts(&self) -> impl Iterator<Item = Duration> {
+        self.calls.values().map(|call| call.timeout)
+    }
+
     pub fn get_retry_time(&self) -> Option<Instant> {
         self.retries.front().map(|(time, _)| *time)
     }
@@ -83,7 +88,8 @@ impl CallTable {
         &mut self,
         id: u64,
         command: Command,
-        deadline: Instant,
+        now: Instant,
+        timeout: Duration,
     ) -> Result<oneshot::Receiver<CallResult>, OperationError> {
         let size = estimate_size(&command);
         if size > MAX_FRAME_BYTES / 2 {
@@ -100,9 +106,10 @@ impl CallTable {
             (self.run_group, self.run_first_id, self.written_byte_count) = (group.cloned(), id, 0);
         }
         let (result_sender, result_receiver) = oneshot::channel();
+        let deadline = now + timeout + get_wait(&command);
         self.byte_count += size;
         self.deadlines.insert((deadline, id));
-        self.calls.insert(id, Call { command, deadline, attempt_count: 0, result_sender });
+        self.calls.insert(id, Call { command, timeout, deadline, attempt_count: 0, result_sender });
         Ok(result_receiver)
     }
 
@@ -261,7 +268,7 @@ fn estimate_size(command: &Command) -> usize {
 }
 
 /// Returns the time for which `command` may wait in addition to its timeout.
-pub(crate) fn get_wait(command: &Command) -> Duration {
+fn get_wait(command: &Command) -> Duration {
     match command {
         Command::Request(Request { operation: Operation::GetReceipts { wait, .. }, .. }) => MAX_TIMEOUT.min(*wait),
         _ => Duration::ZERO,

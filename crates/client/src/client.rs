@@ -2,7 +2,7 @@
 
 use crate::{
     ClientOptions, ConnectError, ConnectionState, Subscription,
-    calls::{CallResult, get_wait},
+    calls::CallResult,
     connect::open_first_socket,
     driver::{Driver, Shared},
 };
@@ -165,8 +165,8 @@ impl Client {
     }
 
     fn start_call(&self, command: Command, timeout: Duration) -> Result<oneshot::Receiver<CallResult>, OperationError> {
-        let deadline = Instant::now() + validate_timeout(timeout)? + get_wait(&command);
-        self.shared().lock_state().start_call(command, deadline)
+        let (now, timeout) = (Instant::now(), validate_timeout(timeout)?);
+        self.shared().lock_state().start_call(command, now, timeout)
     }
 }
 

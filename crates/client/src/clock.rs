@@ -5,9 +5,9 @@ use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
 pub(crate) const CLOCK_ID: u64 = 2;
-/// The two clocks' rates differ by at most one part in this number.
-const DRIFT_DIVISOR: u32 = 1000;
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+/// The two clocks' rates differ by at most one part in this number. chrony may slew each by one twelfth, in opposite
+/// directions.
+const DRIFT_DIVISOR: u32 = 5;
 
 /// A reading of the client's monotonic clock and of its wall clock.
 #[derive(Clone, Copy)]
@@ -47,11 +47,12 @@ impl NodeClock {
     /// Requests a sample if one is due. Returns false if a change with `timeout` has to wait for it.
     pub fn prepare_deadline(&mut self, now: Instant, timeout: Duration, frame: &mut Vec<u8>) -> bool {
         let Some((lower, upper)) = self.get_bounds(now) else { return true };
-        let is_precise = upper - lower <= timeout;
-        if !is_precise || self.request_time.is_some_and(|time| now - time.monotonic > SAMPLE_INTERVAL) {
+        // This is less than what the drift leaves of `timeout`, so the deadline is ahead of the upper bound.
+        let max_uncertainty = timeout * 2 / 3;
+        if upper - lower > max_uncertainty / 2 {
             self.request_sample(now, frame);
         }
-        is_precise
+        upper - lower <= max_uncertainty
     }
 
     /// Returns a value in microseconds that the node's clock has reached when `timeout` ends.
@@ -115,7 +116,7 @@ mod tests {
         assert!(!clock.prepare_deadline(now, timeout, &mut frame));
         clock.handle_answer(now, Some(500_000_000));
         assert!(clock.prepare_deadline(now, timeout, &mut frame));
-        assert_eq!(clock.compute_deadline(now, timeout), Some(599_900_000));
+        assert_eq!(clock.compute_deadline(now, timeout), Some(580_000_000));
     }
 
     #[test]
@@ -123,8 +124,8 @@ mod tests {
         let (mut clock, start) = (NodeClock::default(), Instant::now());
         add_sample(&mut clock, start, Duration::ZERO, 100);
         add_sample(&mut clock, start + SECOND, 8 * SECOND, 101);
-        assert_eq!(clock.compute_deadline(start + 9 * SECOND, SECOND), Some(109_990_000));
+        assert_eq!(clock.compute_deadline(start + 9 * SECOND, SECOND), Some(108_000_000));
         add_sample(&mut clock, start + 20 * SECOND, Duration::ZERO, 110);
-        assert_eq!(clock.compute_deadline(start + 20 * SECOND, SECOND), Some(110_999_000));
+        assert_eq!(clock.compute_deadline(start + 20 * SECOND, SECOND), Some(110_800_000));
     }
 }

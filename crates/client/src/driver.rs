@@ -1,6 +1,6 @@
 //! The task that owns a client's socket and its one timer.
 
-use crate::{ClientOptions, connect::open_next_socket, socket::Socket, state::State};
+use crate::{ClientOptions, connect::open_next_socket, liveness::LivenessCheck, socket::Socket, state::State};
 use listcast_wire::PeerId;
 use std::{
     convert::Infallible,
@@ -12,10 +12,6 @@ use std::{
     time::Duration,
 };
 use tokio::time::{self, Instant, Sleep};
-
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
-/// It counts intervals instead of time, so that a blocked runtime does not end the connection.
-const MAX_SILENT_INTERVALS: u32 = 4;
 
 /// What the handles and the driver share.
 pub(crate) struct Shared {
@@ -44,8 +40,7 @@ pub(crate) struct Driver {
 
 struct Connection {
     socket: Socket,
-    heartbeat_deadline: Option<Instant>,
-    silent_interval_count: u32,
+    liveness: Option<LivenessCheck>,
 }
 
 impl Driver {
@@ -89,8 +84,8 @@ impl Driver {
             if state.is_finished() {
                 return Poll::Ready(Ok(()));
             }
-            let heartbeat_deadline = self.connection.as_ref().and_then(|connection| connection.heartbeat_deadline);
-            let deadline = state.get_deadline(now).into_iter().chain(heartbeat_deadline).min();
+            let liveness = self.connection.as_ref().and_then(|connection| connection.liveness.as_ref());
+            let deadline = state.get_deadline(now).into_iter().chain(liveness.map(|liveness| liveness.deadline)).min();
             drop(state);
             self.timer_deadline.take_if(|deadline| *deadline <= now);
             let Some(deadline) = deadline.filter(|new| self.timer_deadline.is_none_or(|current| *new < current)) else {
@@ -122,16 +117,15 @@ impl Drop for Driver {
 
 impl Connection {
     fn new(socket: Socket) -> Self {
-        let heartbeat_deadline = socket.is_tcp().then(|| Instant::now() + HEARTBEAT_INTERVAL);
-        Self { socket, heartbeat_deadline, silent_interval_count: 0 }
+        Self { liveness: socket.is_tcp().then(|| LivenessCheck::new(Instant::now())), socket }
     }
 
     fn poll_io(&mut self, context: &mut Context<'_>, now: Instant, shared: &Shared) -> Poll<io::Result<Infallible>> {
         while let Poll::Ready(message) = self.socket.poll_message(context)? {
             shared.lock_state().handle_frame(Instant::now(), &*message).map_err(io::Error::other)?;
         }
-        if self.heartbeat_deadline.is_some_and(|deadline| deadline <= now) {
-            self.check_liveness(now)?;
+        if let Some(liveness) = &mut self.liveness {
+            liveness.check_socket(now, &mut self.socket, &shared.lock_state())?;
         }
         self.poll_output(context, now, shared)
     }
@@ -147,20 +141,5 @@ impl Connection {
             self.socket.push_message(frame);
         }
         Poll::Pending
-    }
-
-    fn check_liveness(&mut self, now: Instant) -> io::Result<()> {
-        self.heartbeat_deadline = Some(now + HEARTBEAT_INTERVAL);
-        if std::mem::take(&mut self.socket.has_received) {
-            self.silent_interval_count = 0;
-            return Ok(());
-        }
-        self.silent_interval_count += 1;
-        if self.silent_interval_count == MAX_SILENT_INTERVALS {
-            let silence = HEARTBEAT_INTERVAL * MAX_SILENT_INTERVALS;
-            return Err(io::Error::other(format!("the node has sent nothing for {silence:?}")));
-        }
-        self.socket.push_ping();
-        Ok(())
     }
 }

@@ -103,7 +103,8 @@ impl Inbox {
             progress.is_inherited = true;
             groups.insert(group, progress);
         }
-        earlier_groups.extend(previous_groups.extract_if(|_, progress| !is_shared && progress.has_handlers()));
+        earlier_groups
+            .extend(previous_groups.extract_if(|_, progress| !is_shared && progress.has_unprocessed_messages()));
         Self {
             id,
             phase: Phase::Unsent,
@@ -152,6 +153,13 @@ impl Inbox {
     /// Like [`Self::get_progress`], but a subscription that has started may have only unread events of `group`.
     pub fn get_or_create_progress(&mut self, group: &GroupName) -> Option<&mut GroupProgress> {
         if self.has_started { Some(self.groups.entry(group.clone()).or_default()) } else { self.get_progress(group) }
+    }
+
+    /// Applies a cumulative ack of a sequence that is known to exist to the handlers of earlier subscriptions.
+    pub fn confirm_earlier_ack(&mut self, group: &GroupName, sequence: u64) {
+        if let Some(earlier) = self.earlier_groups.get_mut(group) {
+            earlier.mark_processed(0, sequence);
+        }
     }
 
     /// Ends the subscription at the application's request.
@@ -484,10 +492,10 @@ impl Inbox {
             return false;
         }
         if !self.earlier_groups.is_empty()
-            && let Event::Message { sequence, .. } | Event::Gap { first_sequence: sequence, .. } = *event
+            && matches!(event, Event::Message { .. } | Event::Gap { .. })
             && let Some(earlier) = self.earlier_groups.remove(group)
         {
-            progress.adopt_handlers(earlier, sequence.saturating_sub(1));
+            progress.adopt_handlers(earlier);
         }
         let drops_repeats = self.is_shared
             || matches!(*event, Event::Gap { first_sequence, .. } if progress.is_gap_resumed(first_sequence));

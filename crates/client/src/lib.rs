@@ -34,6 +34,7 @@ mod clock;
 mod connect;
 mod driver;
 mod inbox;
+mod liveness;
 mod options;
 mod progress;
 mod socket;

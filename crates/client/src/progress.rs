@@ -26,8 +26,8 @@ pub(crate) struct GroupProgress {
     pub processed_sequence: Sequence,
     /// The application has read only gaps after this sequence.
     pub message_sequence: Sequence,
-    /// The last sequence before the deliveries of each subscription that has adopted earlier handlers.
-    adopted_sequences: Vec<Sequence>,
+    /// The last sequence that an earlier subscription has delivered, if it was unprocessed when this one first delivered.
+    earlier_sequence: Sequence,
     /// Whether the last event that it has read is a membership event, and is unacknowledged.
     pub has_unprocessed_event: bool,
     /// Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
@@ -45,6 +45,15 @@ impl GroupProgress {
 
     pub fn has_handlers(&self) -> bool {
         self.processed_sequence < self.verified_sequence
+    }
+
+    /// Unlike [`Self::has_handlers`], includes those of earlier subscriptions.
+    pub fn has_unprocessed_messages(&self) -> bool {
+        self.processed_sequence < self.get_delivered_sequence()
+    }
+
+    pub fn get_delivered_sequence(&self) -> Sequence {
+        self.verified_sequence.max(self.earlier_sequence)
     }
 
     pub fn is_processed(&self) -> bool {
@@ -74,7 +83,7 @@ impl GroupProgress {
 
     /// Returns whether an ack of `sequence` belongs to a message or gap that was delivered, in any history.
     pub fn has_delivered(&self, sequence: Sequence) -> bool {
-        (1..=self.verified_sequence.max(self.get_undone_sequence())).contains(&sequence)
+        (1..=self.get_delivered_sequence().max(self.get_undone_sequence())).contains(&sequence)
     }
 
     /// After a restore, the node resumes at the start of an unacknowledged gap.
@@ -82,15 +91,11 @@ impl GroupProgress {
         self.history_id.is_some() && self.message_sequence < first_sequence && first_sequence <= self.verified_sequence
     }
 
-    /// Continues `earlier` up to `cursor`. The ack of the next sequence covers that cursor.
-    pub fn adopt_handlers(&mut self, earlier: Self, cursor: Sequence) {
-        if earlier.has_handlers() && earlier.processed_sequence < cursor && self.processed_sequence <= cursor {
-            (self.processed_sequence, self.ranges) = (earlier.processed_sequence, earlier.ranges);
-            (self.verified_sequence, self.adopted_sequences) = (cursor, earlier.adopted_sequences);
-            self.adopted_sequences.retain(|&sequence| self.processed_sequence < sequence && sequence < cursor);
-            self.adopted_sequences.push(cursor);
-            self.truncate_ranges(cursor);
-        }
+    /// Must precede the first delivery. What `earlier` has delivered and the cursor skips still needs its ack.
+    pub fn adopt_handlers(&mut self, earlier: Self) {
+        (self.earlier_sequence, self.ranges) = (earlier.get_delivered_sequence(), earlier.ranges);
+        self.verified_sequence = self.verified_sequence.max(self.get_read_sequence().min(self.earlier_sequence));
+        self.mark_processed(0, earlier.processed_sequence);
     }
 
     fn get_undone_sequence(&self) -> Sequence {
@@ -112,10 +117,10 @@ impl GroupProgress {
             }
             (self.cursor, self.verified_sequence) = (Some(sequence), sequence);
             self.message_sequence = sequence;
-            self.adopted_sequences.iter_mut().for_each(|cursor| *cursor = sequence.min(*cursor));
-            self.truncate_ranges(sequence);
         }
+        self.truncate_ranges(sequence);
         self.processed_sequence = self.processed_sequence.min(sequence);
+        self.earlier_sequence = self.earlier_sequence.min(sequence);
         self.join_sequence = self.join_sequence.min(sequence);
         self.has_unprocessed_event &= self.event_id <= event_id;
         self.event_id = self.event_id.min(event_id);
@@ -135,9 +140,7 @@ impl GroupProgress {
 
     /// Returns the sequence to acknowledge, unless an earlier message is unprocessed.
     pub fn mark_processed(&mut self, first_sequence: Sequence, last_sequence: Sequence) -> Option<Sequence> {
-        if first_sequence.saturating_sub(1) > self.processed_sequence
-            && !self.adopted_sequences.contains(&(first_sequence - 1))
-        {
+        if first_sequence.saturating_sub(1) > self.processed_sequence {
             self.ranges.push(Reverse((first_sequence, last_sequence)));
             return None;
         }

@@ -112,10 +112,11 @@ impl State {
     pub fn start_call(
         &mut self,
         command: Command,
-        deadline: Instant,
+        now: Instant,
+        timeout: Duration,
     ) -> Result<oneshot::Receiver<CallResult>, OperationError> {
         let (id, ack) = (self.allocate_id()?, get_ack_position(&command));
-        let receiver = self.calls.insert_call(id, command, deadline)?;
+        let receiver = self.calls.insert_call(id, command, now, timeout)?;
         if ack.is_some_and(|(group, sequence)| self.mark_delivered(&group, 0, sequence)) {
             self.calls.record_attempt(id);
         }
@@ -141,6 +142,7 @@ impl State {
                 .get_message_progress(group, last_sequence)
                 .is_some_and(|progress| progress.is_skipped(last_sequence))
         {
+            inbox.confirm_earlier_ack(group, last_sequence);
             self.record_ack(group, last_sequence, 0);
             return true;
         }
@@ -150,14 +152,14 @@ impl State {
             return false;
         };
         // The message of a handler that has run through a restore may be undone.
-        let last_sequence = last_sequence.min(progress.verified_sequence);
+        let last_sequence = last_sequence.min(progress.get_delivered_sequence());
         if last_sequence < first_sequence.max(1) {
             return true;
         }
         // The node refuses an ack without an ID beyond the messages that it has received.
         let sequence = progress
             .mark_processed(first_sequence, last_sequence)
-            .map(|sequence| sequence.min(progress.verified_sequence));
+            .map(|sequence| sequence.min(progress.get_delivered_sequence()));
         let event_id = progress.acked_event_id;
         if let Some(sequence) = sequence {
             self.record_ack(group, sequence, event_id);
@@ -175,6 +177,7 @@ impl State {
 
     /// Marks everything up to an ack that the shard has accepted, including the events that are still unread.
     fn confirm_ack(&mut self, group: &GroupName, sequence: Sequence) {
+        self.inbox.iter_mut().for_each(|inbox| inbox.confirm_earlier_ack(group, sequence));
         if let Some(progress) = self.inbox.as_mut().and_then(|inbox| inbox.get_or_create_progress(group))
             && sequence > progress.processed_sequence
         {
@@ -320,6 +323,13 @@ impl State {
             write_deadline,
         ];
         deadlines.into_iter().flatten().filter(|deadline| *deadline > now).min()
+    }
+
+    /// Returns those of the operations that wait for the node, including a `subscribe` or a `close`.
+    pub(crate) fn list_timeouts(&self) -> impl Iterator<Item = Duration> {
+        let is_subscribing = self.inbox.as_ref().is_some_and(|inbox| !inbox.has_started && !inbox.has_ended());
+        let timeout = (is_subscribing || self.refusal.is_some()).then_some(self.options.timeout);
+        timeout.into_iter().chain(self.calls.list_timeouts())
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {

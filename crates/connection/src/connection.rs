@@ -23,6 +23,8 @@ const MAX_OUTPUT_BYTES_FOR_READS: usize = 32 << 20;
 const BACKLOG_READ_BYTES: usize = 16 << 10;
 /// A connection that has more unread input at its end is assumed to have an ack in it.
 const MAX_DISCARDED_READ_COUNT: usize = 64;
+/// A client whose pings cannot be read gets some output at this interval. The libraries wait at least 1 s for it.
+const LIVENESS_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The time that a client has to read the last output and to answer the close frame.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -85,6 +87,8 @@ pub(crate) struct Connection<S> {
     pub input_time: Time,
     pub is_queued_for_input: bool,
     pub is_queued_for_output: bool,
+    /// The last time at which the stream accepted output.
+    output_time: Time,
     is_close_received: bool,
     is_input_invalid: bool,
     close_deadline: Option<Time>,
@@ -121,6 +125,7 @@ impl<S: Stream> Connection<S> {
             input_time: now,
             is_queued_for_input: false,
             is_queued_for_output: false,
+            output_time: now,
             is_close_received: false,
             is_input_invalid: false,
             close_deadline: None,
@@ -165,6 +170,7 @@ impl<S: Stream> Connection<S> {
 
     fn read_stream(&mut self, now: Time, read_ahead_bytes: usize) -> Step {
         let buffer = self.reader.prepare_buffer(read_ahead_bytes);
+        let is_message_incomplete = !buffer.is_empty();
         match self.stream.read_into(buffer) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Step::Idle,
             Ok(0) | Err(_) => Step::Ended,
@@ -172,8 +178,18 @@ impl<S: Stream> Connection<S> {
                 self.has_input_backlog = byte_count >= BACKLOG_READ_BYTES || buffer.len() == buffer.capacity();
                 self.input_time = now;
                 self.presence.record_read(now);
+                if is_message_incomplete {
+                    self.report_liveness(now);
+                }
                 Step::Read
             }
+        }
+    }
+
+    /// Answers the ping that may be queued behind a pause of the input, or behind a message that arrives slowly.
+    pub fn report_liveness(&mut self, now: Time) {
+        if now - self.output_time >= LIVENESS_REPORT_INTERVAL && self.writer.get_pending_bytes() == 0 {
+            self.writer.push_pong(&[]);
         }
     }
 
@@ -185,6 +201,7 @@ impl<S: Stream> Connection<S> {
                 Ok(byte_count @ 1..) => {
                     self.writer.consume_output(byte_count);
                     self.written_byte_count += byte_count as u64;
+                    self.output_time = now;
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 // The input may still hold the client's last acks.

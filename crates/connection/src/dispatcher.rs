@@ -291,6 +291,7 @@ impl<S: Stream> Dispatcher<S> {
                 if !connection.is_output_full() {
                     connection.input_time = now;
                 }
+                connection.report_liveness(now);
                 return Some(get_retry_time(now, connection));
             }
             match connection.advance_input(now, local_id, read_ahead_bytes) {

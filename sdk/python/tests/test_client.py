@@ -10,6 +10,7 @@ import re
 import select
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import listcast
@@ -71,7 +72,7 @@ def run_with_node(run_test):
             asyncio.timeout(60),
             serve(node.serve_connection, "127.0.0.1", 0, process_response=node.authenticate_request) as server,
         ):
-            address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            address = node.address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
             async with await listcast.connect(address, "token\r\n", limits=listcast.Limits(ack_delay=60)) as client:
                 await run_test(node, client)
 
@@ -277,6 +278,90 @@ async def test_calls_of_two_threads_keep_their_order(node, client):
     await node.accept_command("session", session="1-1")
     assert [(await node.accept_command("send", sequence=1))["payload"] for _ in range(2)] == ["AQ==", "Ag=="]
     await sequence
+
+
+async def await_directly(future, _client_loop):
+    return await future
+
+
+async def await_with_gather(future, _client_loop):
+    return (await asyncio.gather(future))[0]
+
+
+async def await_with_timeout(future, _client_loop):
+    return await asyncio.wait_for(future, 30)
+
+
+async def await_as_task(future, _client_loop):
+    return await asyncio.create_task(future)
+
+
+async def await_in_client_loop(future, client_loop):
+    return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(future, client_loop))
+
+
+@run_with_node
+async def test_another_event_loop_gets_the_outcome_of_its_call(node, client):
+    client_loop = asyncio.get_running_loop()
+
+    async def send_message(await_result):
+        return await await_result(client.send("room", b""), client_loop)
+
+    await node.accept_command("session", session="1-1")
+    for await_result in [await_directly, await_with_gather, await_with_timeout, await_as_task, await_in_client_loop]:
+        sequence = client_loop.run_in_executor(None, asyncio.run, send_message(await_result))
+        await node.accept_command("send", sequence=7)
+        assert await sequence == 7
+        refusal = client_loop.run_in_executor(None, asyncio.run, send_message(await_result))
+        await node.refuse_command("send", "not_member")
+        with pytest.raises(listcast.RefusedError, match="not_member"):
+            await refusal
+
+
+@run_with_node
+async def test_subscribe_and_close_in_another_event_loop_have_no_effect(node, client):
+    await node.accept_command("session", session="1-1")
+    for coroutine in (client.subscribe(), client.close()):
+        with pytest.raises(listcast.RefusedError, match="event loop of `connect`"):
+            await asyncio.to_thread(asyncio.run, coroutine)
+    sequence = client.send("room", b"")
+    await node.accept_command("send", sequence=1)
+    assert await sequence == 1
+
+
+@run_with_node
+async def test_call_of_another_event_loop_times_out_while_the_clients_loop_is_blocked(node, client):
+    async def send_message():
+        with pytest.raises(listcast.UnknownOutcomeError, match="stopped or blocked"):
+            await client.send("room", b"late", timeout=0.1)
+
+    await node.accept_command("session", session="1-1")
+    with ThreadPoolExecutor() as executor:
+        executor.submit(asyncio.run, send_message()).result(30)
+    sequence = client.send("room", b"\x01")
+    assert (await node.accept_command("send", sequence=1))["payload"] == "AQ=="
+    await sequence
+
+
+@run_with_node
+async def test_call_is_refused_while_the_clients_loop_is_stopped_or_closed(node, client):
+    def use_stopped_loop():
+        async def send_refused_message():
+            with pytest.raises(listcast.RefusedError, match="event loop is not running"):
+                await asyncio.wait_for(other_client.send("room", b"refused"), 5)
+
+        with asyncio.Runner() as runner:
+            other_client = runner.run(listcast.connect(node.address, "token"))
+            asyncio.run(send_refused_message())
+            assert runner.get_loop().run_until_complete(other_client.send("room", b"\x01")) == 1
+        asyncio.run(send_refused_message())
+        asyncio.run(other_client.close())
+
+    await node.accept_command("session", session="1-1")
+    thread = asyncio.create_task(asyncio.to_thread(use_stopped_loop))
+    await node.accept_command("session", session="1-2")
+    assert (await node.accept_command("send", sequence=1))["payload"] == "AQ=="
+    await thread
 
 
 def test_many_releases_scan_the_buffered_events_once():

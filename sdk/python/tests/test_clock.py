@@ -18,5 +18,5 @@ def test_change_waits_for_a_sample_that_was_requested_after_a_suspend() -> None:
         assert not clock.prepare_deadline(0, 100, connection)
         clock.handle_answer(0, 500_000_000)
         assert clock.prepare_deadline(0, 100, connection)
-        assert clock.encode_deadline(0, 100) == b',"deadline_us":599900000'
+        assert clock.encode_deadline(0, 100) == b',"deadline_us":580000000'
         assert connection.write_frame.call_count == 3

@@ -78,6 +78,10 @@ export class CallTable {
     return this.#unsentCalls.size > 0;
   }
 
+  *listTimeouts(): IterableIterator<number> {
+    for (const call of this.#calls.values()) yield call.timeoutMs;
+  }
+
   insertCall<T>(
     id: number,
     { kind, group, fields, waitMs, handleQueued }: CallRequest,

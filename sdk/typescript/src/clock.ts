@@ -1,9 +1,13 @@
 import type { Connection } from "./connection.js";
 
 export const CLOCK_ID = 2;
-/** The two clocks' rates differ by at most this fraction. */
-const MAX_DRIFT = 0.001;
-const SAMPLE_INTERVAL_MS = 5000;
+/** The two clocks' rates differ by at most this fraction. chrony may slew each by one twelfth, in opposite directions. */
+const MAX_DRIFT = 0.2;
+/**
+ * The largest distance of the bounds, as a fraction of a change's timeout. It is below 1 - `MAX_DRIFT`, so the deadline
+ * is ahead of the upper bound. The next sample is requested at half of it.
+ */
+const MAX_UNCERTAINTY = 2 / 3;
 
 type Bounds = { lower: number; upper: number };
 
@@ -36,9 +40,9 @@ export class NodeClock {
   prepareDeadline(now: number, timeoutMs: number, connection: Connection): boolean {
     const bounds = this.#getBounds(now);
     if (bounds === undefined) return true;
-    const isPrecise = bounds.upper - bounds.lower <= timeoutMs;
-    if (!isPrecise || now - this.#requestTime.monotonic > SAMPLE_INTERVAL_MS) this.requestSample(now, connection);
-    return isPrecise;
+    const [uncertainty, maxUncertainty] = [bounds.upper - bounds.lower, MAX_UNCERTAINTY * timeoutMs];
+    if (uncertainty > maxUncertainty / 2) this.requestSample(now, connection);
+    return uncertainty <= maxUncertainty;
   }
 
   /** Returns the field with a value that the node's clock has reached when `timeoutMs` ends. */

@@ -2,12 +2,10 @@ import type { IncomingMessage } from "node:http";
 import type { Socket } from "node:net";
 import WebSocket from "ws";
 import { describeError } from "./errors.js";
+import { LivenessCheck } from "./liveness.js";
 
 /** Calls beyond this stay in the call table, where a timeout can still report them as refused. */
 const MAX_BUFFERED_BYTES = 256 << 10;
-const HEARTBEAT_INTERVAL_MS = 5000;
-/** It counts intervals instead of time, so that a blocked event loop does not end the connection. */
-const MAX_SILENT_INTERVALS = 4;
 const CLOSE_TIMEOUT_MS = 1000;
 
 /** One WebSocket to a node. */
@@ -18,25 +16,35 @@ export class Connection {
   readonly #webSocket: WebSocket;
   readonly #socket: Socket;
   #cause: string | undefined;
-  #silentIntervalCount = 0;
+  #liveness: LivenessCheck | undefined;
 
   constructor(webSocket: WebSocket, response: IncomingMessage) {
     this.peerId = String(response.headers["listcast-peer-id"]);
     this.#webSocket = webSocket;
     this.#socket = response.socket;
-    this.#socket.on("data", () => {
-      this.#silentIntervalCount = 0;
-    });
-    const heartbeatTimer = setInterval(() => this.#checkLiveness(), HEARTBEAT_INTERVAL_MS);
     webSocket.on("error", (error) => this.abort(`the connection to the node failed: ${error.message}`));
-    webSocket.once("close", () => clearInterval(heartbeatTimer));
+    webSocket.once("close", () => this.#liveness?.stopTimer());
     this.closed = new Promise((resolve) => {
       webSocket.once("close", () => resolve(this.#cause ?? "the node closed the connection"));
     });
   }
 
   /** Starts to pass frames to `handleFrame`. An exception from it ends the connection. */
-  start(handleFrame: (text: string) => void, handleWritable: () => void): void {
+  start(
+    handleFrame: (text: string) => void,
+    handleWritable: () => void,
+    listTimeouts: () => IterableIterator<number>,
+  ): void {
+    if (this.#webSocket.readyState === WebSocket.CLOSED) return;
+    const liveness = new LivenessCheck(
+      listTimeouts,
+      () => this.#webSocket.ping(),
+      (cause) => this.abort(cause),
+    );
+    this.#liveness = liveness;
+    this.#socket.on("data", () => {
+      liveness.hasInput = true;
+    });
     this.#socket.on("drain", handleWritable);
     this.#webSocket.on("message", (data) => {
       try {
@@ -49,6 +57,11 @@ export class Connection {
 
   get isWritable(): boolean {
     return this.#webSocket.readyState === WebSocket.OPEN && this.#socket.writableLength < MAX_BUFFERED_BYTES;
+  }
+
+  /** Must follow the start of an operation. */
+  expectAnswer(): void {
+    this.#liveness?.expectAnswer();
   }
 
   writeFrame(text: string): void {
@@ -71,13 +84,5 @@ export class Connection {
   abort(cause: string): void {
     this.#cause ??= cause;
     this.#webSocket.terminate();
-  }
-
-  #checkLiveness(): void {
-    if (this.#silentIntervalCount >= MAX_SILENT_INTERVALS) {
-      this.abort(`the node has sent nothing for ${MAX_SILENT_INTERVALS * HEARTBEAT_INTERVAL_MS} ms`);
-    } else if (this.#silentIntervalCount++ > 0) {
-      this.#webSocket.ping();
-    }
   }
 }

@@ -224,19 +224,20 @@ export class Driver {
     const progress = earlier?.hasDelivered(lastSequence) ? earlier : inbox?.ackedGroups.get(group);
     if (!inbox || !progress || lastSequence <= 0) return false;
     if (firstSequence === 0 && progress.isSkipped(lastSequence)) {
+      earlier?.markProcessed(0, lastSequence);
       this.#acks.recordAck(group, lastSequence, 0, progress.historyId);
       this.startAckTimer();
       return true;
     }
     if (!progress.hasDelivered(lastSequence)) return false;
     // The message of a handler that has run through a restore may be undone.
-    const validSequence = Math.min(lastSequence, progress.verifiedSequence);
+    const validSequence = Math.min(lastSequence, progress.deliveredSequence);
     if (validSequence < Math.max(firstSequence, 1)) return true;
     if (progress.markProcessed(firstSequence, validSequence)) {
       // The node refuses an ack without an ID beyond the messages that it has received.
       this.#acks.recordAck(
         group,
-        Math.min(progress.processedSequence, progress.verifiedSequence),
+        Math.min(progress.processedSequence, progress.deliveredSequence),
         progress.ackedEventId,
         progress.historyId,
       );
@@ -255,6 +256,7 @@ export class Driver {
   /** Marks everything up to an ack that the shard has accepted, including the events that are still unread. */
   #confirmAck(group: string, sequence: number): void {
     const inbox = this.#inbox;
+    inbox?.earlierGroups.get(group)?.markProcessed(0, sequence);
     const progress = inbox?.hasStarted ? inbox.getOrCreateProgress(group) : inbox?.ackedGroups.get(group);
     if (progress !== undefined && sequence > progress.processedSequence) {
       progress.markProcessed(0, sequence);
@@ -297,6 +299,12 @@ export class Driver {
     }, ACK_WINDOW_TIMEOUT_MS);
   }
 
+  /** Yields those of the operations that wait for the node, including a `subscribe` or a `close`. */
+  *#listTimeouts(): IterableIterator<number> {
+    if (this.#refusal || (this.#inbox && !this.#inbox.hasStarted && !this.#inbox.error)) yield this.limits.timeoutMs;
+    yield* this.#calls.listTimeouts();
+  }
+
   #flush(): void {
     this.#isFlushScheduled = false;
     this.#flushTime = performance.now();
@@ -307,6 +315,7 @@ export class Driver {
       this.#closeTimer ??= setTimeout(() => this.#finishClose(), this.limits.timeoutMs);
     }
     const connection = this.#connection;
+    connection?.expectAnswer();
     if (connection?.isWritable) connection.writeBatch(() => this.#writeCommands(connection));
     if (awaitsOnlyAcks && this.#acks.isEmpty && !this.#inbox?.drainingGroups.size) this.#finishClose();
   }
@@ -370,6 +379,7 @@ export class Driver {
       connection.start(
         (text) => this.#handleFrame(JSON.parse(text)),
         () => this.scheduleFlush(),
+        () => this.#listTimeouts(),
       );
       this.#writeProbe();
       this.scheduleFlush();

@@ -67,7 +67,8 @@ export class Inbox {
     this.#startId = previous ? previous.#startId : undefined;
     this.#acks = acks;
     for (const groups of previous && !this.#fields.shared ? [previous.ackedGroups, previous.earlierGroups] : []) {
-      for (const [group, progress] of groups) if (progress.hasHandlers) this.earlierGroups.set(group, progress);
+      for (const [group, progress] of groups)
+        if (progress.hasUnprocessedMessages) this.earlierGroups.set(group, progress);
     }
     for (const group of previous && this.#fields.shared ? previous.drainingGroups : []) {
       const progress = this.ackedGroups.get(group) ?? new GroupProgress();
@@ -337,7 +338,7 @@ export class Inbox {
       const unreadSequence = progress.verifiedSequence + 1;
       const isPartlyRead = dropsRepeats && event.type === "gap" && firstSequence < unreadSequence;
       const earlier = this.earlierGroups.get(event.group);
-      if (earlier) progress.adoptHandlers(earlier, firstSequence - 1);
+      if (earlier) progress.adoptHandlers(earlier);
       this.earlierGroups.delete(event.group);
       progress.recordDelivery(firstSequence, lastSequence);
       progress.messageSequence =

@@ -22,8 +22,8 @@ export class GroupProgress {
   processedSequence = 0;
   /** The application has read only gaps after this sequence. */
   messageSequence = 0;
-  /** The last sequence before the deliveries of each subscription that has adopted earlier handlers. */
-  #adoptedSequences: number[] | undefined;
+  /** The last sequence that an earlier subscription has delivered, if it was unprocessed when this one first delivered. */
+  earlierSequence = 0;
   /** Whether the last event that the application has read is a membership event, and is unacknowledged. */
   hasUnprocessedEvent = false;
   /** Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release. */
@@ -38,6 +38,15 @@ export class GroupProgress {
 
   get hasHandlers(): boolean {
     return this.processedSequence < this.verifiedSequence;
+  }
+
+  /** Unlike `hasHandlers`, includes those of earlier subscriptions. */
+  get hasUnprocessedMessages(): boolean {
+    return this.processedSequence < this.deliveredSequence;
+  }
+
+  get deliveredSequence(): number {
+    return Math.max(this.verifiedSequence, this.earlierSequence);
   }
 
   get isProcessed(): boolean {
@@ -66,7 +75,7 @@ export class GroupProgress {
 
   /** Returns whether an ack of `sequence` belongs to a message or gap that was delivered, in any history. */
   hasDelivered(sequence: number): boolean {
-    return sequence > 0 && sequence <= Math.max(this.verifiedSequence, this.undoneSequence);
+    return sequence > 0 && sequence <= Math.max(this.deliveredSequence, this.undoneSequence);
   }
 
   /** After a restore, the node resumes at the start of an unacknowledged gap. */
@@ -76,16 +85,11 @@ export class GroupProgress {
     );
   }
 
-  /** Continues `earlier` up to `cursor`. The ack of the next sequence covers that cursor. */
-  adoptHandlers(earlier: GroupProgress, cursor: number): void {
-    if (earlier.hasHandlers && earlier.processedSequence < cursor && this.processedSequence <= cursor) {
-      this.processedSequence = earlier.processedSequence;
-      this.verifiedSequence = cursor;
-      const isUnprocessed = (sequence: number) => this.processedSequence < sequence && sequence < cursor;
-      this.#adoptedSequences = [...(earlier.#adoptedSequences ?? []).filter(isUnprocessed), cursor];
-      this.#ranges = earlier.#ranges;
-      this.#ranges?.truncateRanges(cursor);
-    }
+  /** Must precede the first delivery. What `earlier` has delivered and the cursor skips still needs its ack. */
+  adoptHandlers(earlier: GroupProgress): void {
+    [this.earlierSequence, this.#ranges] = [earlier.deliveredSequence, earlier.#ranges];
+    this.verifiedSequence = Math.max(this.verifiedSequence, Math.min(this.readSequence, this.earlierSequence));
+    this.markProcessed(0, earlier.processedSequence);
   }
 
   /** Moves from the history of the fork point to `historyId`, and forgets the events that followed that point. */
@@ -101,10 +105,10 @@ export class GroupProgress {
       if (this.verifiedSequence < sequence) this.markProcessed(this.verifiedSequence + 1, sequence);
       this.cursor = this.verifiedSequence = sequence;
       this.messageSequence = sequence;
-      this.#adoptedSequences = this.#adoptedSequences?.map((cursor) => Math.min(cursor, sequence));
-      this.#ranges?.truncateRanges(sequence);
     }
+    this.#ranges?.truncateRanges(sequence);
     this.processedSequence = Math.min(this.processedSequence, sequence);
+    this.earlierSequence = Math.min(this.earlierSequence, sequence);
     this.joinSequence = Math.min(this.joinSequence, sequence);
     this.hasUnprocessedEvent &&= this.eventId <= event_id;
     this.eventId = Math.min(this.eventId, event_id);
@@ -121,7 +125,7 @@ export class GroupProgress {
 
   /** Returns whether `processedSequence` now covers the range. A cumulative ack has `firstSequence` 0. */
   markProcessed(firstSequence: number, lastSequence: number): boolean {
-    if (firstSequence > this.processedSequence + 1 && !this.#adoptedSequences?.includes(firstSequence - 1)) {
+    if (firstSequence > this.processedSequence + 1) {
       this.#ranges ??= new RangeHeap();
       this.#ranges.pushRange([firstSequence, lastSequence]);
       return false;

@@ -18,6 +18,6 @@ test("a change waits for a sample that was requested after a suspend", (context)
   assert.equal(clock.prepareDeadline(0, 100_000, connection), false);
   clock.handleAnswer(0, 500_000_000);
   assert.equal(clock.prepareDeadline(0, 100_000, connection), true);
-  assert.equal(clock.encodeDeadline(0, 100_000), ',"deadline_us":599900000');
+  assert.equal(clock.encodeDeadline(0, 100_000), ',"deadline_us":580000000');
   assert.equal(writeFrame.mock.callCount(), 3);
 });

@@ -8,7 +8,7 @@ use listcast_group::{Operation, Request};
 use serde_json::{Value, json};
 use std::sync::Arc;
 use tungstenite::protocol::frame::Frame;
-use tungstenite::protocol::frame::coding::{Data, OpCode};
+use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 const MAX_WAIT_COUNT: usize = 4096;
 
@@ -245,4 +245,43 @@ fn output_that_the_client_has_read_during_a_pause_of_the_node_counts_as_a_heartb
     node.now = node.now + 3 * SECOND;
     node.flush();
     assert_eq!(node.dispatcher.statistics().connections, 1);
+}
+
+fn count_pongs(client: &Client) -> usize {
+    client.take_frames().iter().filter(|(opcode, _)| *opcode == OpCode::Control(Control::Pong)).count()
+}
+
+#[test]
+fn client_gets_pongs_while_its_ping_is_queued_behind_waiting_requests() {
+    let mut node = Node::start();
+    node.create_group("room", 0);
+    let client = node.connect();
+    node.is_disk_stalled = true;
+    let send = json!({"op": "send", "group": "room", "payload": "AAAA".repeat(1365), "timeout_ms": 60_000}).to_string();
+    (0..8000).for_each(|_| client.write_frame(Frame::message(send.clone(), OpCode::Data(Data::Text), true)));
+    node.run_for(SECOND / 2);
+    client.take_frames();
+    for _ in 0..2 {
+        node.run_for(SECOND / 2);
+        assert!(!client.socket.borrow().to_node.is_empty(), "the node has read all requests");
+        assert!(!client.take_frames().is_empty(), "the node has been silent for 500 ms");
+    }
+}
+
+#[test]
+fn client_gets_pongs_while_its_message_arrives_slowly_but_not_while_it_is_idle() {
+    let mut node = Node::start();
+    let client = node.connect();
+    client.write_command(json!({"op": "status", "id": "x".repeat(200)}));
+    let mut input = std::mem::take(&mut client.socket.borrow_mut().to_node);
+    for _ in 0..20 {
+        client.socket.borrow_mut().to_node.extend(input.pop_front());
+        node.run_for(SECOND / 10);
+    }
+    assert!((5..=8).contains(&count_pongs(&client)));
+    client.socket.borrow_mut().to_node.extend(input);
+    node.run_for(SECOND);
+    client.take_frames();
+    node.run_for(10 * SECOND);
+    assert_eq!(count_pongs(&client), 0);
 }

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -79,6 +79,9 @@ class CallTable:
     def has_unsent_calls(self) -> bool:
         return bool(self._unsent_calls)
 
+    def list_timeouts(self) -> Iterator[float]:
+        return (call.timeout for call in self._calls.values())
+
     def insert_call(
         self,
         call_id: int,
@@ -86,6 +89,7 @@ class CallTable:
         kind: CallKind,
         command: dict[str, object],
         timeout: float,
+        deadline: float,
         decode_result: Callable[[bytes], Any],
         wait: float | None,
     ) -> Call:
@@ -93,7 +97,6 @@ class CallTable:
         self._check_limits(len(fields), timeout)
         if (group := command.get("group")) != self._run_group:
             self._run_group, self._run_first_id, self._written_byte_count = group, call_id, 0
-        deadline = self._loop.time() + timeout + (wait or 0)
         timer = self._loop.call_at(deadline, self._expire_call, call_id)
         call = Call(kind, fields, decode_result, future, deadline, timer, timeout, wait)
         self._calls[call_id] = self._unsent_calls[call_id] = call

@@ -31,7 +31,10 @@ from ._types import (
 
 
 class Client:
-    """A connection to one node, for one event loop. Create it with `connect`.
+    """A connection to one node. Create it with `connect`, and keep that event loop running.
+
+    Any thread or event loop may call and await the operations. `subscribe`, `close` and the subscription need the event
+    loop of `connect`.
 
     An operation is queued when its method is called, not when its future is awaited, so call order is effect order,
     and cancelling the future does not cancel it. The future returns if the operation is acknowledged, and otherwise
@@ -238,6 +241,7 @@ class Client:
 
         With `takeover`, it ends an existing subscription instead of being refused. With `cluster_id`, the cluster that
         `cursors` came from, it is refused in any other cluster. `shared` subscribers divide the groups among them.
+        A cursor does not acknowledge the messages that this client has already delivered.
         """
         check_cursors(cursors or {})
         if shared and cursors:

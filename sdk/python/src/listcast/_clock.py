@@ -5,9 +5,11 @@ import time
 from ._connection import Connection
 
 CLOCK_ID = 2
-# The two clocks' rates differ by at most this fraction.
-MAX_DRIFT = 0.001
-SAMPLE_INTERVAL = 5.0
+# The two clocks' rates differ by at most this fraction. chrony may slew each by one twelfth, in opposite directions.
+MAX_DRIFT = 0.2
+# The largest distance of the bounds, as a fraction of a change's timeout. It is below 1 - `MAX_DRIFT`, so the deadline
+# is ahead of the upper bound. The next sample is requested at half of it.
+MAX_UNCERTAINTY = 2 / 3
 
 
 class Timestamp:
@@ -40,10 +42,10 @@ class NodeClock:
         """Requests a sample if one is due. Returns False if a change with `timeout` has to wait for it."""
         if (bounds := self._get_bounds(now)) is None:
             return True
-        is_precise = bounds[1] - bounds[0] <= timeout
-        if not is_precise or now - self._request_time.monotonic > SAMPLE_INTERVAL:
+        uncertainty, max_uncertainty = bounds[1] - bounds[0], MAX_UNCERTAINTY * timeout
+        if uncertainty > max_uncertainty / 2:
             self.request_sample(now, connection)
-        return is_precise
+        return uncertainty <= max_uncertainty
 
     def encode_deadline(self, now: float, timeout: float) -> bytes:
         """Returns the field with a value that the node's clock has reached when `timeout` ends."""

@@ -2,19 +2,21 @@
 
 import asyncio
 import socket
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from msgspec import DecodeError
 from picows import WSCloseCode, WSError, WSFrame, WSListener, WSMsgType, WSTransport, WSUpgradeResponse
 
+from ._liveness import LivenessCheck
+
 MAX_FRAME_BYTES = 64 << 20
 # Calls beyond this stay in the call table, where a timeout can still report them as refused.
 MAX_BUFFERED_BYTES = 256 << 10
 CLOSE_TIMEOUT = 1.0
-HEARTBEAT_INTERVAL = 5.0
-# It counts intervals instead of time, so that a blocked event loop does not end the connection.
-MAX_SILENT_INTERVALS = 4
+# The length of the prefix of Linux's `tcp_info` that ends with `tcpi_bytes_received`.
+TCP_INFO_BYTES = 136
 
 
 class Connection(WSListener):
@@ -24,25 +26,37 @@ class Connection(WSListener):
         self.peer_id = ""
         self.response: WSUpgradeResponse | None = None
         self.is_writable = False
-        self._silent_interval_count = 0
+        self._has_received_frame = True
+        self._received_byte_count = 0
+        self._liveness: LivenessCheck | None = None
         self._handle_frame: Callable[[bytes], None] = lambda _text: None
         self._handle_writable: Callable[[], None] = lambda: None
         self._fragments = bytearray()
         self._batch_frame_count = 0
         self.cause: str | None = None
 
-    async def run(self, handle_frame: Callable[[bytes], None], handle_writable: Callable[[], None]) -> None:
+    async def run(
+        self,
+        handle_frame: Callable[[bytes], None],
+        handle_writable: Callable[[], None],
+        list_timeouts: Callable[[], Iterator[float]],
+    ) -> None:
         """Passes frames to `handle_frame` until the connection ends, and sets `cause`."""
         self._handle_frame = handle_frame
         self._handle_writable = handle_writable
-        self._start_heartbeat_timer()
+        self._liveness = LivenessCheck(list_timeouts, self._detect_input, self._transport.send_ping, self.abort)
         try:
             await self._transport.wait_disconnected()
         except (OSError, WSError) as error:
             self.abort(f"the connection to the node failed: {error}")
         finally:
-            self._heartbeat_timer.cancel()
+            self._liveness.stop_timer()
             self.abort("the node closed the connection")
+
+    def expect_answer(self) -> None:
+        """Must follow the start of an operation."""
+        if self._liveness is not None:
+            self._liveness.expect_answer()
 
     def write_frame(self, text: bytes) -> None:
         """Adds a frame to the current batch, which `flush` ends."""
@@ -78,7 +92,7 @@ class Connection(WSListener):
         self._set_tcp_option("TCP_NODELAY", 1)
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
-        self._silent_interval_count = 0
+        self._has_received_frame = True
         if self.cause is not None:
             return
         try:
@@ -101,16 +115,15 @@ class Connection(WSListener):
         self.is_writable = self.cause is None
         self._handle_writable()
 
-    def _start_heartbeat_timer(self) -> None:
-        self._heartbeat_timer = asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL, self._check_liveness)
-
-    def _check_liveness(self) -> None:
-        if self._silent_interval_count >= MAX_SILENT_INTERVALS:
-            self.abort(f"the node has sent nothing for {MAX_SILENT_INTERVALS * HEARTBEAT_INTERVAL} s")
-        elif self._silent_interval_count > 0:
-            self._transport.send_ping()
-        self._silent_interval_count += 1
-        self._start_heartbeat_timer()
+    def _detect_input(self) -> bool:
+        """Returns whether the node has sent anything since the last call. picows reports no incomplete frame."""
+        has_input, self._has_received_frame = self._has_received_frame, False
+        previous_count = self._received_byte_count
+        if sys.platform == "linux":
+            with suppress(OSError):
+                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_BYTES)
+                self._received_byte_count = int.from_bytes(info[TCP_INFO_BYTES - 8 :], sys.byteorder)
+        return has_input or self._received_byte_count != previous_count
 
     def _handle_fragment(self, frame: WSFrame) -> None:
         """A node does not fragment its messages, but a proxy may."""

@@ -2,12 +2,12 @@
 
 import asyncio
 import itertools
-import threading
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
+from typing import Any
 
 from msgspec import json
 
@@ -26,7 +26,7 @@ from ._frames import (
     decode_scalar_result,
     encode_command,
 )
-from ._future import OperationFuture, Result
+from ._future import OperationFuture, Result, ThreadSafeFuture, find_running_loop
 from ._handshake import open_next_connection
 from ._inbox import START_COMMAND_ID, Inbox
 from ._options import Limits, Target
@@ -47,6 +47,7 @@ DISCONNECT_ITERATION_COUNT = 16
 DISCONNECT_TIME_FRACTION = 0.1
 # The longest time for which a buffered event waits for a connection attempt.
 MAX_RECONNECT_WAIT = 1.0
+LOOP_ADVICE = "keep the loop of `connect` running in a thread, or connect in each loop"
 
 
 class Driver:
@@ -55,7 +56,6 @@ class Driver:
         self.cluster_id: str | None = None
         self.state: ConnectionState = "connecting"
         self.loop = asyncio.get_running_loop()
-        self._thread_id = threading.get_ident()
         # What other threads have called. It precedes anything that the event loop's thread calls later.
         self._deferred_actions: deque[Callable[[], object]] = deque()
         self._target = target
@@ -97,23 +97,25 @@ class Driver:
         decode_result: Callable[[bytes], Result],
         wait: float | None = None,
     ) -> OperationFuture[Result]:
-        future: OperationFuture[Result] = OperationFuture(loop=self.loop)
-        self.run_in_order(self._insert_call, future, kind, command, self._resolve_timeout(timeout), decode_result, wait)
-        return future
+        return self._start_operation(self._insert_call, timeout, wait or 0, kind, command, decode_result, wait)
 
     def start_durable_ack(self, group: str, sequence: int, timeout: float | None) -> OperationFuture[None]:
-        future: OperationFuture[None] = OperationFuture(loop=self.loop)
-        self.run_in_order(self._insert_durable_ack, future, group, sequence, self._resolve_timeout(timeout))
-        return future
+        return self._start_operation(self._insert_durable_ack, timeout, 0, group, sequence)
 
     def run_in_order(self, action: Callable[..., object], *arguments: object) -> None:
-        """Runs `action` in the event loop's thread, after all that any thread has passed before."""
-        if threading.get_ident() == self._thread_id:
+        """Runs `action` in the client's event loop, after all that any thread has passed before."""
+        if find_running_loop() is self.loop:
             self._run_deferred_actions()
             action(*arguments)
+        elif self.loop.is_closed():
+            raise RefusedError("unavailable", f"the client's event loop is closed; {LOOP_ADVICE}")
         else:
             self._deferred_actions.append(partial(action, *arguments))
             self.loop.call_soon_threadsafe(self._run_deferred_actions)
+
+    def check_running_loop(self, method_name: str) -> None:
+        if asyncio.get_running_loop() is not self.loop:
+            raise RefusedError("invalid_request", f"{method_name} must be awaited in the event loop of `connect`")
 
     def ack_event(self, group: str, event_id: int) -> None:
         if self._is_finished:
@@ -150,6 +152,7 @@ class Driver:
         self._flush()
 
     async def start_subscription(self, cursors: Mapping[str, int], options: dict[str, object]) -> Inbox:
+        self.check_running_loop("subscribe")
         self._run_deferred_actions()
         self._check_open()
         if self._inbox is not None and self._inbox.error is None:
@@ -197,8 +200,10 @@ class Driver:
                 self._handle_handover_timer(inbox)
 
     async def close(self, *, awaits_handlers: bool) -> None:
-        self._begin_close(awaits_handlers=awaits_handlers)
-        await asyncio.wait([self._task])
+        if not self._task.done():
+            self.check_running_loop("close")
+            self._begin_close(awaits_handlers=awaits_handlers)
+            await asyncio.wait([self._task])
         if not self._task.cancelled():
             self._task.result()
         if self._close_error is not None:
@@ -211,27 +216,53 @@ class Driver:
             self._is_flush_scheduled = True
             self.loop.call_soon(self._flush)
 
+    def _start_operation(
+        self, insert: Callable[..., object], timeout: float | None, wait: float, *arguments: object
+    ) -> OperationFuture[Any]:
+        timeout, running_loop = self._resolve_timeout(timeout), find_running_loop()
+        # The time that an operation waits for the client's event loop counts, so it cannot start after its timeout.
+        deadline = self.loop.time() + timeout + wait
+        future: OperationFuture[Any]
+        if running_loop is self.loop:
+            future = OperationFuture(loop=self.loop)
+        else:
+            future = ThreadSafeFuture(self.loop, time.monotonic() + timeout + wait)
+        try:
+            if running_loop is not None and not self.loop.is_running():
+                raise RefusedError("unavailable", f"the client's event loop is not running; {LOOP_ADVICE}")
+            self.run_in_order(insert, future, timeout, deadline, *arguments)
+        except RefusedError as error:
+            future.set_exception(error)
+        return future
+
     def _insert_call(
         self,
         future: OperationFuture[Result],
+        timeout: float,
+        deadline: float,
         kind: CallKind,
         command: dict[str, object],
-        timeout: float,
         decode_result: Callable[[bytes], Result],
         wait: float | None = None,
     ) -> Call | None:
         self.schedule_flush()
         try:
             self._check_open()
-            return self._calls.insert_call(next(self._ids), future, kind, command, timeout, decode_result, wait)
+            return self._calls.insert_call(
+                next(self._ids), future, kind, command, timeout, deadline, decode_result, wait
+            )
         except RefusedError as error:
             if not future.done():
                 future.set_exception(error)
             return None
 
-    def _insert_durable_ack(self, future: OperationFuture[None], group: str, sequence: int, timeout: float) -> None:
+    def _insert_durable_ack(
+        self, future: OperationFuture[None], timeout: float, deadline: float, group: str, sequence: int
+    ) -> None:
         command = {"op": "ack", "group": group, "sequence": sequence}
-        call = self._insert_call(future, "idempotent", command, timeout, lambda _: self._confirm_ack(group, sequence))
+        call = self._insert_call(
+            future, timeout, deadline, "idempotent", command, lambda _: self._confirm_ack(group, sequence)
+        )
         if call is not None and self._mark_delivered(group, 0, sequence):
             # The ack table also writes it, so it may take effect even if this call is never written.
             call.attempt_count += 1
@@ -261,19 +292,21 @@ class Driver:
         progress = earlier if earlier and earlier.has_delivered(last_sequence) else inbox.acked_groups.get(group)
         if progress is None:
             return False
-        if not 0 < last_sequence <= progress.verified_sequence:
+        if not 0 < last_sequence <= progress.delivered_sequence:
             if first_sequence == 0 and progress.is_skipped(last_sequence):
+                if earlier is not None:
+                    earlier.mark_processed(0, last_sequence)
                 self._acks.record_ack(group, last_sequence, 0, progress.history_id)
                 self.start_ack_timer()
                 return True
             if not progress.has_delivered(last_sequence):
                 return False
             # The handler has run through a restore that has undone its message.
-            if (last_sequence := progress.verified_sequence) < max(first_sequence, 1):
+            if (last_sequence := progress.delivered_sequence) < max(first_sequence, 1):
                 return True
         if progress.mark_processed(first_sequence, last_sequence):
             # The node refuses an ack without an ID beyond the messages that it has received.
-            sequence = min(progress.processed_sequence, progress.verified_sequence)
+            sequence = min(progress.processed_sequence, progress.delivered_sequence)
             self._acks.record_ack(group, sequence, progress.acked_event_id, progress.history_id)
             self.start_ack_timer()
         self._advance_handover(inbox, group, progress)
@@ -297,6 +330,8 @@ class Driver:
         """Marks everything up to an ack that the shard has accepted, including the events that are still unread."""
         if (inbox := self._inbox) is None:
             return
+        if earlier := inbox.earlier_groups.get(group):
+            earlier.mark_processed(0, sequence)
         progress = inbox.groups[group] if inbox.has_started else inbox.acked_groups.get(group)
         if progress is not None and sequence > progress.processed_sequence:
             progress.mark_processed(0, sequence)
@@ -382,6 +417,13 @@ class Driver:
         self._is_probe_due |= connection is self._connection
         self.schedule_flush()
 
+    def _list_timeouts(self) -> Iterator[float]:
+        """Yields those of the operations that wait for the node, including a `subscribe` or a `close`."""
+        inbox = self._inbox
+        if self._refusal is not None or (inbox is not None and not inbox.has_started and inbox.error is None):
+            yield self.limits.timeout
+        yield from self._calls.list_timeouts()
+
     def _flush(self) -> None:
         self._is_flush_scheduled = False
         self._flush_time = self.loop.time()
@@ -391,6 +433,8 @@ class Driver:
         if awaits_only_acks:
             self._acks.is_flush_due = True
             self._close_timer = self._close_timer or self.loop.call_later(self.limits.timeout, self._finish_close)
+        if self._connection is not None:
+            self._connection.expect_answer()
         if self._connection is not None and self._connection.is_writable:
             self._write_commands(self._connection)
             self._connection.flush()
@@ -451,7 +495,7 @@ class Driver:
             self._is_probe_due = True
             self.schedule_flush()
             try:
-                await self._connection.run(self._handle_frame, self.schedule_flush)
+                await self._connection.run(self._handle_frame, self.schedule_flush, self._list_timeouts)
             finally:
                 self._handle_disconnect(self._connection.cause)
 

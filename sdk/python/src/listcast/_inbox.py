@@ -80,7 +80,9 @@ class Inbox:
         self.earlier_groups: dict[str, GroupProgress] = {}
         if previous and not self._is_shared:
             earlier_items = itertools.chain(previous.acked_groups.items(), previous.earlier_groups.items())
-            self.earlier_groups = {group: progress for group, progress in earlier_items if progress.has_handlers}
+            self.earlier_groups = {
+                group: progress for group, progress in earlier_items if progress.has_unprocessed_messages
+            }
         for group in previous.draining_groups if previous and self._is_shared else ():
             self.groups[group] = self.acked_groups.get(group, GroupProgress())
             self.groups[group].is_inherited = True
@@ -237,7 +239,7 @@ class Inbox:
             if drops_repeats and isinstance(event, Gap) and first_sequence <= progress.verified_sequence:
                 event = replace(event, first_sequence=progress.verified_sequence + 1)
             if earlier := self.earlier_groups.pop(event.group, None):
-                progress.adopt_handlers(earlier, first_sequence - 1)
+                progress.adopt_handlers(earlier)
             progress.record_delivery(first_sequence, last_sequence)
             if isinstance(event, Message):
                 progress.message_sequence = last_sequence

@@ -29,8 +29,8 @@ class GroupProgress:
     processed_sequence: int = 0
     # The application has read only gaps after this sequence.
     message_sequence: int = 0
-    # The last sequence before the deliveries of each subscription that has adopted earlier handlers.
-    adopted_sequences: frozenset[int] = frozenset()
+    # The last sequence that an earlier subscription has delivered, if it was unprocessed when this one first delivered.
+    earlier_sequence: int = 0
     # Whether the last event that it has read is a membership event, and is unacknowledged.
     has_unprocessed_event: bool = False
     # Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release.
@@ -43,6 +43,15 @@ class GroupProgress:
     @property
     def has_handlers(self) -> bool:
         return self.processed_sequence < self.verified_sequence
+
+    @property
+    def has_unprocessed_messages(self) -> bool:
+        """Unlike `has_handlers`, includes those of earlier subscriptions."""
+        return self.processed_sequence < self.delivered_sequence
+
+    @property
+    def delivered_sequence(self) -> int:
+        return max(self.verified_sequence, self.earlier_sequence)
 
     @property
     def is_processed(self) -> bool:
@@ -69,22 +78,17 @@ class GroupProgress:
 
     def has_delivered(self, sequence: int) -> bool:
         """Returns whether an ack of `sequence` belongs to a message or gap that was delivered, in any history."""
-        return 0 < sequence <= max(self.verified_sequence, self.undone_sequence)
+        return 0 < sequence <= max(self.delivered_sequence, self.undone_sequence)
 
     def is_gap_resumed(self, first_sequence: int) -> bool:
         """After a restore, the node resumes at the start of an unacknowledged gap."""
         return self.history_id is not None and self.message_sequence < first_sequence <= self.verified_sequence
 
-    def adopt_handlers(self, earlier: "GroupProgress", cursor: int) -> None:
-        """Continues `earlier` up to `cursor`. The ack of the next sequence covers that cursor."""
-        if earlier.has_handlers and earlier.processed_sequence < cursor and self.processed_sequence <= cursor:
-            self.processed_sequence, self._ranges = earlier.processed_sequence, earlier._ranges
-            self.verified_sequence = cursor
-            earlier_cursors = (
-                sequence for sequence in earlier.adopted_sequences if self.processed_sequence < sequence < cursor
-            )
-            self.adopted_sequences = frozenset((*earlier_cursors, cursor))
-            self._truncate_ranges(cursor)
+    def adopt_handlers(self, earlier: "GroupProgress") -> None:
+        """Must precede the first delivery. What `earlier` has delivered and the cursor skips still needs its ack."""
+        self.earlier_sequence, self._ranges = earlier.delivered_sequence, earlier._ranges
+        self.verified_sequence = max(self.verified_sequence, min(self.read_sequence, self.earlier_sequence))
+        self.mark_processed(0, earlier.processed_sequence)
 
     def apply_fork_point(self, fork_point: ForkPoint, history_id: str | None) -> None:
         """Moves from the history of `fork_point` to `history_id`, and forgets the events that followed that point."""
@@ -99,9 +103,9 @@ class GroupProgress:
                 self.mark_processed(self.verified_sequence + 1, sequence)
             self.cursor = self.verified_sequence = sequence
             self.message_sequence = sequence
-            self.adopted_sequences = frozenset(min(cursor, sequence) for cursor in self.adopted_sequences)
-            self._truncate_ranges(sequence)
         self.processed_sequence = min(self.processed_sequence, sequence)
+        self.earlier_sequence = min(self.earlier_sequence, sequence)
+        self._truncate_ranges(sequence)
         self.join_sequence = min(self.join_sequence, sequence)
         self.has_unprocessed_event &= self.event_id <= fork_point.event_id
         self.event_id = min(self.event_id, fork_point.event_id)
@@ -117,7 +121,7 @@ class GroupProgress:
 
     def mark_processed(self, first_sequence: int, last_sequence: int) -> bool:
         """Returns whether `processed_sequence` now covers the range."""
-        if first_sequence > self.processed_sequence + 1 and first_sequence - 1 not in self.adopted_sequences:
+        if first_sequence > self.processed_sequence + 1:
             self._ranges = self._ranges or []
             heapq.heappush(self._ranges, (first_sequence, last_sequence))
             return False

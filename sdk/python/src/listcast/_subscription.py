@@ -36,6 +36,7 @@ class Subscription:
         Raises `RefusedError`: with `taken_over` once another subscriber has replaced this one, with `unavailable` once
         the subscription is closed, and with the cause of a permanent failure, such as a cursor beyond the last message.
         """
+        self._driver.check_running_loop("receive")
         inbox = self._inbox
         inbox.is_abandoned = False
         follows_handler, self._has_returned_event = self._has_returned_event, False
@@ -65,7 +66,8 @@ class Subscription:
 
         A shared subscription keeps its groups until what it has returned is acknowledged, for at most 60 s.
         """
-        self._driver.run_in_order(self._driver.end_subscription, self._inbox)
+        if not self._driver.loop.is_closed():
+            self._driver.run_in_order(self._driver.end_subscription, self._inbox)
 
     def __aiter__(self) -> AsyncIterator[Event]:
         return EventIterator(self, self._inbox)
