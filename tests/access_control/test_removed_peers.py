@@ -1,0 +1,40 @@
+"""A revoked or decommissioned peer does not return to its groups."""
+
+import time
+
+import pytest
+
+from harness import get_messages, wait_until
+
+
+@pytest.mark.known_issue(258)
+def test_forced_recovery_of_shard_returns_no_removed_peer(start_cluster):
+    """A replica crashes, and two peers are then removed. The shard is recovered from the crashed replica."""
+
+    def list_replicas():
+        return [node for node in cluster.storage_nodes if node.is_running() and node.get_metric("shard_replicas") == 1]
+
+    cluster = start_cluster(7, 3, init_arguments=["--replicas", "2", "--shards", "1"])
+    admin, revoked, decommissioned = cluster.member_nodes
+    admin.create_group("room", cluster.member_nodes, admins=[node.peer_id for node in cluster.member_nodes])
+    crashed_node = list_replicas()[0]
+    crashed_node.kill_process()
+    time.sleep(5)
+    cluster.wait_until_settled()
+    admin.run_command("peer", "revoke", revoked.peer_id)
+    admin.run_command("peer", "decommission", decommissioned.peer_id)
+    wait_until(lambda: admin.get_field("member_count", "/v1/groups/room") == 1, "the removal of both peers", 20)
+    time.sleep(5)
+    cluster.kill_nodes(list_replicas())
+    crashed_node.start()
+    time.sleep(13)
+    admin.run_command("shard", "recover", "1", "--accept-data-loss")
+    time.sleep(10)
+    admin.save_messages(["room"], 3)
+    revoked.start_process()
+    decommissioned.start()
+    revoked.process.wait(30)
+    assert get_messages(decommissioned.receive_events(lambda _: False, 3)) == {}
+    group = admin.get_json("/v1/groups/room")
+    assert (group["member_count"], group["admins"]) == (1, [admin.peer_id])
+    assert decommissioned.send_http("DELETE", "/v1/groups/room")[0] == 403

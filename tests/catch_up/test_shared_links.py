@@ -1,0 +1,105 @@
+"""Members of one site catch up with a busy group, and do not hold each other back."""
+
+import asyncio
+
+import pytest
+
+from harness import print_line, require
+from harness.links import get_link_bytes, limit_downlinks, limit_shared_downlink
+
+# With payloads of 4 KiB, this is 5.5 Mbit/s on a link.
+SEND_RATE = 150
+
+
+def get_lag_s(member):
+    return round(member.count_missing_messages(["room"]) / SEND_RATE, 1)
+
+
+@pytest.mark.known_issue(851, is_intermittent=True)
+async def test_three_members_of_16_groups_catch_up_after_absence_of_one(traffic):
+    """They share a downlink of 12 Mbit/s, with 8 Mbit/s of payloads. One listener is away for 12 s."""
+
+    async def measure_lag_s():
+        start_bytes = get_link_bytes()
+        await asyncio.sleep(10)
+        lag_s = round(members[0].count_missing_messages(groups) / send_rate, 1)
+        print_line(f"lag {lag_s} s, link use {(get_link_bytes() - start_bytes) * 8 / 10 / 12e6:.0%}")
+        return lag_s
+
+    groups, send_rate = [f"room-{index}" for index in range(16)], 250
+    await traffic.start_storage(5)
+    (sender,) = await traffic.start_members(1)
+    members = await traffic.start_members(3, site="remote")
+    for group in groups:
+        await sender.create_group(group, members)
+    limit_shared_downlink([member.node for member in members], 12_000)
+    load = sender.start_load(groups, send_rate)
+    require(await measure_lag_s() <= 2, "the member is behind before its listener stops")
+    await members[0].interrupt_subscription(12)
+    for _ in range(8):
+        if (lag_s := await measure_lag_s()) <= 2:
+            break
+    load.cancel()
+    assert lag_s <= 2
+
+
+@pytest.mark.known_issue(858, is_intermittent=True)
+async def test_20_members_catch_up_after_pause_although_one_keeps_stalling(traffic):
+    """They share a downlink of 12 Mbit/s. One of them stays stopped for 90% of the time."""
+    await traffic.start_storage(3)
+    (sender,) = await traffic.start_members(1)
+    members = await traffic.start_members(20, site="remote")
+    await sender.create_group("room", members)
+    limit_shared_downlink([member.node for member in members], 12_000)
+    load = sender.start_load(["room"], SEND_RATE)
+    await asyncio.sleep(3)
+    for index, member in enumerate(members):
+        member.set_paused(True)
+        asyncio.get_running_loop().call_later(3 + index * 0.3, member.set_paused, False)
+    for _ in range(80):
+        for is_paused, duration_s in [(True, 0.9), (False, 0.1)]:
+            members[0].set_paused(is_paused)
+            await asyncio.sleep(duration_s)
+    lags_s = sorted(map(get_lag_s, members))
+    load.cancel()
+    assert lags_s[10] <= 2, lags_s
+
+
+@pytest.mark.known_issue(860, is_intermittent=True)
+async def test_member_with_spare_bandwidth_catches_up_beside_one_whose_link_is_full(traffic):
+    """They have separate downlinks of 5.6 and 8 Mbit/s, and are both paused for 3 s."""
+    await traffic.start_storage(3)
+    (sender,) = await traffic.start_members(1)
+    members = slow_member, fast_member = await traffic.start_members(2)
+    await sender.create_group("room", members)
+    limit_downlinks({fast_member.node: 8000, slow_member.node: 5600})
+    load = sender.start_load(["room"], SEND_RATE)
+    await asyncio.sleep(3)
+    for member in members:
+        member.set_paused(True)
+        asyncio.get_running_loop().call_later(3, member.set_paused, False)
+    for _ in range(8):
+        await asyncio.sleep(8)
+        print_line("lags of the slower and the faster member in s:", *map(get_lag_s, members))
+    load.cancel()
+    assert get_lag_s(fast_member) <= 2
+
+
+@pytest.mark.known_issue(864, is_intermittent=True)
+async def test_members_without_limit_keep_up_beside_members_with_slow_links(traffic):
+    """There is no fault. Four members have no limit, and five have 500 kbit/s each."""
+    await traffic.start_storage(3)
+    (sender,) = await traffic.start_members(1)
+    fast_members = await traffic.start_members(4, site="remote")
+    slow_members = await traffic.start_members(5, site="remote")
+    await sender.create_group("room", fast_members + slow_members)
+    limit_downlinks({member.node: 500 for member in slow_members})
+    load = sender.start_load(["room"], SEND_RATE)
+    await asyncio.sleep(3)
+    max_lag_s = 0.0
+    for _ in range(60):
+        await asyncio.sleep(1)
+        max_lag_s = max(max_lag_s, *map(get_lag_s, fast_members))
+    load.cancel()
+    require(traffic.max_latency_s <= 2, f"a send took {traffic.max_latency_s:.1f} s, so the machine is overloaded")
+    assert max_lag_s <= 8

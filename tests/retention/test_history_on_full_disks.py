@@ -1,0 +1,105 @@
+"""Groups with a history and no member fill a disk."""
+
+import collections
+import os
+import random
+import time
+
+import pytest
+
+from harness import Stream, encode_payload, generate_peer_id, print_line, require, wait_until
+
+MIB = 1 << 20
+
+
+def count_outcomes(stream, requests):
+    return collections.Counter(answer.get("code", "ok") for answer in stream.run_batch(requests))
+
+
+@pytest.mark.known_issue(363)
+def test_history_on_small_disk_is_evicted_while_two_of_five_hosts_are_down(start_cluster):
+    """One host has a quota of 24 MiB, and four have 256 MiB. The last 15 s of the sends must see no refusal."""
+    cluster = start_cluster(4, 1, storage_arguments=["--disk-quota", "256MiB"], is_in_memory=True)
+    (member,), groups = cluster.member_nodes, [f"group-{index}" for index in range(64)]
+    small_node = cluster.add_node(arguments=["--disk-quota", "24MiB"])
+    time.sleep(3)
+    cluster.wait_until_settled()
+    for group in groups:
+        member.create_group(group, [], history_ms=86_400_000)
+    member.save_messages(groups, 64, 4000)
+    cluster.kill_nodes(cluster.storage_nodes[2:4])
+    stream, payload = Stream(member, 15), encode_payload(os.urandom(4000))
+    for _ in range(7):
+        outcomes, deadline = collections.Counter(), time.monotonic() + 15
+        while time.monotonic() < deadline:
+            outcomes += count_outcomes(stream, ({"op": "send", "group": group, "payload": payload} for group in groups))
+            time.sleep(0.4)
+        print_line(dict(outcomes), "segment MiB of the small host:", small_node.get_segment_mib())
+    assert outcomes["storage_full"] == 0
+
+
+@pytest.mark.known_issue(385, is_intermittent=True)
+def test_histories_under_long_names_refuse_no_send(start_cluster):
+    """5,000 groups with long names get short messages, and 3 get large ones."""
+
+    def create_sends(groups, send_count, payload_bytes):
+        payload = encode_payload(bytes(payload_bytes))
+        return [{"op": "send", "group": random.choice(groups), "payload": payload} for _ in range(send_count)]
+
+    large_groups = [f"L{index:05}" for index in range(3)]
+    small_groups = [f"s{index:05}".ljust(250, "x") for index in range(5000)]
+    cluster = start_cluster(3, 1, storage_arguments=["--disk-quota", "32MiB"], is_in_memory=True)
+    stream, groups, outcomes = Stream(cluster.member_nodes[0], 15), large_groups + small_groups, collections.Counter()
+    for start in range(0, len(groups), 500):
+        creation = {"op": "create", "members": [], "history_ms": 86_400_000}
+        counts = count_outcomes(stream, (creation | {"group": group} for group in groups[start : start + 500]))
+        require(set(counts) == {"ok"}, f"a creation failed: {counts}")
+    for _ in range(250):
+        outcomes += count_outcomes(stream, create_sends(large_groups, 30, 4000) + create_sends(small_groups, 900, 10))
+        time.sleep(0.1)
+    assert outcomes["storage_full"] == 0
+
+
+def run_successful_pipeline(node, requests, window=64):
+    counts = Stream(node).run_pipeline(requests, window)
+    require(set(counts) == {"ok"}, f"a request failed: {counts}")
+
+
+def split_shard(node):
+    groups = [f"backlog-{index}" for index in range(32)]
+    run_successful_pipeline(node, ({"op": "create", "group": group, "members": ["ab" * 16]} for group in groups))
+    Stream(node).run_pipeline(({"op": "send", "group": group, "payload": ""} for group in groups * 16_500), 1000)
+    wait_until(lambda: node.get_field("shard_count", "/v1/cluster") == 2, "the split", 120)
+    run_successful_pipeline(node, ({"op": "purge", "group": group} for group in groups))
+
+
+@pytest.mark.known_issue(372)
+def test_history_keeps_two_thirds_of_disk_after_split(start_cluster):
+    """A shard has the archived former members of a short and of a long group name, and splits between them.
+
+    One half moves to a second host, and a history fills the disk of the half with the short name.
+    """
+
+    def count_archived_recipients():
+        return sum(value for name, value in node.get_metrics().items() if "archived_recipients" in name)
+
+    quota_mib, former_member_count = 128, 150_000
+    # The hashes of "a" and "history" are in the upper half, and that of the long name is in the lower.
+    names, arguments = ["a", "x" * 255], ["--disk-quota", f"{quota_mib}MiB"]
+    cluster = start_cluster(init_arguments=["--replicas", "1", "--shards", "1"])
+    node = cluster.add_node(arguments=arguments)
+    for group in names * (former_member_count // 10_000):
+        creation = {"op": "create", "group": group, "members": [generate_peer_id() for _ in range(10_000)]}
+        run_successful_pipeline(node, [creation, {"op": "delete", "group": group}], window=1)
+    wait_until(lambda: count_archived_recipients() >= 2 * former_member_count - 1000, "the archive")
+    split_shard(node)
+    cluster.add_node(arguments=arguments)
+    wait_until(lambda: count_archived_recipients() <= former_member_count, "the move of one half", 120)
+    node.create_group("history", [], history_ms=3_600_000)
+    send = {"op": "send", "group": "history", "payload": encode_payload(bytes(4000))}
+    while (group := node.get_json("/v1/groups/history"))["retained_message_count"] == group["last_sequence"]:
+        run_successful_pipeline(node, [send] * 250)
+        time.sleep(0.2)
+    # Two thirds of the quota, without the 64 bytes and the name of each former member.
+    expected_mib = quota_mib * 2 / 3 - former_member_count * 65 / MIB
+    assert group["retained_bytes"] / MIB > 0.9 * expected_mib
