@@ -1,0 +1,193 @@
+//! The holder's inputs and outputs, and its table of copies.
+
+mod pulls;
+mod reads;
+mod releases;
+mod space;
+
+use crate::{Address, Body, CopyId, CopyState, Operation, OperationId, Output, Role, SegmentId};
+use crate::{SegmentMessage, SegmentStore};
+use documented::DocumentedFields;
+use listcast_directory::Context;
+use listcast_storage::Space;
+use listcast_wire::{Endpoint, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+
+/// Counters since the holder started, and its current sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
+pub struct HolderStatistics {
+    /// Bytes of sealed segments received from other peers.
+    pub pulled_bytes: u64,
+    /// Bytes of sealed segments sent to readers and other holders.
+    pub served_bytes: u64,
+    /// Requests for a copy of a sealed segment that were refused or have failed.
+    pub refusal_count: u64,
+    /// Copies of sealed segments in which a read or the scrub found damage.
+    pub damage_count: u64,
+    /// Copies of sealed segments that were deleted to make room.
+    pub eviction_count: u64,
+    /// Copies of sealed segments that were deleted because their shards released them.
+    pub release_count: u64,
+    /// Copies of sealed segments held now.
+    pub copies: u64,
+    /// Bytes of the sealed segments held now.
+    pub stored_bytes: u64,
+}
+
+#[derive(Default)]
+struct Copy {
+    is_damaged: bool,
+    releases: Vec<releases::Release>,
+}
+
+/// The copies of one peer. Call [`Holder::flush`] after each batch of inputs, at [`Holder::poll_timeout`], on progress of
+/// the store, and when the shards' storage has grown; then drain [`Holder::poll_output`].
+pub struct Holder {
+    store: Box<dyn SegmentStore>,
+    /// The durable copies. Those of one segment are adjacent.
+    copies: BTreeMap<CopyId, Copy>,
+    /// The size of the segments whose copies are all evictable.
+    evictable_bytes: u64,
+    pulls: pulls::Pulls,
+    reads: reads::Reads,
+    reports: releases::ReportSchedule,
+    started_operation_count: u64,
+    running_operation_count: usize,
+    outputs: VecDeque<Output>,
+    statistics: HolderStatistics,
+}
+
+impl Holder {
+    /// Takes over the copies in `store`.
+    pub fn open(mut store: Box<dyn SegmentStore>) -> Self {
+        let load_copy = |(id, file_bytes): (CopyId, u64)| {
+            (id, Copy { is_damaged: file_bytes < id.segment.get_file_bytes(), releases: Vec::new() })
+        };
+        let mut holder = Self {
+            copies: store.take_initial_copies().into_iter().map(load_copy).collect(),
+            store,
+            evictable_bytes: 0,
+            pulls: Default::default(),
+            reads: Default::default(),
+            reports: Default::default(),
+            started_operation_count: 0,
+            running_operation_count: 0,
+            outputs: VecDeque::new(),
+            statistics: HolderStatistics::default(),
+        };
+        holder.update_sizes();
+        holder
+    }
+
+    /// Handles a message for [`Role::Holder`] from the admitted process `from`. Only storage peers may send one.
+    pub fn handle_message(&mut self, context: &Context, from: Endpoint, message: SegmentMessage) {
+        if !is_storage_peer(context, from) {
+            return;
+        }
+        let from = Address { endpoint: from, role: message.sender };
+        match (message.body, from.role) {
+            (Body::Read { segment, blocks }, _) => self.serve_read(from, segment, blocks),
+            (Body::Blocks { segment, first_block, sealed }, _) => {
+                self.pulls.reader.handle_blocks(context, from, (segment, first_block), sealed);
+            }
+            (Body::Place(order), Role::Primary(_)) => self.handle_order(context, from, *order),
+            (Body::Query(copies), Role::Primary(shard)) => {
+                copies.iter().for_each(|id| self.revoke_releases(id, shard));
+                let states = copies.into_iter().map(|id| (id, self.get_copy_state(&id))).collect();
+                self.send_message(from, Body::Report(states));
+            }
+            (Body::Release { copies, quarantine }, Role::Primary(shard)) => {
+                copies.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
+                self.update_sizes();
+            }
+            (Body::Report(_), _) | (_, Role::Holder) => {}
+        }
+    }
+
+    /// Does all work that is due. `shard_space` is that of the shards' storage, whose capacity the copies share.
+    pub fn flush(&mut self, context: &Context, shard_space: Space) {
+        while let Some((id, result)) = self.store.poll_completion() {
+            self.running_operation_count -= 1;
+            if let Some(result) = self.handle_disk_read(context, id, result) {
+                self.handle_disk_write(context, id, result);
+            }
+        }
+        self.evict_copies(context, shard_space);
+        self.run_pulls(context, shard_space);
+        self.run_scrub(context);
+        self.send_due_reports(context);
+    }
+
+    /// Returns whether [`Self::flush`] has no work before the next message.
+    pub fn is_idle(&self) -> bool {
+        self.copies.is_empty() && self.running_operation_count == 0 && self.pulls.is_idle()
+    }
+
+    /// Returns the next message to send.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Returns when [`Self::flush`] must run next.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let periodic_time = (!self.copies.is_empty()).then(|| self.reads.scrub_time.min(self.reports.next_time));
+        periodic_time.into_iter().chain(self.pulls.poll_timeout()).min()
+    }
+
+    /// Returns the counters.
+    pub fn statistics(&self) -> HolderStatistics {
+        self.statistics
+    }
+
+    /// Returns what this holder would report of `id`.
+    pub fn get_copy_state(&self, id: &CopyId) -> CopyState {
+        match self.copies.get(id) {
+            Some(copy) if copy.is_damaged => CopyState::Damaged,
+            Some(_) => CopyState::Intact,
+            None if self.pulls.has_order(id) => CopyState::Pending,
+            None => CopyState::Absent,
+        }
+    }
+
+    /// Panics if the holder's state is inconsistent.
+    pub fn check_invariants(&self) {
+        assert_eq!(self.measure_sizes(), (self.statistics.stored_bytes, self.evictable_bytes), "the sizes are stale");
+        assert!(self.reads.count_running() + self.pulls.count_writes() <= self.running_operation_count);
+        self.pulls.check_invariants();
+    }
+
+    fn iter_segment_copies(&self, segment: SegmentId) -> impl Iterator<Item = (&CopyId, &Copy)> {
+        let placement =
+            crate::UniqueId { shard: listcast_directory::ShardId::ROOT, position: Default::default(), counter: 0 };
+        let copies = self.copies.range(CopyId { segment, placement, is_evictable: false }..);
+        copies.take_while(move |(id, _)| id.segment == segment)
+    }
+
+    /// Returns a copy of `segment`, and whether it is damaged. An intact one is preferred.
+    fn find_best_copy(&self, segment: SegmentId) -> Option<(CopyId, bool)> {
+        let copies = self.iter_segment_copies(segment).map(|(id, copy)| (*id, copy.is_damaged));
+        copies.min_by_key(|&(_, is_damaged)| is_damaged)
+    }
+
+    /// [`Self::update_sizes`] must follow.
+    fn remove_copy(&mut self, id: &CopyId) {
+        self.copies.remove(id);
+        self.start_operation(Operation::Remove(*id));
+    }
+
+    fn start_operation(&mut self, operation: Operation) -> OperationId {
+        self.started_operation_count += 1;
+        self.running_operation_count += 1;
+        self.store.start_operation(self.started_operation_count, operation);
+        self.started_operation_count
+    }
+
+    fn send_message(&mut self, to: Address, body: Body) {
+        self.outputs.push_back(Output::new(Role::Holder, to, body));
+    }
+}
+
+fn is_storage_peer(context: &Context, endpoint: Endpoint) -> bool {
+    context.directory.get_peer(endpoint.index).is_some_and(|record| record.is_storage)
+}

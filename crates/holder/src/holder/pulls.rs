@@ -1,0 +1,238 @@
+//! Carries out the primaries' orders, one at a time: links a copy that is here, or pulls its blocks at the ordered rate.
+
+use super::{Copy, Holder, is_storage_peer};
+use crate::{Address, Body, CopyId, MAX_SEGMENT_BYTES, ORDER_LIFETIME, Operation, OperationId, Order};
+use crate::{RangeReadId, RangeReader};
+use listcast_directory::Context;
+use listcast_storage::Space;
+use listcast_wire::Time;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+/// Further orders are refused, and go to another holder.
+const MAX_WAITING_COUNT: usize = 8;
+const MAX_SOURCE_COUNT: usize = 32;
+const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
+/// The chunks that are requested or being written.
+const WINDOW_CHUNK_COUNT: usize = 4;
+/// A disk that completes no write for this long fails every order.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+struct AcceptedOrder {
+    order: Order,
+    primary: Address,
+    /// When the order ends, unless the primary repeats it.
+    expiry_time: Time,
+}
+
+struct Pull {
+    accepted: AcceptedOrder,
+    /// The first block that has not been requested.
+    next_block: u32,
+    next_request_time: Time,
+    /// The first block of each running read.
+    reads: BTreeMap<RangeReadId, u32>,
+}
+
+#[derive(Default)]
+pub(super) struct Pulls {
+    pub reader: RangeReader,
+    waiting: Vec<AcceptedOrder>,
+    running: Option<Pull>,
+    /// The operation that makes a copy durable, and the primary to tell.
+    commit: Option<(OperationId, CopyId, Address)>,
+    /// The running operations on the incoming file, `commit` included. The next order waits for them.
+    writes: BTreeSet<OperationId>,
+    /// When `writes` count as stalled.
+    write_deadline: Time,
+}
+
+impl Pulls {
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.running.is_none()
+    }
+
+    pub fn count_writes(&self) -> usize {
+        self.writes.len()
+    }
+
+    fn iter_orders(&self) -> impl Iterator<Item = &AcceptedOrder> {
+        self.waiting.iter().chain(self.running.as_ref().map(|pull| &pull.accepted))
+    }
+
+    pub fn has_order(&self, id: &CopyId) -> bool {
+        self.iter_orders().any(|accepted| accepted.order.copy == *id) || self.commit.is_some_and(|next| next.1 == *id)
+    }
+
+    fn is_stalled(&self, now: Time) -> bool {
+        !self.writes.is_empty() && self.write_deadline <= now
+    }
+
+    /// Returns the running pull if it has blocks to request, and room for them.
+    fn find_requesting_pull(&self) -> Option<&Pull> {
+        self.running.as_ref().filter(|pull| {
+            pull.next_block < pull.accepted.order.copy.segment.get_blocks().end
+                && pull.reads.len() + self.writes.len() < WINDOW_CHUNK_COUNT
+        })
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let expiry_time = self.iter_orders().map(|accepted| accepted.expiry_time).min()?;
+        let request_time = self.find_requesting_pull().map(|pull| pull.next_request_time);
+        let write_deadline = (!self.writes.is_empty()).then_some(self.write_deadline);
+        [Some(expiry_time), request_time, write_deadline, self.reader.poll_timeout()].into_iter().flatten().min()
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.waiting.len() <= MAX_WAITING_COUNT && self.writes.len() <= WINDOW_CHUNK_COUNT + 1);
+        assert!(self.running.is_none() || self.commit.is_none(), "two orders use the incoming file");
+        assert!(self.commit.is_none_or(|(id, ..)| self.writes.contains(&id)));
+    }
+}
+
+impl Holder {
+    pub(super) fn handle_order(&mut self, context: &Context, primary: Address, mut order: Order) {
+        let (id, expiry_time) = (order.copy, context.now + ORDER_LIFETIME);
+        let is_new = !self.copies.contains_key(&id) && !self.pulls.has_order(&id);
+        let Pulls { waiting, running, .. } = &mut self.pulls;
+        let orders = waiting.iter_mut().chain(running.as_mut().map(|pull| &mut pull.accepted));
+        orders.filter(|accepted| accepted.order.copy == id).for_each(|accepted| accepted.expiry_time = expiry_time);
+        if is_new
+            && (waiting.len() >= MAX_WAITING_COUNT
+                || !(1..=MAX_SEGMENT_BYTES).contains(&id.segment.data_bytes)
+                || !is_storage_peer(context, context.local))
+        {
+            return self.refuse_order(id, primary, "the holder is busy, or the order is invalid");
+        } else if is_new {
+            order.sources.truncate(MAX_SOURCE_COUNT);
+            waiting.push(AcceptedOrder { order, primary, expiry_time });
+        }
+        self.report_order(id, primary);
+    }
+
+    fn report_order(&mut self, id: CopyId, primary: Address) {
+        self.send_message(primary, Body::Report(vec![(id, self.get_copy_state(&id))]));
+    }
+
+    /// The order must have been removed.
+    fn refuse_order(&mut self, id: CopyId, primary: Address, reason: &str) {
+        tracing::debug!(copy = %id, reason, "an order has failed");
+        self.statistics.refusal_count += 1;
+        self.report_order(id, primary);
+    }
+
+    fn fail_pull(&mut self, now: Time, reason: &str) {
+        if let Some(Pull { accepted, .. }) = self.pulls.running.take() {
+            self.pulls.reader.cancel_reads();
+            self.start_write(now, Operation::Discard);
+            self.refuse_order(accepted.order.copy, accepted.primary, reason);
+        }
+    }
+
+    fn start_write(&mut self, now: Time, operation: Operation) -> OperationId {
+        if self.pulls.writes.is_empty() {
+            self.pulls.write_deadline = now + WRITE_TIMEOUT;
+        }
+        let id = self.start_operation(operation);
+        self.pulls.writes.insert(id);
+        id
+    }
+
+    pub(super) fn handle_disk_write(&mut self, context: &Context, id: OperationId, result: io::Result<Vec<u8>>) {
+        if let Err(error) = &result {
+            tracing::warn!(%error, "cannot change the files of the sealed segments");
+        }
+        if !self.pulls.writes.remove(&id) {
+            return;
+        }
+        self.pulls.write_deadline = context.now + WRITE_TIMEOUT;
+        match self.pulls.commit.take_if(|commit| commit.0 == id) {
+            Some((_, copy, primary)) if result.is_ok() => {
+                self.copies.insert(copy, Copy::default());
+                self.update_sizes();
+                self.report_order(copy, primary);
+            }
+            Some((_, copy, primary)) => {
+                self.start_operation(Operation::Remove(copy));
+                self.start_write(context.now, Operation::Discard);
+                self.refuse_order(copy, primary, "the commit has failed");
+            }
+            None if result.is_err() => self.fail_pull(context.now, "a write has failed"),
+            None => {}
+        }
+    }
+
+    pub(super) fn run_pulls(&mut self, context: &Context, shard_space: Space) {
+        let is_stalled = self.pulls.is_stalled(context.now);
+        let has_ended = |accepted: &AcceptedOrder| is_stalled || accepted.expiry_time <= context.now;
+        let reason = if is_stalled { "the disk has stalled" } else { "the primary is silent" };
+        for accepted in self.pulls.waiting.extract_if(.., |accepted| has_ended(accepted)).collect::<Vec<_>>() {
+            self.refuse_order(accepted.order.copy, accepted.primary, reason);
+        }
+        if self.pulls.running.as_ref().is_some_and(|pull| has_ended(&pull.accepted)) {
+            self.fail_pull(context.now, reason);
+        }
+        while self.pulls.running.is_none()
+            && self.pulls.writes.is_empty()
+            && let Some(index) = (0..self.pulls.waiting.len())
+                .min_by_key(|&index| std::cmp::Reverse(self.pulls.waiting[index].order.bytes_per_second))
+        {
+            let accepted = self.pulls.waiting.remove(index);
+            self.start_order(context, shard_space, accepted);
+        }
+        self.pulls.reader.run_timers(context);
+        self.request_chunks(context);
+        self.write_chunks(context.now);
+        while let Some((to, body)) = self.pulls.reader.poll_request() {
+            self.send_message(to, body);
+        }
+    }
+
+    fn start_order(&mut self, context: &Context, shard_space: Space, accepted: AcceptedOrder) {
+        let target = accepted.order.copy;
+        if let Some((source, false)) = self.find_best_copy(target.segment) {
+            let id = self.start_write(context.now, Operation::Link { source, target });
+            self.pulls.commit = Some((id, target, accepted.primary));
+        } else if self.has_room(shard_space, &target) {
+            let (next_request_time, reads) = (context.now, BTreeMap::new());
+            self.pulls.running = Some(Pull { accepted, next_block: 0, next_request_time, reads });
+        } else {
+            self.refuse_order(target, accepted.primary, "the disk has no room");
+        }
+    }
+
+    fn request_chunks(&mut self, context: &Context) {
+        while self.pulls.find_requesting_pull().is_some_and(|pull| pull.next_request_time <= context.now)
+            && let Some(pull) = &mut self.pulls.running
+        {
+            let Order { copy: CopyId { segment, .. }, sources, bytes_per_second } = &pull.accepted.order;
+            let blocks = segment.get_first_chunk(&(pull.next_block..u32::MAX));
+            let (byte_count, rate) = (segment.count_file_bytes(&blocks), *bytes_per_second.max(&MIN_BYTES_PER_SECOND));
+            pull.next_request_time = context.now + Duration::from_micros(byte_count as u64 * 1_000_000 / rate);
+            let first_block = std::mem::replace(&mut pull.next_block, blocks.end);
+            pull.reads.insert(self.pulls.reader.start_read(context, *segment, blocks, sources.clone()), first_block);
+        }
+    }
+
+    /// Writes the chunks that have arrived, and commits the copy once all are written.
+    fn write_chunks(&mut self, now: Time) {
+        while let Some((read, pull)) = self.pulls.reader.poll_result().zip(self.pulls.running.as_mut()) {
+            let first_block = pull.reads.remove(&read.id).expect("a failed pull cancels its reads");
+            let Some(bytes) = read.sealed else { return self.fail_pull(now, "no source has supplied a block") };
+            let offset = pull.accepted.order.copy.segment.get_file_offset(first_block);
+            pull.accepted.order.sources = read.sources;
+            self.statistics.pulled_bytes += bytes.len() as u64;
+            self.start_write(now, Operation::Write { offset, bytes });
+        }
+        let is_written = |pull: &mut Pull| {
+            pull.next_block == pull.accepted.order.copy.segment.get_blocks().end
+                && pull.reads.is_empty()
+                && self.pulls.writes.is_empty()
+        };
+        if let Some(Pull { accepted, .. }) = self.pulls.running.take_if(is_written) {
+            let id = self.start_write(now, Operation::Commit(accepted.order.copy));
+            self.pulls.commit = Some((id, accepted.order.copy, accepted.primary));
+        }
+    }
+}

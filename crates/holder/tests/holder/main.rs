@@ -1,0 +1,171 @@
+//! The holder against a scripted primary.
+
+mod harness;
+
+use harness::{DATA_BYTES, Harness, PRIMARY, RELAY, SECOND, create_copy_id, get_shard};
+use listcast_directory::ShardId;
+use listcast_holder::CopyState::{Absent, Damaged, Intact, Pending};
+use listcast_holder::{Body, CopyId, ORDER_LIFETIME, SegmentId};
+use listcast_storage::FileFault;
+use std::time::Duration;
+
+/// Makes [`FileFault`] hit this sector of the only file.
+fn select_sector(sector_index: u64) -> u64 {
+    sector_index << 16
+}
+
+#[test]
+fn copy_is_reported_intact_only_once_it_is_durable() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.machines[0].is_disk_stalled = true;
+    harness.send_order(0, copy, &[PRIMARY], 1 << 30);
+    harness.advance_time(SECOND);
+    assert_eq!(harness.find_reported_state(0, copy), Some(Pending));
+    harness.machines[0].is_disk_stalled = false;
+    harness.advance_time(SECOND);
+    assert_eq!(harness.find_reported_state(0, copy), Some(Intact));
+    harness.restart_holder(0, true);
+    assert!(harness.has_data(0, copy));
+}
+
+#[test]
+fn pull_keeps_to_its_rate_and_ends_when_the_primary_is_silent() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.send_order(0, copy, &[PRIMARY], 64 << 10);
+    harness.advance_time(5 * SECOND);
+    assert_eq!(harness.machines[0].holder.statistics().pulled_bytes / (256 << 10), 2);
+    harness.advance_time(ORDER_LIFETIME);
+    assert_eq!(harness.find_reported_state(0, copy), Some(Absent));
+    assert!(harness.machines[0].holder.is_idle());
+}
+
+#[test]
+fn pull_takes_each_block_from_a_source_that_has_it_intact() {
+    let (mut harness, copies) = (Harness::new(), [1, 2, 3].map(|counter| create_copy_id(0, counter)));
+    for peer in [0, 1] {
+        assert_eq!(harness.place_copy(peer, copies[peer], &[PRIMARY]), Intact);
+        harness.machines[peer].store.inject_fault(FileFault::LostWrite, select_sector(100 + 40 * peer as u64));
+        assert!(!harness.has_data(peer, copies[peer]));
+    }
+    assert_eq!(harness.place_copy(2, copies[2], &[0]), Absent);
+    assert_eq!(harness.find_reported_state(0, copies[0]), Some(Damaged));
+    assert_eq!(harness.place_copy(2, copies[2], &[0, 1]), Intact);
+    assert!(harness.has_data(2, copies[2]));
+}
+
+#[test]
+fn pull_passes_over_a_silent_source_and_fails_without_any() {
+    let (mut harness, copies) = (Harness::new(), [1, 2].map(|counter| create_copy_id(0, counter)));
+    harness.machines[2].is_silent = true;
+    assert_eq!(harness.place_copy(0, copies[0], &[2, PRIMARY]), Intact);
+    harness.is_primary_serving = false;
+    assert_eq!(harness.place_copy(1, copies[1], &[2, PRIMARY]), Absent);
+    assert_eq!(harness.place_copy(1, copies[1], &[]), Absent);
+}
+
+#[test]
+fn scrub_finds_a_flipped_bit_and_the_holder_replaces_the_copy_from_itself() {
+    let (mut harness, [old, new]) = (Harness::new(), [1, 2].map(|counter| create_copy_id(0, counter)));
+    harness.place_copy(0, old, &[PRIMARY]);
+    harness.machines[0].store.inject_fault(FileFault::FlippedBit, select_sector(1200));
+    harness.advance_time(5 * SECOND);
+    assert_eq!(harness.find_reported_state(0, old), Some(Damaged));
+    assert_eq!(harness.place_copy(0, new, &[0]), Intact);
+    harness.advance_time(20 * SECOND);
+    assert_eq!(harness.machines[0].holder.get_copy_state(&new), Intact);
+    assert!(harness.has_data(0, new));
+}
+
+#[test]
+fn delayed_release_does_not_delete_a_readmitted_copy() {
+    let (mut harness, [old, new]) = (Harness::new(), [1, 2].map(|counter| create_copy_id(0, counter)));
+    harness.place_copy(0, old, &[PRIMARY]);
+    let statistics = harness.machines[0].holder.statistics();
+    assert_eq!(harness.place_copy(0, new, &[]), Intact);
+    assert_eq!(harness.machines[0].holder.statistics().stored_bytes, statistics.stored_bytes);
+    harness.release_copy(1, 0, old, Duration::ZERO);
+    assert!(!harness.has_data(0, old) && harness.has_data(0, new));
+    harness.release_copy(1, 0, new, Duration::ZERO);
+    assert_eq!(harness.machines[0].holder.statistics().stored_bytes, 0);
+}
+
+#[test]
+fn copy_is_reported_to_every_descendant_shard_and_deleted_once_all_have_released_it() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.place_copy(0, copy, &[PRIMARY]);
+    harness.restart_holder(0, false);
+    harness.received.clear();
+    harness.advance_time(SECOND);
+    assert_eq!(Vec::from_iter(harness.received.iter().map(|(_, shard, _)| u32::from(*shard))), [2, 3]);
+    for shard_number in [2, 2, 6] {
+        harness.release_copy(shard_number, 0, copy, Duration::ZERO);
+        assert!(harness.has_data(0, copy));
+    }
+    harness.release_copy(7, 0, copy, Duration::ZERO);
+    assert!(!harness.has_data(0, copy));
+    // The removal was not synced, so the copy returns as an orphan.
+    harness.restart_holder(0, true);
+    harness.received.clear();
+    harness.advance_time(SECOND);
+    assert_eq!(harness.find_reported_state(0, copy), Some(Intact));
+}
+
+#[test]
+fn quarantine_delays_a_release_and_ends_if_a_shard_lists_the_copy() {
+    let (mut harness, copy, quarantine) = (Harness::new(), create_copy_id(0, 1), 10 * SECOND);
+    harness.place_copy(0, copy, &[PRIMARY]);
+    harness.release_copy(1, 0, copy, quarantine);
+    harness.advance_time(quarantine / 2);
+    harness.send_message((PRIMARY, get_shard(2)), 0, Body::Query(vec![copy]));
+    for _ in 0..2 {
+        harness.release_copy(1, 0, copy, quarantine);
+        harness.advance_time(quarantine / 2);
+        assert!(harness.has_data(0, copy));
+    }
+    harness.release_copy(1, 0, copy, quarantine);
+    assert!(!harness.has_data(0, copy));
+}
+
+#[test]
+fn evictable_copies_fill_half_of_the_disk_and_are_gone_before_it_is_scarce() {
+    let mut harness = Harness::new();
+    let [first, second, third] = [0, 1, 2].map(|counter| create_copy_id(counter, 9));
+    let (required, file_bytes) = (CopyId { is_evictable: false, ..third }, first.segment.get_file_bytes());
+    harness.machines[0].shard_space.capacity_bytes = 5 * file_bytes;
+    let states = [first, second, third, required].map(|copy| harness.place_copy(0, copy, &[PRIMARY]));
+    assert_eq!(states, [Intact, Intact, Absent, Intact]);
+    for (used_count, expected) in [(1, [Absent, Intact, Intact]), (5, [Absent, Absent, Intact])] {
+        harness.machines[0].shard_space.used_bytes = used_count * file_bytes;
+        harness.advance_time(SECOND);
+        assert_eq!([first, second, required].map(|copy| harness.find_reported_state(0, copy).unwrap()), expected);
+    }
+}
+
+#[test]
+fn failing_or_stalled_disk_fails_the_order_and_not_the_next_one() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.machines[0].store.set_writes_failing(true);
+    assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), Absent);
+    harness.machines[0].store.set_writes_failing(false);
+    harness.machines[0].is_disk_stalled = true;
+    assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), Absent);
+    harness.machines[0].is_disk_stalled = false;
+    assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), Intact);
+    assert!(harness.has_data(0, copy));
+}
+
+#[test]
+fn invalid_requests_are_declined_and_a_peer_without_storage_is_ignored() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.place_copy(0, copy, &[PRIMARY]);
+    for data_bytes in [0, u32::MAX] {
+        let invalid = CopyId { segment: SegmentId { data_bytes, ..copy.segment }, ..copy };
+        assert_eq!(harness.place_copy(0, invalid, &[PRIMARY]), Absent);
+    }
+    for (start, end) in [(DATA_BYTES, u32::MAX), (u32::MAX, u32::MAX), (9, 3)] {
+        harness.send_message((PRIMARY, ShardId::ROOT), 0, Body::Read { segment: copy.segment, blocks: start..end });
+        assert!(matches!(harness.received.last(), Some((0, _, Body::Blocks { sealed, .. })) if sealed.is_empty()));
+    }
+    harness.send_message((RELAY, ShardId::ROOT), 0, Body::Release { copies: vec![copy], quarantine: Duration::ZERO });
+    assert_eq!(harness.machines[0].holder.get_copy_state(&copy), Intact);
+}
