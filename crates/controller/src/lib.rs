@@ -13,6 +13,7 @@
 mod controller;
 mod import;
 mod leader;
+mod legacy;
 mod output;
 mod state;
 

@@ -1,11 +1,15 @@
 //! The replicated state and the commands that change it. Both are stored: see `docs/disk-format.md`.
 
+use crate::legacy;
 use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, Descent, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{CommandError, HostNames, MAX_HOST_QUERY_PEERS, OperatorCommand};
 use listcast_directory::{AcceptedLoss, Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
-use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, decode, encode_into, take_decoded};
-use serde::{Deserialize, Serialize};
+use listcast_wire::{
+    DirectoryVersion, PeerId, PeerIndex, as_positional, decode, decode_stored, decode_tagged, encode_into,
+    encode_tagged_into, is_tagged, take_decoded, take_tagged,
+};
+use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -17,65 +21,64 @@ const MAX_REFUSED_COMMAND_COUNT: usize = 4096;
 
 /// Refusals, oldest first, by the exchange key of the sender's process, its token and its command. A retransmission must
 /// not take effect after its sender has reported the refusal, under any leader.
-type RefusedCommands = Vec<(([u8; 32], u64, OperatorCommand), CommandError)>;
+pub(crate) type RefusedCommands = Vec<(([u8; 32], u64, OperatorCommand), CommandError)>;
 
 /// The round-trip time in milliseconds between two sites, the lower ID first.
 pub(crate) type SiteDistances = BTreeMap<(SiteId, SiteId), u32>;
 
 /// One command: the results of the leader's decisions, which followers apply without deciding anything.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct Batch {
+    #[cbor(n(0), with = "as_positional")]
     pub deltas: Vec<Delta>,
     /// New records. Each replaces the record of its shard or of that shard's parent.
+    #[cbor(n(1), with = "as_positional")]
     pub assignments: Vec<Arc<Assignment>>,
     /// Whether each of these peers' storage is full.
+    #[n(2)]
     pub storage_changes: Vec<(PeerIndex, bool)>,
+    #[cbor(n(3), with = "as_positional")]
     pub site_distances: SiteDistances,
+    #[cbor(n(4), with = "as_positional")]
     pub host_names: Vec<(PeerIndex, CompactString)>,
-    /// It follows the other fields unless it is empty. Format version 2 lacks it.
-    #[serde(skip)]
+    #[cbor(n(5), with = "as_positional")]
     pub refused_commands: RefusedCommands,
 }
 
 impl Batch {
     pub fn encode_command(&self) -> Vec<u8> {
         let mut command = Vec::new();
-        encode_into(self, &mut command);
-        if !self.refused_commands.is_empty() {
-            encode_into(&self.refused_commands, &mut command);
-        }
+        encode_tagged_into(self, &mut command);
         command
     }
 
-    fn decode_command(mut command: &[u8]) -> Result<Self, ConsensusError> {
-        let mut batch: Self = take_decoded(&mut command)?;
-        if !command.is_empty() {
-            batch.refused_commands = decode(command)?;
-        }
-        Ok(batch)
+    fn decode_command(command: &[u8]) -> Result<Self, ConsensusError> {
+        Ok(decode_stored(command, legacy::convert_batch)?)
     }
 }
 
 /// The replicated state besides the directory.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Encode, Decode)]
 pub(crate) struct Tables {
     /// Has no record for a shard that has never had a storage peer.
+    #[cbor(n(0), with = "as_positional")]
     pub assignments: BTreeMap<ShardId, Arc<Assignment>>,
+    #[n(1)]
     pub full_peers: BTreeSet<PeerIndex>,
+    #[cbor(n(2), with = "as_positional")]
     pub site_distances: SiteDistances,
     /// By peer index. The directory has only their hashes, since every peer holds it.
+    #[cbor(n(3), with = "as_positional")]
     pub host_names: Vec<CompactString>,
-    /// The version of each peer's last decommission, which it is told if it ever returns. In a snapshot it follows the
-    /// other fields, and format version 2 lacks it.
-    #[serde(skip)]
+    /// The version of each peer's last decommission, which it is told if it ever returns.
+    #[n(4)]
     pub decommission_versions: BTreeMap<PeerId, DirectoryVersion>,
-    /// The last refusals. In a snapshot they follow `decommission_versions`.
-    #[serde(skip)]
+    /// The last refusals.
+    #[cbor(n(5), with = "as_positional")]
     pub refused_commands: RefusedCommands,
 }
 
 /// Everything that the controllers replicate.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct State {
     pub directory: Directory,
     pub tables: Tables,
@@ -219,17 +222,16 @@ impl StateMachine for State {
     }
 
     fn encode_snapshot(&self, buffer: &mut Vec<u8>) {
-        encode_into(&(self, &self.tables.decommission_versions, &self.tables.refused_commands), buffer);
+        encode_tagged_into(&self.tables, buffer);
+        encode_into(&self.directory, buffer);
     }
 
     fn decode_snapshot(mut bytes: &[u8]) -> Result<Self, ConsensusError> {
-        let mut state: Self = take_decoded(&mut bytes)?;
-        if !bytes.is_empty() {
-            state.tables.decommission_versions = take_decoded(&mut bytes)?;
-        }
-        if !bytes.is_empty() {
-            state.tables.refused_commands = decode(bytes)?;
-        }
+        let state = if is_tagged(bytes) {
+            Self { tables: take_tagged(&mut bytes)?, directory: decode(bytes)? }
+        } else {
+            Self { directory: take_decoded(&mut bytes)?, tables: decode_tagged(&legacy::convert_tables(bytes)?)? }
+        };
         state.validate_assignments().map(|()| state)
     }
 
@@ -248,7 +250,6 @@ pub(crate) fn find_peer(directory: &Directory, peer_id: &PeerId) -> Option<(Peer
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_wire::encode;
 
     #[test]
     fn decommission_stays_in_a_snapshot_after_the_directory_has_forgotten_it() {
@@ -284,7 +285,9 @@ mod tests {
             let batch = Batch { assignments: vec![assignment.clone()], ..Batch::default() };
             assert_eq!(state.apply_batch(&batch).is_ok(), is_valid);
             state.tables.assignments.insert(ShardId::ROOT, assignment);
-            assert_eq!(State::decode_snapshot(&encode(&state)).is_ok(), is_valid);
+            let mut snapshot = Vec::new();
+            state.encode_snapshot(&mut snapshot);
+            assert_eq!(State::decode_snapshot(&snapshot).is_ok(), is_valid);
         }
     }
 }

@@ -3,9 +3,9 @@
 //! The controllers decide who leads a shard and where its replicas should be. The primary moves the data and proposes
 //! each configuration. Every message may be lost, repeated or reordered; the replica side repeats its requests.
 
-use crate::loss::StoredConfiguration;
 use crate::{ClusterSettings, Directory, Epoch, PeerState, ShardId};
-use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex, as_positional, impl_serde_as_tagged};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -13,30 +13,37 @@ use std::time::Duration;
 const MAX_FORMER_MEMBER_COUNT: usize = 64;
 
 /// The last entry of a log. Of two logs of one shard, the one with the greater position is the better one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct LogPosition {
     /// The epoch in which the entry was appended.
+    #[n(0)]
     pub epoch: Epoch,
     /// The number of entries up to and including it.
+    #[n(1)]
     pub index: u64,
 }
 
 /// The in-sync replicas of a shard. Its write quorum is [`crate::ClusterSettings::get_write_quorum`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "StoredConfiguration", into = "StoredConfiguration")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Configuration {
     /// Processes on different hosts.
+    #[n(0)]
     pub members: Vec<Endpoint>,
     /// A position that every member had made durable when it was named, in the epoch that proposed this configuration.
     /// A member's log that ends before it has been rolled back.
+    #[n(1)]
     pub start: LogPosition,
     /// The members that lack part of the backlog. They count in write quorums, but not as copies.
+    #[n(2)]
     pub incomplete_members: Vec<Endpoint>,
     /// Dropped members, which keep and serve their backlog until the shard has enough complete copies again.
+    #[n(3)]
     pub former_members: Vec<Endpoint>,
     /// The epoch whose primary an operator has told to give up the rows or the entries that it lacks.
+    #[n(4)]
     pub accepted_loss_epoch: Option<Epoch>,
     /// Set by the shard's last forced recovery, and kept by the controllers. See [`Assignment::get_index_floor`].
+    #[n(5)]
     pub index_floor: u64,
 }
 
@@ -78,25 +85,35 @@ impl Configuration {
 }
 
 /// The controllers' record of one shard.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Assignment {
     /// The shard.
+    #[cbor(n(0), with = "as_positional")]
     pub shard: ShardId,
     /// Grows with every change of this record, so that a stale copy can be ignored.
+    #[n(1)]
     pub revision: u64,
     /// The directory version that the receiver needs before it acts on this record.
+    #[n(2)]
     pub directory_version: DirectoryVersion,
     /// The epoch of `primary`'s appointment.
+    #[n(3)]
     pub epoch: Epoch,
     /// The appointed primary. It commits once the record [is activated](Self::is_activated).
+    #[n(4)]
     pub primary: Endpoint,
     /// The last activated configuration, or `None` if the shard has never served.
+    #[n(5)]
     pub active: Option<Configuration>,
     /// Counts the activations, for the compare-and-swap of [`ShardReport::Activate`].
+    #[n(6)]
     pub activation_count: u64,
     /// Where the replicas should be: live storage peers on different hosts, the preferred primary first.
+    #[n(7)]
     pub target: Vec<Endpoint>,
 }
+
+impl_serde_as_tagged!(Configuration, Assignment);
 
 impl Assignment {
     /// Returns whether an operator has accepted the loss of what this epoch's primary lacks.

@@ -404,12 +404,10 @@ impl Contents {
             }
             Change::SetFinalId { final_id } => Arc::make_mut(&mut self.lineage).final_id = Some(final_id),
             Change::Restore => Arc::make_mut(&mut self.lineage).restored_version = self.version,
-            Change::AcceptShardLoss => {
-                Arc::make_mut(&mut self.lineage).recovery_versions.shard_loss_version = self.version
-            }
+            Change::AcceptShardLoss => Arc::make_mut(&mut self.lineage).shard_loss_version = self.version,
             Change::TrustLogs { version } => {
-                let versions = &mut Arc::make_mut(&mut self.lineage).recovery_versions;
-                versions.trusted_version = versions.trusted_version.max(version);
+                let lineage = Arc::make_mut(&mut self.lineage);
+                lineage.trusted_version = lineage.trusted_version.max(version);
             }
             Change::StopStorage { index } => {
                 if let Some(record) = self.peers.get_record(index) {

@@ -15,6 +15,7 @@ mod delta;
 mod directory;
 mod epoch;
 mod import;
+mod legacy;
 mod lineage;
 mod loss;
 mod peer_table;

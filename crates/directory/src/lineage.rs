@@ -5,7 +5,8 @@
 
 use crate::retention_history::RetentionHistory;
 use crate::{ClusterSettings, Directory};
-use listcast_wire::{DirectoryVersion, Endpoint};
+use listcast_wire::{DirectoryVersion, Endpoint, as_positional, impl_serde_as_tagged};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -33,35 +34,24 @@ pub struct DirectoryPosition {
     pub version: DirectoryVersion,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 pub(crate) struct Lineage {
+    #[cbor(n(0), with = "as_positional")]
     pub final_id: Option<FinalId>,
     /// The first version and the ID of each generation, in ascending order. The first generation is never dropped.
+    #[n(1)]
     generations: VecDeque<(DirectoryVersion, u64)>,
+    #[n(2)]
     pub restored_version: DirectoryVersion,
-    pub recovery_versions: RecoveryVersions,
+    #[n(3)]
+    pub trusted_version: DirectoryVersion,
+    #[n(4)]
+    pub shard_loss_version: DirectoryVersion,
+    #[cbor(n(5), with = "as_positional")]
     pub retention_history: RetentionHistory,
 }
 
-/// Stored as one varint, because format version 2 has only `trusted_version` at this offset.
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(from = "u128", into = "u128")]
-pub(crate) struct RecoveryVersions {
-    pub trusted_version: DirectoryVersion,
-    pub shard_loss_version: DirectoryVersion,
-}
-
-impl From<u128> for RecoveryVersions {
-    fn from(value: u128) -> Self {
-        Self { trusted_version: value as u64, shard_loss_version: (value >> u64::BITS) as u64 }
-    }
-}
-
-impl From<RecoveryVersions> for u128 {
-    fn from(versions: RecoveryVersions) -> Self {
-        Self::from(versions.shard_loss_version) << u64::BITS | Self::from(versions.trusted_version)
-    }
-}
+impl_serde_as_tagged!(Lineage);
 
 impl Lineage {
     pub fn start_generation(&mut self, version: DirectoryVersion, generation_id: u64, settings: &ClusterSettings) {
@@ -139,7 +129,7 @@ impl Directory {
 
     /// Returns the version at which an operator has last accepted a loss, of the cluster or of one shard, or 0.
     pub fn get_loss_version(&self) -> DirectoryVersion {
-        self.restored_version().max(self.contents.lineage.recovery_versions.shard_loss_version)
+        self.restored_version().max(self.contents.lineage.shard_loss_version)
     }
 
     /// Returns the position of this directory, once the cluster has its final ID.
@@ -169,7 +159,7 @@ impl Directory {
 
     /// Returns whether an operator has asserted that the disk of the process `endpoint` was not rolled back.
     pub fn is_log_trusted(&self, endpoint: Endpoint) -> bool {
-        endpoint.incarnation <= self.contents.lineage.recovery_versions.trusted_version
+        endpoint.incarnation <= self.contents.lineage.trusted_version
     }
 }
 

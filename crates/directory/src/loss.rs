@@ -3,9 +3,8 @@
 //! The lost history has given out directory versions, log indexes and sequences of which no disk may know. Only the wall
 //! clock outlasts a restore, so the cluster continues from numbers that grow with it, faster than any history uses them.
 
-use crate::{Assignment, Configuration, Directory, Epoch, LogPosition};
-use listcast_wire::{DirectoryVersion, Endpoint};
-use serde::{Deserialize, Serialize};
+use crate::{Assignment, Directory};
+use listcast_wire::DirectoryVersion;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -67,47 +66,9 @@ impl Assignment {
     }
 }
 
-/// The encoding of a [`Configuration`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredConfiguration(Vec<Endpoint>, LogPosition, Vec<Endpoint>, Vec<Endpoint>, StoredLoss);
-
-/// The first two variants are encoded like the `Option<Epoch>` of a configuration without an index floor.
-#[derive(Serialize, Deserialize)]
-enum StoredLoss {
-    None,
-    Epoch(Epoch),
-    IndexFloor(Option<Epoch>, u64),
-}
-
-impl From<Configuration> for StoredConfiguration {
-    fn from(configuration: Configuration) -> Self {
-        let Configuration { members, start, incomplete_members, former_members, accepted_loss_epoch, index_floor } =
-            configuration;
-        let loss = match index_floor {
-            0 => accepted_loss_epoch.map_or(StoredLoss::None, StoredLoss::Epoch),
-            _ => StoredLoss::IndexFloor(accepted_loss_epoch, index_floor),
-        };
-        Self(members, start, incomplete_members, former_members, loss)
-    }
-}
-
-impl From<StoredConfiguration> for Configuration {
-    fn from(
-        StoredConfiguration(members, start, incomplete_members, former_members, loss): StoredConfiguration,
-    ) -> Self {
-        let (accepted_loss_epoch, index_floor) = match loss {
-            StoredLoss::None => (None, 0),
-            StoredLoss::Epoch(epoch) => (Some(epoch), 0),
-            StoredLoss::IndexFloor(epoch, index_floor) => (epoch, index_floor),
-        };
-        Self { members, start, incomplete_members, former_members, accepted_loss_epoch, index_floor }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_wire::{decode, encode};
 
     const START_OF_2027: Duration = Duration::from_secs(1_798_761_600);
 
@@ -129,19 +90,6 @@ mod tests {
                 [1, 2].map(|random_value| AcceptedLoss { wall_time, random_value }.choose_version(known_version));
             assert!(versions[0] != versions[1] && versions[0] >= known_version + FALLBACK_VERSION_COUNT);
             assert!(versions[1] * INDEXES_PER_VERSION < 1 << 53);
-        }
-    }
-
-    #[test]
-    fn configuration_without_an_index_floor_keeps_its_encoding() {
-        let members = vec![Endpoint::default()];
-        for accepted_loss_epoch in [None, Some(7)] {
-            let start = LogPosition { epoch: 3, index: 4 };
-            let old = Configuration { members: members.clone(), start, accepted_loss_epoch, ..Default::default() };
-            let bytes = encode(&(&members, start, &members[..0], &members[..0], accepted_loss_epoch));
-            assert_eq!(decode::<Configuration>(&bytes).unwrap(), old);
-            let new = Configuration { index_floor: 1 << 50, ..old };
-            assert_eq!(decode::<Configuration>(&encode(&new)).unwrap(), new);
         }
     }
 }

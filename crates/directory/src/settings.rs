@@ -1,23 +1,30 @@
 //! The settings of the whole cluster.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The settings of the whole cluster. `init` fixes all but `retention`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterSettings {
     /// The number of replicas that each shard should have.
+    #[n(0)]
     pub replica_count: u8,
     /// The number of fsyncs that a write needs while its shard has at least that many replicas.
+    #[n(1)]
     pub write_quorum: u8,
     /// The time without progress after which a member's messages expire.
+    #[n(2)]
     pub retention: Duration,
     /// The number of shards at creation.
+    #[n(3)]
     pub initial_shard_count: u32,
     /// Shards split until there is one for this many storage peers. They also split by size and load. Few shards are
     /// cheaper, because each one batches its fsyncs, but load their hosts unevenly. See `journal/slice-tail.md`.
+    #[n(4)]
     pub peers_per_shard: u32,
     /// The largest payload that a send may carry.
+    #[n(5)]
     pub max_payload_bytes: u32,
 }
 

@@ -6,45 +6,87 @@ use crate::peer_table::{MAX_VERSION, PeerTable, Row};
 use crate::removed_peers::{RemovedPeer, RemovedPeers};
 use crate::shard_table::ShardTable;
 use crate::storage_hosts::StorageHosts;
-use crate::{ClusterSettings, Directory, Location, ShardId};
+use crate::{ClusterSettings, Directory, Location, ShardId, legacy};
 use bytes::Bytes;
-use listcast_wire::{DecodeError, DirectoryVersion, PeerId, PeerIndex};
+use listcast_wire::{
+    DecodeError, DirectoryVersion, PeerId, PeerIndex, as_positional, decode_tagged, encode_tagged, impl_serde_as_tagged,
+};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
+const MIN_FORMAT_VERSION: u8 = 3;
 const PEER_INDEXES_PER_CHUNK: u32 = 512;
 const SHARD_IDS_PER_CHUNK: u32 = 1024;
 const REMOVED_PEERS_PER_CHUNK: usize = 1024;
 
+/// The index of the variant is the format version.
 #[derive(Serialize, Deserialize)]
-struct Chunk {
-    format_version: u8,
+enum VersionedChunk {
+    Version0(Unsupported),
+    Version1(Unsupported),
+    Version2(Unsupported),
+    #[serde(skip_serializing)]
+    Version3(Chunk<legacy::SnapshotHeader>),
+    Version4(Chunk),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Unsupported {}
+
+impl VersionedChunk {
+    fn into_current(self) -> Result<Chunk, DecodeError> {
+        Ok(match self {
+            Self::Version3(Chunk { history_hash, chunk_index, header, peer_rows, shards }) => {
+                let header = header.map(|header| decode_tagged(&encode_tagged(&header))).transpose()?;
+                Chunk { history_hash, chunk_index, header, peer_rows, shards }
+            }
+            Self::Version4(chunk) => chunk,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Chunk<H = Header> {
     history_hash: u64,
     chunk_index: u32,
     /// Present in the first chunk only.
-    header: Option<Header>,
+    header: Option<H>,
     /// The listed peers or, in the chunks after those, the removed ones.
     peer_rows: Bytes,
     shards: Vec<(ShardId, Option<PeerIndex>)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct Header {
+    #[n(0)]
     chunk_count: u32,
+    #[cbor(n(1), with = "as_positional")]
     cluster_id: [u8; 16],
+    #[n(2)]
     settings: ClusterSettings,
+    #[n(3)]
     version: DirectoryVersion,
+    #[n(4)]
     peer_count: u32,
+    #[n(5)]
     index_limit: u32,
+    #[n(6)]
     controllers: Vec<PeerIndex>,
+    #[cbor(n(7), with = "as_positional")]
     site_names: Arc<Vec<String>>,
+    #[cbor(n(8), with = "as_positional")]
     revoked_peers: Arc<BTreeSet<PeerId>>,
+    #[cbor(n(9), with = "as_positional")]
     decommissions: Arc<Vec<(DirectoryVersion, PeerId)>>,
+    #[cbor(n(10), with = "as_positional")]
     lineage: Arc<Lineage>,
 }
+
+impl_serde_as_tagged!(Header);
 
 /// Why a snapshot chunk was refused. The decoder is unchanged.
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +95,7 @@ pub enum SnapshotError {
     #[error("directory snapshot: {0}")]
     Malformed(#[from] DecodeError),
     /// The chunk has another format version.
-    #[error("directory snapshot has format version {0}, expected {FORMAT_VERSION}")]
+    #[error("directory snapshot has format version {0}, expected {MIN_FORMAT_VERSION} to {FORMAT_VERSION}")]
     UnsupportedFormat(u8),
     /// The chunk is not the next one.
     #[error("expected directory snapshot chunk {expected}, got {actual}")]
@@ -85,7 +127,7 @@ impl Directory {
         (chunk_index < self.get_snapshot_chunk_count()).then(|| listcast_wire::encode(&self.build_chunk(chunk_index)))
     }
 
-    fn build_chunk(&self, chunk_index: u32) -> Chunk {
+    fn build_chunk(&self, chunk_index: u32) -> VersionedChunk {
         let contents = &*self.contents;
         let header = (chunk_index == 0).then(|| Header {
             chunk_count: self.get_snapshot_chunk_count(),
@@ -100,14 +142,13 @@ impl Directory {
             decommissions: contents.decommissions.clone(),
             lineage: contents.lineage.clone(),
         });
-        Chunk {
-            format_version: FORMAT_VERSION,
+        VersionedChunk::Version4(Chunk {
             history_hash: contents.history_hash,
             chunk_index,
             header,
             peer_rows: encode_rows(contents, chunk_index),
             shards: contents.shards.iter_leaves(get_chunk_range(chunk_index, SHARD_IDS_PER_CHUNK)).collect(),
-        }
+        })
     }
 }
 
@@ -158,8 +199,8 @@ impl SnapshotDecoder {
         self.add_chunk(listcast_wire::decode(bytes)?)
     }
 
-    fn add_chunk(&mut self, chunk: Chunk) -> Result<Option<Directory>, SnapshotError> {
-        check_format_version(chunk.format_version)?;
+    fn add_chunk(&mut self, chunk: VersionedChunk) -> Result<Option<Directory>, SnapshotError> {
+        let chunk = chunk.into_current()?;
         if chunk.chunk_index != self.next_chunk_index {
             return Err(SnapshotError::UnexpectedChunk { expected: self.next_chunk_index, actual: chunk.chunk_index });
         }
@@ -190,7 +231,10 @@ impl SnapshotDecoder {
 }
 
 fn check_format_version(format_version: u8) -> Result<(), SnapshotError> {
-    (format_version == FORMAT_VERSION).then_some(()).ok_or(SnapshotError::UnsupportedFormat(format_version))
+    (MIN_FORMAT_VERSION..=FORMAT_VERSION)
+        .contains(&format_version)
+        .then_some(())
+        .ok_or(SnapshotError::UnsupportedFormat(format_version))
 }
 
 fn check_field(is_valid: bool, field_name: &'static str) -> Result<(), SnapshotError> {

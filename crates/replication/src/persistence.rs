@@ -9,7 +9,8 @@ use crate::snapshot::SnapshotReceiver;
 use bytes::Bytes;
 use listcast_directory::{LogPosition, ShardId};
 use listcast_storage::{KeyRange, LogItem, Partition, StateItem, Storage, StorageError};
-use listcast_wire::{decode, encode};
+use listcast_wire::{as_positional, decode, decode_stored, encode, encode_tagged, transcode_to_tagged};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -20,14 +21,40 @@ const REPLAYED_TAIL_BYTES: u64 = 256 << 10;
 pub(crate) const SNAPSHOT_MARKER: u64 = u64::MAX;
 
 /// The first record of a copy. Without it, the other records and the rows are discarded at the next start.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct Header {
+    #[cbor(n(0), with = "as_positional")]
     shard: ShardId,
+    #[cbor(n(1), with = "as_positional")]
     history: LogHistory,
+    #[n(2)]
     commit_index: u64,
+    #[n(3)]
     staged_index: u64,
+    #[n(4)]
     imported_index: u64,
+    #[cbor(n(5), with = "as_positional")]
     damage: Damage,
+    #[cbor(n(6), with = "as_positional")]
+    state_header: Bytes,
+}
+
+/// The header of format versions 2 and 3. **Never change it.**
+#[derive(Deserialize, Encode)]
+struct LegacyHeader {
+    #[cbor(n(0), with = "as_positional")]
+    shard: u32,
+    #[cbor(n(1), with = "as_positional")]
+    history: Vec<(u64, u64)>,
+    #[n(2)]
+    commit_index: u64,
+    #[n(3)]
+    staged_index: u64,
+    #[n(4)]
+    imported_index: u64,
+    #[cbor(n(5), with = "as_positional")]
+    damage: u8,
+    #[cbor(n(6), with = "as_positional")]
     state_header: Bytes,
 }
 
@@ -85,7 +112,7 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
                 (true, true) => Damage::LogOnly,
             };
             let header = Header { shard, history, commit_index, staged_index, imported_index, damage, state_header };
-            storage.put_state(&get_header_key(shard), &encode(&header));
+            storage.put_state(&get_header_key(shard), &encode_tagged(&header));
         }
     }
 
@@ -169,7 +196,7 @@ fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCo
                     header.damage = Damage::State;
                 }
             }
-            None => match decode::<Header>(value) {
+            None => match decode_stored::<Header>(value, transcode_to_tagged::<LegacyHeader>) {
                 Ok(header @ Header { shard, .. }) if key == get_header_key(shard) && header.history.is_valid() => {
                     loaded.push((header, M::new(shard), get_shard_keys(shard)));
                 }
