@@ -58,12 +58,14 @@ fn backup_with_a_scarce_disk_learns_each_commit_without_a_further_entry() -> Tes
     let mut simulation = start_without_receiver(shrink_thresholds)?;
     apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetQuota(peer, SMALL_QUOTA_BYTES)))?;
     fill_backlog(&mut simulation, 1000)?;
-    let backup = list_replicas(&simulation)[1];
-    // Sends can be refused before the disk is scarce, so the messages alone must fill four fifths of it.
-    simulation.apply_fault(Fault::SetQuota(backup, get_stored_bytes(&simulation, backup) / 4 * 5))?;
+    // Sends can be refused before a disk is scarce, so the messages alone must fill four fifths of each.
+    let quota_bytes = get_stored_bytes(&simulation, list_replicas(&simulation)[0]) / 4 * 5;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetQuota(peer, quota_bytes)))?;
     for _ in 0..10 {
         simulation.advance_time(MILLISECOND * 1100)?;
         simulation.complete_call(SENDER, GROUP, Action::Describe)?;
+        // The primary may have changed.
+        let backup = list_replicas(&simulation)[1];
         simulation.advance_time(MILLISECOND * 10)?;
         let received_bytes = simulation.get_counter(backup, "transport_bytes_received");
         simulation.advance_time(MILLISECOND * 30)?;
