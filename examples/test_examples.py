@@ -1,16 +1,21 @@
 """Runs each example as a user would, and checks its output."""
 
 import base64
+import fcntl
 import http.client
 import itertools
 import json
+import os
 import random
 import re
 import signal
+import socket
 import sqlite3
 import subprocess
 import sys
+import termios
 import threading
+import tty
 import urllib.error
 import urllib.request
 from collections import Counter
@@ -30,11 +35,9 @@ def cluster(tmp_path):
 
 
 @contextmanager
-def start_process(*command):
+def start_process(*command, stdout=subprocess.PIPE):
     """Kills the process at the end of the block, or after the timeout, so that no read blocks forever."""
-    with subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1
-    ) as process:
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=stdout, encoding="utf-8", bufsize=1) as process:
         timer = threading.Timer(TIMEOUT, process.kill)
         timer.start()
         try:
@@ -44,6 +47,17 @@ def start_process(*command):
             process.kill()
 
 
+@contextmanager
+def start_in_terminal(*command):
+    """Like `start_process`, but the standard output is a terminal."""
+    controller, terminal = os.openpty()
+    tty.setraw(terminal)
+    with start_process(*command, stdout=terminal) as process:
+        os.close(terminal)
+        process.stdout = os.fdopen(controller, encoding="utf-8")
+        yield process
+
+
 def read_lines(process, count):
     return [process.stdout.readline().rstrip("\n") for _ in range(count)]
 
@@ -51,7 +65,7 @@ def read_lines(process, count):
 def test_chat_delivers_the_messages_that_a_user_missed(cluster):
     def start_chat(index, user_name):
         script = REPOSITORY / "examples/chat/dist/chat.js"
-        return start_process("node", script, cluster.nodes[index].data_directory, "lobby", user_name)
+        return start_in_terminal("node", script, cluster.nodes[index].data_directory, "lobby", user_name)
 
     with start_chat(0, "alice") as alice:
         assert read_lines(alice, 1) == ["* joined lobby"]
@@ -319,7 +333,8 @@ def test_chat_leaves_the_membership_events_of_other_groups(cluster):
     node = cluster.nodes[0]
     node.run_command("group", "create", "orders", "--member", "self")
     node.run_command("group", "leave", "orders")
-    with start_process("node", REPOSITORY / "examples/chat/dist/chat.js", node.data_directory, "lobby", "ada") as chat:
+    script = REPOSITORY / "examples/chat/dist/chat.js"
+    with start_in_terminal("node", script, node.data_directory, "lobby", "ada") as chat:
         chat.stdin.write("hello\n")
         assert read_lines(chat, 2) == ["* joined lobby", "#1 ada: hello"]
         chat.stdin.close()
@@ -499,6 +514,27 @@ def test_chat_acknowledges_no_message_that_it_cannot_print(cluster):
         assert read_lines(chat, 2) == ["* joined lobby", "#1 hello"]
 
 
+@pytest.mark.parametrize("is_socket", [False, True])
+def test_chat_acknowledges_no_line_that_may_be_unread_in_a_pipe(cluster, tmp_path, is_socket: bool) -> None:
+    node, output_path = cluster.nodes[0], tmp_path / "output"
+    command = "node", REPOSITORY / "examples/chat/dist/chat.js", node.data_directory, "lobby", "ada"
+    node.run_command("group", "create", "lobby", "--member", "self")
+    node.run_command("send", "lobby", "hello")
+    reader, writer = [end.detach() for end in socket.socketpair()] if is_socket else os.pipe()
+    with start_process(*command, stdout=writer) as chat, open(reader, "rb"), open(writer, "wb"):
+        expected_size = len("* joined lobby\n#1 hello\n")
+        wait_until(lambda: count_unread_bytes(reader) == expected_size, "the lines")
+        chat.stdin.close()
+        assert chat.wait() == 0
+    with output_path.open("wb") as output, start_process(*command, stdout=output) as chat:
+        wait_until(lambda: node.get_json("/v1/groups/lobby")["retained_message_count"] == 0, "the ack")
+    assert output_path.read_text() == "* joined lobby\n#1 hello\n"
+
+
+def count_unread_bytes(descriptor: int) -> int:
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
 # Runs the script of its first argument. Each operation is refused, then takes effect as unknown, and then is answered.
 FAULT_INJECTOR = """
 import itertools, runpy, sys, listcast
@@ -510,13 +546,13 @@ def inject_faults(name):
         if (outcome := next(outcomes)) == "refused":
             raise listcast.RefusedError("unavailable", name)
         result = await method(*arguments, **options)
-        if outcome == "unknown" and name in ("replace_admins", "leave", "send"):
+        if outcome == "unknown" and name not in ("list_members", "subscribe", "describe_group"):
             raise listcast.UnknownOutcomeError("unavailable", name)
         return result
 
     setattr(listcast.Client, name, call_method)
 
-for name in ("list_members", "subscribe", "describe_group", "replace_admins", "leave", "send"):
+for name in "list_members subscribe describe_group create_group delete_group replace_admins leave send".split():
     inject_faults(name)
 runpy.run_path(sys.argv.pop(1), run_name="__main__")
 """
@@ -564,19 +600,23 @@ def test_consumer_applies_deposits_while_it_retries_a_join(cluster, tmp_path, er
         wait_until(lambda: node.get_json("/v1/groups/february")["member_count"] == 1, "the join")
 
 
-def test_standby_removes_the_host_after_a_crash_during_its_takeover(cluster):
+@pytest.mark.parametrize(("tick_count", "restart_options"), [(1, ["--standby"]), (0, ["--standby"]), (0, [])])
+def test_standby_removes_the_host_after_a_crash_during_its_takeover(
+    cluster, tick_count: int, restart_options: list[str]
+) -> None:
     script, (host_node, node, player_node) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
     members = ",".join(node.peer_id for node in cluster.nodes)
     host_node.run_command("group", "create", "match", "--member", members, "--admin", node.peer_id)
-    host_node.run_command("send", "match", "tick 1")
-    arguments = script, node.data_directory, "match", "--standby"
+    host_node.run_command("send", "match", "--lines", input="tick\n" * tick_count)
+    arguments = script, node.data_directory, "match"
     crash_injector = """
 import os, runpy, sys, listcast
 listcast.Client.leave = lambda *_arguments, **_options: os._exit(9)
 runpy.run_path(sys.argv.pop(1), run_name="__main__")
 """
-    assert subprocess.call([sys.executable, "-c", crash_injector, *arguments], timeout=TIMEOUT) == 9
-    with start_process(sys.executable, *arguments) as standby:
-        assert read_lines(standby, 1) == ["sent tick 2"]
+    assert subprocess.call([sys.executable, "-c", crash_injector, *arguments, "--standby"], timeout=TIMEOUT) == 9
+    with start_process(sys.executable, *arguments, *restart_options) as standby:
+        assert read_lines(standby, 1) == [f"sent tick {tick_count + 1}"]
+    assert [group["name"] for group in node.get_json("/v1/groups")["groups"]] == ["match"]
     peer_ids = {member["peer_id"] for member in node.get_json("/v1/groups/match/members")["members"]}
     assert peer_ids == {node.peer_id, player_node.peer_id}

@@ -6,9 +6,12 @@
 
 **Cause.** The example acknowledges a line once the pipe has accepted it. `listen` waits until it has left the pipe.
 
-**Open.** Node.js has no call for a pipe's unread bytes (`FIONREAD`), so the fix of `listen` needs a native module.
+**Constraint.** Node.js has no call for a pipe's unread bytes (`FIONREAD`), so the fix of `listen` needs a native module.
 
 **Rejected, without an attempt.** Holding all acks until a last write has succeeded lets a running chat's messages expire, and that write proves no read either.
 Reopening the pipe through /proc to look for unread bytes takes them from its reader.
 
-**Test.** tests/known_bugs/retries/chat_acks_unread_pipe.py, which is expected to fail.
+**Fix.** The example acknowledges only what it prints to a terminal or a file. Through a pipe or a socket, messages come again at the next run, and it says so.
+Refusing a pipe was the other option, but it ends uses such as `| tee` that lose nothing.
+
+**Test.** `test_chat_acknowledges_no_line_that_may_be_unread_in_a_pipe` in examples.

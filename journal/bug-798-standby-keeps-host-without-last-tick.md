@@ -1,4 +1,4 @@
-# Bug 798: After a standby's crash, the old host keeps its rights if no tick is retained (open)
+# Bug 798: After a standby's crash, the old host keeps its rights if no tick is retained
 
 **Found by.** A model that tested the host migration example after the fix of [796](bug-796-standby-crash-keeps-old-host.md).
 
@@ -7,6 +7,9 @@ it stays a member. Started later as the host, it sends ticks, and the standby, w
 
 **Cause.** `read_last_sender` in examples/host-migration/host.py finds the old host only through a retained last message.
 
-**Fix.** None was tried.
+**Fix.** Before `replace_admins`, the standby saves the admins as those of a second group. Every start and every attempt resolves that record: the only admin of the match removes the recorded peers,
+and the record is deleted. The search for the last sender is gone.
 
-**Test.** `tests/known_bugs/retries/standby_keeps_host_without_last_tick.py`.
+**Rejected.** Removing the host first lets two standbys remove each other. Pipelining both requests only narrows the window. A local file is lost with the standby's container.
+
+**Test.** `test_standby_removes_the_host_after_a_crash_during_its_takeover` in examples.

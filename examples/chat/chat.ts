@@ -1,5 +1,6 @@
 /** A terminal chat room. Each line of standard input is a message. A user who returns receives the missed ones. */
 
+import { fstatSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { Client, type GroupEvent, RefusedError, type Subscription } from "listcast";
 
@@ -7,6 +8,13 @@ const [dataDirectory, room, userName] = process.argv.slice(2);
 if (!dataDirectory || !room || !userName) {
   console.error("usage: chat.js DATA_DIRECTORY ROOM USER_NAME");
   process.exit(2);
+}
+
+// Node.js cannot tell whether a line has left a pipe, so such a line stays unacknowledged.
+const output = fstatSync(process.stdout.fd);
+const isOutputBuffered = output.isFIFO() || output.isSocket();
+if (isOutputBuffered) {
+  console.error("the output is a pipe, so the next run repeats its messages; `listcast listen` does not");
 }
 
 const client = await Client.connect({ dataDirectory, acksMembershipEvents: false });
@@ -46,7 +54,7 @@ async function printEvents(subscription: Subscription): Promise<void> {
     const line = formatEvent(event).replace(/\p{Cc}/gu, "\uFFFD");
     const writeError = await new Promise((resolve) => process.stdout.write(`${line}\n`, resolve));
     if (writeError) return;
-    client.ackMessage(event);
+    if (!isOutputBuffered) client.ackMessage(event);
   }
 }
 

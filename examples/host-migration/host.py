@@ -2,15 +2,19 @@
 
 Both start as admins of the match. Replacing the admins has one winner, and ends every right of the other. Each tick is
 sent with its expected sequence, so a host never builds on a state that it has not seen.
+
+The winner then removes the other from the match. It may crash in between, so it first saves the earlier admins as those
+of a second group, the takeover record.
 """
 
 import argparse
 import asyncio
+import hashlib
 import itertools
 import secrets
 import sys
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -77,49 +81,69 @@ async def read_cursor(client: listcast.Client, match: str) -> int:
             raise listcast.RefusedError("not_member", f"this peer is not a member of {match!r}")
 
 
-async def describe_match(client: listcast.Client, match: str) -> listcast.GroupInfo:
-    return await retry_operation(partial(client.describe_group, match))
+async def describe_group(client: listcast.Client, group: str) -> listcast.GroupInfo:
+    return await retry_operation(partial(client.describe_group, group))
 
 
-async def read_last_sender(client: listcast.Client, match: str) -> list[str]:
-    """Returns the sender of the last tick, or none if it is released. A host retains its ticks until its removal."""
-    after = max((await describe_match(client, match)).last_sequence - 1, 0)
-    page = await retry_operation(partial(client.read_messages, match, after=after, limit=1))
-    return [message.sender for message in page.messages]
+@contextmanager
+def suppress_refusal(code: str) -> Iterator[None]:
+    try:
+        yield
+    except listcast.RefusedError as error:
+        if error.code != code:
+            raise
+
+
+def format_record_name(client: listcast.Client, match: str) -> str:
+    return f"takeover/{client.peer_id}/{hashlib.sha256(match.encode()).hexdigest()}"
+
+
+async def save_takeover_record(client: listcast.Client, match: str, admins: list[str]) -> None:
+    record = format_record_name(client, match)
+    with suppress_refusal("group_exists"):
+        await retry_operation(partial(client.create_group, record))
+    await retry_operation(partial(client.replace_admins, record, {*admins, client.peer_id}))
+
+
+async def resolve_takeover_record(client: listcast.Client, match: str) -> None:
+    """Removes the earlier admins from the match if this peer has replaced them, and deletes the record."""
+    record = format_record_name(client, match)
+    with suppress_refusal("group_not_found"):
+        earlier_admins = (await describe_group(client, record)).admins
+        if (await describe_group(client, match)).admins == [client.peer_id]:
+            for peer in set(earlier_admins) - {client.peer_id}:
+                await retry_operation(partial(client.leave, match, peer=peer))
+        await retry_operation(partial(client.delete_group, record))
 
 
 async def replace_silent_host(client: listcast.Client, match: str, reader: TickReader) -> None:
     """Waits for another silence if the admins have changed. A standby that has lost is no admin, and is refused."""
     while True:
-        admins = (await describe_match(client, match)).admins
+        admins = (await describe_group(client, match)).admins
+        await save_takeover_record(client, match, admins)
         await reader.wait_for_silence()
-        try:
+        # A conflict may be with an attempt whose outcome was unknown, and the loser of a takeover is no admin.
+        with suppress_refusal("admins_conflict"), suppress_refusal("forbidden"):
             await retry_operation(partial(client.replace_admins, match, [client.peer_id], expected_admins=admins))
-            break
-        except listcast.RefusedError as error:
-            if error.code != "admins_conflict":
-                raise
-            current_admins = (await describe_match(client, match)).admins
-            # An attempt whose outcome was unknown may have won.
-            if current_admins == [client.peer_id]:
-                break
-            if client.peer_id not in current_admins:
-                raise
-    # An earlier process may have ended after it had replaced the admins.
-    previous_hosts = await read_last_sender(client, match) if admins == [client.peer_id] else admins
-    for peer in set(previous_hosts) - {client.peer_id}:
-        await retry_operation(partial(client.leave, match, peer=peer))
+        await resolve_takeover_record(client, match)
+        admins = (await describe_group(client, match)).admins
+        if admins == [client.peer_id]:
+            return
+        if client.peer_id not in admins:
+            raise listcast.RefusedError("forbidden", f"this peer is no admin of {match!r}")
 
 
 async def become_host(client: listcast.Client, match: str, is_standby: bool) -> int:
     """Returns the last tick, once this peer has seen it."""
+    # An earlier process may have ended during its takeover.
+    await resolve_takeover_record(client, match)
     cursor = await read_cursor(client, match)
     async with await retry_operation(partial(client.subscribe, cursors={match: cursor})) as subscription:
         reader = TickReader(client, subscription, match, cursor)
         if is_standby:
             await replace_silent_host(client, match, reader)
         # The silence may have been that of this peer's own node.
-        last_sequence = (await describe_match(client, match)).last_sequence
+        last_sequence = (await describe_group(client, match)).last_sequence
         while reader.last_sequence < last_sequence:
             await reader.read_event()
         return reader.last_sequence
@@ -143,7 +167,7 @@ async def run_host(data_directory: str, match: str, is_standby: bool) -> None:
         except listcast.RefusedError as error:
             if error.code == "group_not_found":
                 sys.exit(f"the match {match!r} does not exist")
-            if error.code not in ("admins_conflict", "forbidden", "not_member", "sequence_conflict"):
+            if error.code not in ("forbidden", "not_member", "sequence_conflict"):
                 raise
             print("another peer is the host")
 

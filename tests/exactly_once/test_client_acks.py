@@ -32,7 +32,6 @@ def list_redelivered_sequences(language, sender, node):
     return [message["sequence"] for message in iter(lambda: successor.receive_message(1), None)]
 
 
-@pytest.mark.known_issue(783)
 def test_ack_after_new_subscription_does_not_cover_running_handlers(start_cluster):
     """A client reads 1 to 5, subscribes again with the cursor 5, and reads 6. It acks 1 and 6, and is killed."""
     cluster = start_cluster(3)

@@ -5,12 +5,9 @@ import subprocess
 import sys
 import time
 
-import pytest
-
 from harness import REPOSITORY, require, wait_until
 
 
-@pytest.mark.known_issue(795)
 def test_chat_does_not_acknowledge_lines_that_stay_in_its_pipe(start_cluster):
     """The first reader takes one line and exits after 3 s, as with `chat | less`. The second one reads all lines."""
     cluster = start_cluster(3)
@@ -38,7 +35,6 @@ def start_standby(node):
     return node.cluster.start_process(command, stdout=subprocess.PIPE, text=True)
 
 
-@pytest.mark.known_issue(798)
 def test_standby_removes_host_without_ticks_after_crash_during_takeover(start_cluster):
     """The standby is killed when its `replace_admins` has taken effect. A pause of the storage delays the answer."""
     cluster = start_cluster(3, 2)
