@@ -11,6 +11,8 @@
 //! - Failures lower neither the replica target nor the controller floor.
 
 mod controller;
+#[cfg(test)]
+mod golden;
 mod import;
 mod leader;
 mod legacy;
