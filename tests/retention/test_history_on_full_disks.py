@@ -1,11 +1,9 @@
-"""Groups with a history and no member fill a disk."""
+"""Groups with a history and no member fill a disk. Sends are then refused, and no message is dropped."""
 
 import collections
 import os
 import random
 import time
-
-import pytest
 
 from harness import Stream, encode_payload, generate_peer_id, print_line, require, wait_until
 
@@ -16,9 +14,20 @@ def count_outcomes(stream, requests):
     return collections.Counter(answer.get("code", "ok") for answer in stream.run_batch(requests))
 
 
-@pytest.mark.known_issue(363)
-def test_history_on_small_disk_is_evicted_while_two_of_five_hosts_are_down(start_cluster):
-    """One host has a quota of 24 MiB, and four have 256 MiB. The last 15 s of the sends must see no refusal."""
+def assert_whole_histories(node, groups):
+    summaries = Stream(node, 15).run_batch({"op": "show", "group": group} for group in groups)
+    assert [group for group in summaries if group["retained_message_count"] != group["last_sequence"]] == []
+
+
+def assert_purge_ends_refusals(node, groups):
+    for start in range(0, len(groups), 500):
+        run_successful_pipeline(node, ({"op": "purge", "group": group} for group in groups[start : start + 500]))
+    sends = [{"op": "send", "group": group, "payload": encode_payload(bytes(4000))} for group in groups[:64]]
+    wait_until(lambda: set(count_outcomes(Stream(node, 15), sends)) == {"ok"}, "the end of the refusals", 60)
+
+
+def test_history_on_small_disk_stays_whole_while_two_of_five_hosts_are_down(start_cluster):
+    """One host has a quota of 24 MiB, and four have 256 MiB."""
     cluster = start_cluster(4, 1, storage_arguments=["--disk-quota", "256MiB"], is_in_memory=True)
     (member,), groups = cluster.member_nodes, [f"group-{index}" for index in range(64)]
     small_node = cluster.add_node(arguments=["--disk-quota", "24MiB"])
@@ -35,11 +44,13 @@ def test_history_on_small_disk_is_evicted_while_two_of_five_hosts_are_down(start
             outcomes += count_outcomes(stream, ({"op": "send", "group": group, "payload": payload} for group in groups))
             time.sleep(0.4)
         print_line(dict(outcomes), "segment MiB of the small host:", small_node.get_segment_mib())
-    assert outcomes["storage_full"] == 0
+    require(outcomes["storage_full"] > 0, "the small disk is not full")
+    assert set(outcomes) <= {"ok", "storage_full"}
+    assert_whole_histories(member, groups)
+    assert_purge_ends_refusals(member, groups)
 
 
-@pytest.mark.known_issue(385, is_intermittent=True)
-def test_histories_under_long_names_refuse_no_send(start_cluster):
+def test_histories_under_long_names_stay_whole(start_cluster):
     """5,000 groups with long names get short messages, and 3 get large ones."""
 
     def create_sends(groups, send_count, payload_bytes):
@@ -57,7 +68,9 @@ def test_histories_under_long_names_refuse_no_send(start_cluster):
     for _ in range(250):
         outcomes += count_outcomes(stream, create_sends(large_groups, 30, 4000) + create_sends(small_groups, 900, 10))
         time.sleep(0.1)
-    assert outcomes["storage_full"] == 0
+    assert_whole_histories(cluster.member_nodes[0], groups)
+    assert set(outcomes) == {"ok", "storage_full"}
+    assert_purge_ends_refusals(cluster.member_nodes[0], groups)
 
 
 def run_successful_pipeline(node, requests, window=64):
@@ -73,8 +86,7 @@ def split_shard(node):
     run_successful_pipeline(node, ({"op": "purge", "group": group} for group in groups))
 
 
-@pytest.mark.known_issue(372)
-def test_history_keeps_two_thirds_of_disk_after_split(start_cluster):
+def test_history_fills_disk_and_stays_whole_after_split(start_cluster):
     """A shard has the archived former members of a short and of a long group name, and splits between them.
 
     One half moves to a second host, and a history fills the disk of the half with the short name.
@@ -97,9 +109,12 @@ def test_history_keeps_two_thirds_of_disk_after_split(start_cluster):
     wait_until(lambda: count_archived_recipients() <= former_member_count, "the move of one half", 120)
     node.create_group("history", [], history_ms=3_600_000)
     send = {"op": "send", "group": "history", "payload": encode_payload(bytes(4000))}
-    while (group := node.get_json("/v1/groups/history"))["retained_message_count"] == group["last_sequence"]:
-        run_successful_pipeline(node, [send] * 250)
+    while set(counts := Stream(node).run_pipeline([send] * 250)) == {"ok"}:
+        assert_whole_histories(node, ["history"])
         time.sleep(0.2)
+    assert set(counts) <= {"ok", "storage_full"}
+    assert_whole_histories(node, ["history"])
+    group = node.get_json("/v1/groups/history")
     # Two thirds of the quota, without the 64 bytes and the name of each former member.
     expected_mib = quota_mib * 2 / 3 - former_member_count * 65 / MIB
     assert group["retained_bytes"] / MIB > 0.9 * expected_mib
