@@ -50,6 +50,12 @@ enum Scenario {
     Growth(GrowthOptions),
     /// The splitting and spreading of a shard that has all the traffic.
     HotShard(HotShardOptions),
+    /// A member that returns to the backlog of one busy group.
+    Backlog(BacklogOptions),
+    /// A member that returns to many idle groups and a few live ones.
+    ManyGroups(ManyGroupsOptions),
+    /// A part of the fleet that restarts under load.
+    Restarts(RestartOptions),
 }
 
 impl FleetCommand {
@@ -70,6 +76,9 @@ impl FleetCommand {
             Scenario::Decommissions(options) => run_decommissions(&fleet, options),
             Scenario::Growth(options) => run_growth(&fleet, options),
             Scenario::HotShard(options) => run_hot_shard(&fleet, options),
+            Scenario::Backlog(options) => run_backlog(&fleet, options),
+            Scenario::ManyGroups(options) => run_many_groups(&fleet, options),
+            Scenario::Restarts(options) => run_restarts(&fleet, options),
         })?;
         print!("{report}");
         if let Some(path) = plot {

@@ -46,6 +46,9 @@ pub struct Measurements {
     connection_times: Vec<Time>,
     pub phases: BTreeMap<u8, PhaseRecord>,
     pub delivery_count: u64,
+    /// The deliveries of messages that were sent before their member connected, and the time of the last one.
+    pub missed_delivery_count: u64,
+    pub last_missed_delivery_time: Time,
     pub created_count: u32,
     /// The time that the last group of the workload took to create.
     pub last_creation_duration: Duration,
@@ -72,6 +75,8 @@ impl Measurements {
             connection_times: Vec::new(),
             phases: BTreeMap::new(),
             delivery_count: 0,
+            missed_delivery_count: 0,
+            last_missed_delivery_time: Time(0),
             created_count: 0,
             last_creation_duration: Duration::ZERO,
             membership_latencies: Vec::new(),
@@ -109,6 +114,9 @@ impl Measurements {
                             latency,
                             connection_time + ESTABLISHED_AGE <= send_time,
                         );
+                    } else {
+                        self.missed_delivery_count += 1;
+                        self.last_missed_delivery_time = record.stamp.time;
                     }
                 }
                 _ => {}

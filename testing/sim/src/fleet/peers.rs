@@ -22,7 +22,7 @@ use crate::{LinkModel, RunConfiguration, Simulation};
 /// It is fixed, so that the order of events does not depend on the number of threads.
 const WORKER_COUNT: usize = 48;
 /// 100 Mbit/s for each peer, in each direction.
-const BYTES_PER_SECOND: u64 = 12_500_000;
+pub const BYTES_PER_SECOND: u64 = 12_500_000;
 /// The framing is that of Ethernet, IP and UDP.
 const LINK_MODEL: LinkModel =
     LinkModel { local_latency: Duration::from_micros(500), framing_bytes: 66, has_socket_buffers: true };

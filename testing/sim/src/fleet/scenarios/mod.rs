@@ -1,5 +1,6 @@
 //! The scenarios. Each returns an error if a delivery is wrong or missing, or if the fleet does not recover.
 
+mod catch_up;
 mod churn;
 mod decommissions;
 mod durability;
@@ -12,6 +13,7 @@ mod large_group;
 mod relay;
 mod traffic;
 
+pub use catch_up::{BacklogOptions, ManyGroupsOptions, RestartOptions, run_backlog, run_many_groups, run_restarts};
 pub use churn::{ChurnOptions, run_churn};
 pub use decommissions::{DecommissionOptions, run_decommissions};
 pub use durability::{DurabilityOptions, run_durability};
