@@ -3,6 +3,8 @@
 #![no_main]
 #![allow(dead_code)]
 
+#[path = "../../crates/transport/src/backlog_window.rs"]
+mod backlog_window;
 #[path = "../../crates/transport/src/congestion.rs"]
 mod congestion;
 #[path = "../../crates/transport/src/crypto.rs"]

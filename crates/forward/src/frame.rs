@@ -89,7 +89,7 @@ pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body:
     let lane_code: u8 = match header.lane {
         Lane::Control => 0,
         Lane::Data | Lane::Recoverable | Lane::LastHop => 1,
-        Lane::Bulk => 2,
+        Lane::Bulk | Lane::Backlog => 2,
         Lane::Unreliable => 3,
     };
     let flags = FORMAT_VERSION << FORMAT_SHIFT
@@ -134,7 +134,7 @@ pub(crate) fn decode_frame(channel_tag: u8, frame: &[u8]) -> Option<Frame<'_>> {
     }
     let counts: u8 = take_field(&mut remainder)?;
     let header = Header {
-        lane: [Lane::Control, Lane::Data, Lane::Bulk, Lane::Unreliable][usize::from(flags >> LANE_SHIFT & 0b11)],
+        lane: [Lane::Control, Lane::Data, Lane::Backlog, Lane::Unreliable][usize::from(flags >> LANE_SHIFT & 0b11)],
         hop_count: counts & MAX_HOP_COUNT,
         remaining_retries: counts >> RETRY_SHIFT,
         is_cluster_wide: flags & CLUSTER_WIDE_FLAG != 0,

@@ -18,7 +18,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Without a queue, this fraction of the acknowledged bytes may be lost, and at once a quarter of the window.
 const TOLERATED_LOSS_DIVISOR: usize = 8;
 /// A paced link may send `INITIAL_WINDOW` at once, or the bytes of this time, which exceeds the granularity of timers.
-const PACING_BURST_DURATION: Duration = Duration::from_millis(4);
+pub(crate) const PACING_BURST_DURATION: Duration = Duration::from_millis(4);
 
 /// The limit on a link's unacknowledged bytes.
 pub(crate) struct CongestionWindow {

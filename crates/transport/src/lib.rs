@@ -10,6 +10,7 @@
 //! - A datagram that was made without the cluster secret causes no reply, no event and no state.
 //! - Queues, reassembly and caches are bounded, and no per-frame operation scans the neighbors or the directory.
 
+mod backlog_window;
 mod cipher;
 mod congestion;
 mod crypto;

@@ -19,11 +19,12 @@ const HAS_LOSS_SIGNAL: u8 = 128;
 const DIRECT_PATH: u32 = u32::MAX;
 const ROUTED_PATH: u32 = u32::MAX - 1;
 
-const LANE_MASK: u8 = 3;
-const IS_FIRST: u8 = 4;
-const IS_LAST: u8 = 8;
+const LANE_MASK: u8 = 7;
+const IS_FIRST: u8 = 8;
+const IS_LAST: u8 = 16;
 /// The lanes in the order of their wire values, which is also their priority.
-pub(crate) const LANES: [Lane; 4] = [Lane::Control, Lane::Data, Lane::Bulk, Lane::Unreliable];
+pub(crate) const LANES: [Lane; 5] = [Lane::Control, Lane::Data, Lane::Bulk, Lane::Backlog, Lane::Unreliable];
+pub(crate) const RELIABLE_LANE_COUNT: usize = 4;
 
 /// The flags, the timestamp, the echo and the loss signal.
 const COMMON_HEADER_SIZE: usize = 1 + 4 + 4 + 2;
@@ -36,8 +37,8 @@ pub(crate) const PADDING: u8 = 0xff;
 /// the segment can be retransmitted on any path.
 pub(crate) const SEGMENT_OVERHEAD: usize =
     ENVELOPE_SIZE + MAX_HEADER_SIZE + TAG_SIZE + COMMON_HEADER_SIZE + ACK_SIZE + SEGMENT_HEADER_SIZE;
-/// The most segments that may be unacknowledged on a link.
-pub(crate) const MAX_SEGMENTS_IN_FLIGHT: usize = 1024;
+/// The most segments that may be unacknowledged on a link: the bits of the longest [`Ack::bitmap`].
+pub(crate) const MAX_SEGMENTS_IN_FLIGHT: usize = 8 * u8::MAX as usize;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Ack<'a> {
@@ -187,13 +188,13 @@ impl<'a> Chunk<'a> {
         buffer.extend_from_slice(self.bytes);
     }
 
-    /// Yields the chunks in `input`, up to the first truncated one.
+    /// Yields the chunks in `input`, up to the first truncated or invalid one.
     pub fn decode_all(mut input: &'a [u8]) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
             let flags = input.try_get_u8().ok()?;
             let size = usize::from(input.try_get_u16().ok()?);
             Some(Self {
-                lane: LANES[usize::from(flags & LANE_MASK)],
+                lane: *LANES.get(usize::from(flags & LANE_MASK))?,
                 is_first: flags & IS_FIRST != 0,
                 is_last: flags & IS_LAST != 0,
                 bytes: input.split_off(..size)?,

@@ -1,7 +1,7 @@
 //! The receiving half of a link: reordering, reassembly and acknowledgments.
 
 use crate::interface::FrameList;
-use crate::payload::{Ack, Chunk, MAX_SEGMENTS_IN_FLIGHT, SegmentHeader};
+use crate::payload::{Ack, Chunk, MAX_SEGMENTS_IN_FLIGHT, RELIABLE_LANE_COUNT, SegmentHeader};
 use crate::send_queue::MAX_FRAME_SIZE;
 use listcast_wire::Time;
 use std::borrow::Cow;
@@ -36,7 +36,7 @@ pub(crate) struct Receiver {
     /// The encoded chunks of segments above `next_sequence`.
     reordered: BTreeMap<u64, Box<[u8]>>,
     /// The incomplete frame of each reliable lane. Empty if there is none, or if it was dropped.
-    partial_frames: [Vec<u8>; 3],
+    partial_frames: [Vec<u8>; RELIABLE_LANE_COUNT],
     pending_ack: Option<PendingAck>,
     /// Consecutive segments that were repeated after their acknowledgment had been sent.
     lost_ack_count: u32,

@@ -1,7 +1,7 @@
 //! The frames that wait for transmission to one neighbor, and the limits on their size.
 
 use crate::QueueFull;
-use crate::payload::{CHUNK_HEADER_SIZE, Chunk, LANES};
+use crate::payload::{CHUNK_HEADER_SIZE, Chunk, LANES, RELIABLE_LANE_COUNT};
 use bytes::Bytes;
 use listcast_wire::Lane;
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ const FRAME_OVERHEAD: usize = 64;
 /// The limit per neighbor and lane.
 const NEIGHBOR_LIMIT: usize = 16 << 20;
 /// The total over all neighbors and lanes at which a lane refuses frames. Lower priorities are refused first.
-const TOTAL_LIMITS: [usize; 3] = [96 << 20, 80 << 20, 48 << 20];
+const TOTAL_LIMITS: [usize; RELIABLE_LANE_COUNT] = [96 << 20, 80 << 20, 48 << 20, 48 << 20];
 /// Above the first total, only a neighbor with less than the reserve gets further repairable frames, up to the second.
 pub(crate) const REPAIRABLE_SHARED_LIMIT: usize = 16 << 20;
 pub(crate) const REPAIRABLE_TOTAL_LIMIT: usize = 42 << 20;
@@ -55,7 +55,7 @@ struct LaneQueue {
 /// One queue per reliable lane. `total_bytes` parameters are the node-wide sum of all queues' charged bytes.
 #[derive(Default)]
 pub(crate) struct SendQueue {
-    lanes: [LaneQueue; 3],
+    lanes: [LaneQueue; RELIABLE_LANE_COUNT],
 }
 
 impl SendQueue {
@@ -90,14 +90,20 @@ impl SendQueue {
         self.lanes.iter().any(|queue| !queue.frames.is_empty())
     }
 
+    /// Returns whether a lane other than [`Lane::Backlog`] has frames.
+    pub fn has_foreground_frames(&self) -> bool {
+        self.lanes[..Lane::Backlog as usize].iter().any(|queue| !queue.frames.is_empty())
+    }
+
     pub fn has_frames_in_lane(&self, lane: Lane) -> bool {
         !self.lanes[lane as usize].frames.is_empty()
     }
 
-    /// Takes a fragment of at most `space` encoded bytes from the reliable lane with the highest priority.
-    pub fn take_fragment(&mut self, space: usize) -> Option<Fragment> {
+    /// Takes a fragment of at most `space` encoded bytes from the reliable lane with the highest priority, down to
+    /// `last_lane`.
+    pub fn take_fragment(&mut self, space: usize, last_lane: Lane) -> Option<Fragment> {
         let space = space.checked_sub(CHUNK_HEADER_SIZE).filter(|&space| space > 0)?;
-        let mut lanes = self.lanes.iter_mut().zip(LANES);
+        let mut lanes = self.lanes[..=last_lane as usize].iter_mut().zip(LANES);
         let (queue, lane) = lanes.find(|(queue, _)| !queue.frames.is_empty())?;
         let frame_size = queue.frames[0].len();
         let end = frame_size.min(queue.offset + space);

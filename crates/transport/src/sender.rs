@@ -3,6 +3,7 @@
 //! All reliable lanes share one sequence of segments. A segment is the reliable content of one packet, and keeps its
 //! sequence and content when it is retransmitted in a new packet.
 
+use crate::backlog_window::BacklogWindow;
 use crate::congestion::CongestionWindow;
 use crate::delivery_rate::DeliveryRate;
 use crate::payload::{Ack, MAX_SEGMENTS_IN_FLIGHT, SegmentHeader};
@@ -32,6 +33,8 @@ const COLLAPSE_TIMEOUT_COUNT: u32 = 3;
 const MAX_PROBE_SIZE: usize = 128;
 /// A segment is lost when one that was sent this many transmissions later is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
+/// A backlog leaves this many of a link's segments to the other lanes.
+const FOREGROUND_SEGMENT_COUNT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SegmentState {
@@ -47,6 +50,8 @@ pub(crate) struct Segment {
     pub size: usize,
     pub transmission_count: u32,
     state: SegmentState,
+    /// Whether it counts against the backlog's window. A retransmission does not, because every lane waits for it.
+    is_backlog: bool,
     /// The number and the time of the latest transmission.
     transmission_number: u64,
     sent_at: Time,
@@ -90,8 +95,11 @@ pub(crate) struct Sender {
     segments: VecDeque<Segment>,
     base_sequence: u64,
     pending_count: usize,
+    /// Without those of `backlog_bytes_in_flight`.
     bytes_in_flight: usize,
     window: CongestionWindow,
+    backlog_bytes_in_flight: usize,
+    backlog_window: BacklogWindow,
     last_transmission_number: u64,
     /// Losses up to this transmission have already reduced the window.
     recovery_transmission_number: u64,
@@ -111,6 +119,8 @@ impl Sender {
             pending_count: 0,
             bytes_in_flight: 0,
             window: CongestionWindow::default(),
+            backlog_bytes_in_flight: 0,
+            backlog_window: BacklogWindow::default(),
             last_transmission_number: 0,
             recovery_transmission_number: 0,
             timers: None,
@@ -135,18 +145,32 @@ impl Sender {
         if self.segments.front().is_some_and(|segment| segment.state == SegmentState::Pending) {
             return true;
         }
-        self.has_room_for_segment() && self.window.get_pacing_time().is_none_or(|time| time <= now)
+        self.has_room_for_segment() && self.get_pacing_time().is_none_or(|time| time <= now)
+    }
+
+    /// Returns whether the next segment is a new one of [`Lane::Backlog`].
+    fn is_backlog_next(&self) -> bool {
+        self.pending_count == 0 && !self.queue.has_foreground_frames()
+    }
+
+    fn get_pacing_time(&self) -> Option<Time> {
+        if self.is_backlog_next() { Some(self.backlog_window.get_pacing_time()) } else { self.window.get_pacing_time() }
     }
 
     /// Returns from when on pacing allows the next segment, if the window has room for it.
     pub fn get_pacing_deadline(&self) -> Option<Time> {
-        self.window.get_pacing_time().filter(|_| self.has_room_for_segment())
+        self.has_room_for_segment().then(|| self.get_pacing_time())?
     }
 
     /// Returns whether a segment waits for transmission and fits the window.
     fn has_room_for_segment(&self) -> bool {
+        if self.is_backlog_next() {
+            return self.queue.has_frames_in_lane(Lane::Backlog)
+                && self.backlog_bytes_in_flight < self.backlog_window.size()
+                && self.segments.len() + FOREGROUND_SEGMENT_COUNT < MAX_SEGMENTS_IN_FLIGHT;
+        }
         self.bytes_in_flight < self.window.size()
-            && (self.pending_count > 0 || (self.segments.len() < MAX_SEGMENTS_IN_FLIGHT && self.queue.has_frames()))
+            && (self.pending_count > 0 || self.segments.len() < MAX_SEGMENTS_IN_FLIGHT)
     }
 
     /// Selects a lost segment or creates one of at most `capacity` bytes, and records its transmission.
@@ -159,12 +183,16 @@ impl Sender {
             _ => self.segments.iter().position(|segment| segment.state == SegmentState::Pending)?,
         };
         self.set_state(index, SegmentState::InFlight);
-        self.window.record_transmission(now, self.segments[index].size);
+        let Segment { size, is_backlog, .. } = self.segments[index];
+        match is_backlog {
+            true => self.backlog_window.record_transmission(now, size),
+            false => self.window.record_transmission(now, size),
+        }
         self.last_transmission_number += 1;
         if self.timers.is_none() {
             self.restart_timers(now);
         }
-        let is_window_limited = self.is_window_limited();
+        let is_window_limited = if is_backlog { self.is_backlog_limited() } else { self.is_window_limited() };
         let is_ack_urgent = !self.queue.has_frames() && std::mem::take(&mut self.is_ack_urgent);
         let segment = &mut self.segments[index];
         segment.transmission_count += 1;
@@ -179,13 +207,22 @@ impl Sender {
 
     fn create_segment(&mut self, capacity: usize) -> usize {
         let (mut fragments, mut size) = (SmallVec::new(), 0);
-        while let Some(fragment) = self.queue.take_fragment(capacity - size) {
+        let is_backlog = self.is_backlog_next();
+        let last_lane = if is_backlog { Lane::Backlog } else { Lane::Bulk };
+        while let Some(fragment) = self.queue.take_fragment(capacity - size, last_lane) {
             size += fragment.encoded_size();
             fragments.push(fragment);
         }
         let state = SegmentState::Pending;
-        let segment =
-            Segment { fragments, size, transmission_count: 0, state, transmission_number: 0, sent_at: Time(0) };
+        let segment = Segment {
+            fragments,
+            size,
+            transmission_count: 0,
+            state,
+            is_backlog,
+            transmission_number: 0,
+            sent_at: Time(0),
+        };
         self.segments.push_back(segment);
         self.pending_count += 1;
         self.segments.len() - 1
@@ -195,15 +232,22 @@ impl Sender {
         2 * self.bytes_in_flight >= self.window.size() || 2 * self.segments.len() >= MAX_SEGMENTS_IN_FLIGHT
     }
 
+    fn is_backlog_limited(&self) -> bool {
+        2 * self.backlog_bytes_in_flight >= self.backlog_window.size()
+    }
+
     fn set_state(&mut self, index: usize, state: SegmentState) {
         let segment = &mut self.segments[index];
+        let bytes_in_flight =
+            if segment.is_backlog { &mut self.backlog_bytes_in_flight } else { &mut self.bytes_in_flight };
+        segment.is_backlog &= state != SegmentState::Pending;
         match std::mem::replace(&mut segment.state, state) {
-            SegmentState::InFlight => self.bytes_in_flight -= segment.size,
+            SegmentState::InFlight => *bytes_in_flight -= segment.size,
             SegmentState::Pending => self.pending_count -= 1,
             SegmentState::SelectivelyAcked => {}
         }
         match state {
-            SegmentState::InFlight => self.bytes_in_flight += segment.size,
+            SegmentState::InFlight => *bytes_in_flight += segment.size,
             SegmentState::Pending => self.pending_count += 1,
             SegmentState::SelectivelyAcked => {}
         }
@@ -219,7 +263,8 @@ impl Sender {
     pub fn handle_ack(&mut self, now: Time, ack: Ack<'_>, round_trip_time: Duration, total_bytes: &mut usize) -> bool {
         let acked_count = ack.next_sequence.checked_sub(self.base_sequence).and_then(|count| count.try_into().ok());
         let Some(acked_count) = acked_count.filter(|&count| count <= self.segments.len()) else { return false };
-        let was_window_limited = self.is_window_limited();
+        let (was_window_limited, was_backlog_limited) = (self.is_window_limited(), self.is_backlog_limited());
+        let backlog_bytes = self.backlog_bytes_in_flight;
         let echoed_time = Time(now.0.saturating_sub(round_trip_time.as_micros() as u64));
         let (acked_bytes, newest_transmission_number) = self.mark_acked(acked_count, ack.bitmap, echoed_time);
         self.remove_segments(acked_count, total_bytes);
@@ -227,7 +272,10 @@ impl Sender {
             return false;
         }
         self.window.record_delivery(now, acked_bytes, round_trip_time);
-        let is_saturated = was_window_limited && self.queue.has_frames() && self.window.is_path_limiting();
+        let backlog_bytes = backlog_bytes - self.backlog_bytes_in_flight;
+        self.backlog_window.handle_ack(now, round_trip_time, backlog_bytes, was_backlog_limited);
+        let acked_bytes = acked_bytes - backlog_bytes;
+        let is_saturated = was_window_limited && self.queue.has_foreground_frames() && self.window.is_path_limiting();
         if let Some(timers) = self.timers.as_ref().filter(|_| is_saturated) {
             self.delivery_rate.add_sample(now, acked_bytes, now - timers.started_at);
         }
@@ -239,7 +287,7 @@ impl Sender {
             self.recovery_transmission_number = self.last_transmission_number;
         }
         if !ack.bitmap.is_empty() || self.recovery_transmission_number > 0 || self.timeout_count() > 0 {
-            self.detect_losses(newest_transmission_number);
+            self.detect_losses(now, newest_transmission_number);
         }
         self.restart_timers(now);
         true
@@ -272,12 +320,12 @@ impl Sender {
         self.base_sequence += count as u64;
     }
 
-    fn detect_losses(&mut self, newest_transmission_number: u64) {
+    fn detect_losses(&mut self, now: Time, newest_transmission_number: u64) {
         // At the tail of a flight, no later acknowledgment could reach the usual threshold.
         let is_tail = newest_transmission_number == self.last_transmission_number || self.timeout_count() > 0;
         let threshold = if is_tail { 1 } else { REORDERING_THRESHOLD };
         for index in 0..self.segments.len() {
-            let Segment { state, transmission_number, transmission_count, size, .. } = self.segments[index];
+            let Segment { state, transmission_number, transmission_count, size, is_backlog, .. } = self.segments[index];
             if transmission_number + threshold > newest_transmission_number {
                 if transmission_count == 1 {
                     break; // All later segments were transmitted later.
@@ -285,8 +333,11 @@ impl Sender {
             } else if state == SegmentState::InFlight {
                 self.set_state(index, SegmentState::Pending);
                 if transmission_number > self.recovery_transmission_number && !self.window.try_tolerate_loss(size) {
-                    self.recovery_transmission_number = self.last_transmission_number;
-                    self.window.handle_loss();
+                    self.backlog_window.handle_loss(now);
+                    if !is_backlog {
+                        self.recovery_transmission_number = self.last_transmission_number;
+                        self.window.handle_loss();
+                    }
                 }
             }
         }
@@ -350,6 +401,7 @@ impl Sender {
                 // A further reduction for the losses of this stall would end the new slow start at the smallest window.
                 self.recovery_transmission_number = self.last_transmission_number;
                 self.window.collapse(self.segments.iter().map(|segment| segment.size).sum());
+                self.backlog_window.collapse();
             }
             outcome.needs_probe = is_silent
                 && !self.is_lossy

@@ -80,8 +80,10 @@ pub enum Lane {
     Control,
     /// Reliable: requests, replication and fan-out.
     Data,
-    /// Reliable, with the lowest priority: snapshots and catch-up.
+    /// Reliable, after the two above: snapshots and pages.
     Bulk,
+    /// Reliable, for what members have missed. It takes only the bandwidth that all other traffic leaves on its path.
+    Backlog,
     /// Sent once and not acknowledged, for frames that their protocol supersedes, such as heartbeats.
     Unreliable,
     /// For frames whose loss their protocol repairs within a few round trips. They are not acknowledged, and are sent

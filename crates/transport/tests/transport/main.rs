@@ -1,5 +1,6 @@
 //! Tests of transports that are connected by a simulated network.
 
+mod backlogs;
 mod delivery;
 mod detours;
 mod failures;

@@ -73,6 +73,9 @@ pub struct Network {
     pub translated: BTreeSet<(usize, usize)>,
     /// Datagrams to this address are lost.
     pub unreachable_address: Option<SocketAddr>,
+    /// The bytes per second of one link that all datagrams to the nodes from 2 on share. Its queue holds 50 ms.
+    pub bottleneck_rate: Option<u64>,
+    bottleneck_idle_time: Time,
     /// Every datagram that was transmitted.
     pub capture: Vec<Datagram>,
     pub random: SmallRng,
@@ -95,6 +98,8 @@ impl Network {
             blocked: BTreeSet::new(),
             translated: BTreeSet::new(),
             unreachable_address: None,
+            bottleneck_rate: None,
+            bottleneck_idle_time: Time(0),
             capture: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
             in_transit: BTreeMap::new(),
@@ -227,9 +232,18 @@ impl Network {
         if is_blocked || datagram.bytes.len() > self.max_datagram_size || self.random.random_bool(self.loss_rate) {
             return;
         }
+        let mut queue_micros = 0;
+        if let Some(rate) = self.bottleneck_rate.filter(|_| datagram.to >= 2) {
+            queue_micros = self.bottleneck_idle_time.0.saturating_sub(self.now.0);
+            if queue_micros > 50_000 {
+                return;
+            }
+            queue_micros += datagram.bytes.len() as u64 * 1_000_000 / rate;
+            self.bottleneck_idle_time = Time(self.now.0 + queue_micros);
+        }
         for is_duplicate in [false, true] {
             if !is_duplicate || self.random.random_bool(self.duplication_rate) {
-                let delay = self.delay_micros + self.random.random_range(0..=self.jitter_micros);
+                let delay = queue_micros + self.delay_micros + self.random.random_range(0..=self.jitter_micros);
                 self.in_transit.insert((Time(self.now.0 + delay), self.capture.len(), is_duplicate), datagram.clone());
             }
         }
