@@ -179,9 +179,11 @@ impl<'a> Model<'a> {
         }
     }
 
-    /// Whether `first`, if it took effect, did so before `second` in every execution.
+    /// Whether `first`, if it took effect, did so before `second` in every execution. A pipelined read may see the later
+    /// calls of its connection.
     pub fn is_before(&self, first: &Call, second: &Call) -> bool {
-        first.effect_deadline + self.clock_error < second.call_time || first.is_pipelined_before(second)
+        first.effect_deadline + self.clock_error < second.call_time
+            || (first.is_pipelined_before(second) && *first.operation != Operation::Show)
     }
 
     pub fn format_time(&self, time: Microseconds) -> String {

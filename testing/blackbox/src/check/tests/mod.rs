@@ -1,6 +1,7 @@
 //! Each test plants one violation in a correct history, and expects exactly the promise that it breaks.
 
 mod features;
+mod reads;
 
 use std::collections::BTreeSet;
 
