@@ -122,13 +122,17 @@ async def connect_client(node: Node) -> listcast.Client:
     return await listcast.connect(node.api_address, node.read_token())
 
 
+def get_release_driver_command(language: str) -> list[str | Path]:
+    """Like `DRIVER_COMMANDS`, with the release build of the Rust driver."""
+    return [get_executable("client-driver", "release")] if language == "rust" else DRIVER_COMMANDS[language]
+
+
 def connect_driver(language: str, node: Node, address: str | None = None) -> Driver:
     """Connects a client with its library's default limits to `address`, or else through the data directory of `node`.
 
     The Rust driver is the release build. The process ends with the cluster.
     """
-    command = [get_executable("client-driver", "release")] if language == "rust" else DRIVER_COMMANDS[language]
-    driver = Driver([*command], node.cluster.start_process)
+    driver = Driver(get_release_driver_command(language), node.cluster.start_process)
     target = (
         {"address": address, "token": node.read_token()} if address else {"data_directory": str(node.data_directory)}
     )

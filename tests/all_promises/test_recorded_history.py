@@ -1,0 +1,20 @@
+"""Short runs of the recorder in tests/history. After a failure, the history stays in the test's directory."""
+
+import pytest
+
+from history.check import check_history
+from history.options import Options
+from history.recorder import record_history
+
+RUNS = {
+    "crashes_and_partitions": Options(faults="process,network,disk", seed=2, duration_s=40),
+    "absences": Options(faults="absence,network", retention_ms=1000, offline_member_counts="0,70,300", duration_s=40),
+    "topology": Options(faults="topology,empty-disk", storage_client_count=0, member_count=5, duration_s=40),
+}
+
+
+@pytest.mark.parametrize("options", RUNS.values(), ids=RUNS)
+async def test_client_libraries_see_every_promise_kept(namespaces, tmp_path, options):
+    report = check_history(await record_history(tmp_path / "cluster-0", options))
+    assert not report.violations, str(report)
+    assert report.counts["send ok"] > 100 and report.counts["event message"] > 100, str(report)

@@ -1,0 +1,160 @@
+"""Checks the results of reads against the states that can have been current."""
+
+import bisect
+import math
+
+from ..records import REMOVAL_ID, Record
+from .deliveries import list_ack_times
+from .model import Group, Run, State
+
+# The factor by which the retained bytes may exceed `max_bytes`.
+MAX_BYTES_MARGIN = 1.3
+
+
+def check_read(group: Group, call: Record) -> None:
+    checks = {
+        "show": check_summary,
+        "members": check_members,
+        "messages": check_messages,
+        "state": check_state,
+        "receipts": check_receipts,
+    }
+    if check := checks.get(call["op"]):
+        check(group, call, call["value"])
+
+
+def check_list(run: Run, groups: list[Group], call: Record) -> None:
+    if call["outcome"] != "ok":
+        return
+    arguments, page = call["arguments"], call["value"]
+    names, member = [summary["name"] for summary in page["groups"]], arguments.get("member")
+    if names != sorted(set(names)) or len(names) > arguments["limit"]:
+        run.report_violation("wrong order of a list", str(call))
+    for group in groups:
+        is_in_page = arguments.get("after", "") < group.name and (
+            page["next_after"] is None or group.name <= page["next_after"]
+        )
+        choices = {
+            is_in_page and state.is_live and (not member or member in state.members)
+            for state in group.list_states(call)
+        }
+        if call["end"] < group.uncertain_time and (group.name in names) not in choices:
+            group.report_violation("wrong content of a list", call)
+
+
+def check_summary(group: Group, call: Record, summary: Record) -> None:
+    def is_match(state: State) -> bool:
+        expected = {
+            "member_count": len(state.members) + state.settings["offline_count"],
+            "admins": [state.admin],
+            "compact": state.settings["compact"],
+            "history_ms": state.settings.get("history_ms", 0),
+            "max_bytes": state.settings.get("max_bytes"),
+            "retention_ms": state.settings.get("retention_ms", summary["retention_ms"]),
+        }
+        return all(summary[name] == value for name, value in expected.items())
+
+    states = group.list_states(call)
+    if not any(state.is_live and is_match(state) for state in states):
+        group.report_violation("wrong summary", call)
+    # The summary of a later group also counts what its predecessors still owe.
+    max_bytes = MAX_BYTES_MARGIN * (summary["max_bytes"] or math.inf)
+    if (
+        states[-1].first_sequence == 1
+        and summary["retained_message_count"] > 1
+        and summary["retained_bytes"] > max_bytes
+    ):
+        group.report_violation("max_bytes exceeded", call)
+
+
+def check_members(group: Group, call: Record, page: Record) -> None:
+    live_states = [state for state in group.list_states(call) if state.is_live]
+    choices = [{peer: membership.first_sequence for peer, membership in state.members.items()} for state in live_states]
+    if {member["peer_id"]: member["first_sequence"] for member in page["members"]} not in choices:
+        group.report_violation("wrong member list", f"expected one of {choices}: {call}")
+
+
+def check_messages(group: Group, call: Record, page: Record) -> None:
+    states, reader = group.list_states(call), call["peer"]
+    state = next((state for state in states if state.is_live and reader in (*state.members, state.admin)), None)
+    if state is None:
+        return group.report_violation("read of a non-member", call)
+    sequences = [message["sequence"] for message in page["messages"]]
+    first = min(sequences, default=math.inf)
+    if (
+        sequences != sorted(set(sequences))
+        or first <= call["arguments"]["after"]
+        or first < page["first_available_sequence"]
+    ):
+        group.report_violation("wrong order of a page", call)
+    if first < state.first_sequence:
+        group.report_violation("read of a deleted group's message", call)
+    if len(states) > 1 or state.settings["compact"]:
+        return
+    if reader != state.admin and not state.settings.get("history_ms") and first < state.members[reader].first_sequence:
+        group.report_violation("read from before the join", call)
+    start = bisect.bisect_right(group.sequences, max(call["arguments"]["after"], state.first_sequence - 1))
+    end = bisect.bisect_right(group.sequences, page["next_after"] or math.inf)
+    for sequence in group.sequences[start:end]:
+        if sequence not in sequences and "max_bytes" not in state.settings and is_in_history(group, sequence, call):
+            return group.report_violation("history lacks a message", f"sequence {sequence}: {call}")
+
+
+def is_in_history(group: Group, sequence: int, read: Record) -> bool:
+    """Returns whether `sequence` was saved before `read`, and can neither have been purged nor be too old."""
+    if (message_id := group.messages[sequence].message_id) == REMOVAL_ID:
+        return False
+    send = group.attempts[message_id][0]
+    if send["outcome"] != "ok" or send["end"] > read["time"]:
+        return False
+    history_ms = min(
+        state.settings.get("history_ms", 0) for state in group.list_states_between(send["time"], read["end"])
+    )
+    is_purged = any(purge["value"] >= sequence and purge["time"] < read["end"] for purge in group.purges)
+    return bool(read["end"] - send["time"] < history_ms / 1000) and not is_purged
+
+
+def check_state(group: Group, call: Record, page: Record) -> None:
+    """A page of a compact group has each key's last value up to its `last_sequence`."""
+    states, last_sequence = group.list_states(call), page["last_sequence"]
+    first_sequences = {state.first_sequence for state in states if state.first_sequence - 1 <= last_sequence}
+    if len(first_sequences) != 1 or not all(state.is_live for state in states):
+        return
+    # Each key's last known sequence, or None after a removal, and whether a later message is unknown.
+    last_values: dict[str | None, tuple[int | None, bool]] = {}
+    has_unknown_message = False
+    for sequence in range(last_sequence, first_sequences.pop() - 1, -1):
+        if message := group.messages.get(sequence):
+            last_values.setdefault(
+                message.key, (None if group.is_removal(message.message_id) else sequence, has_unknown_message)
+            )
+        else:
+            has_unknown_message = True
+    actual = {entry["key"]: entry["sequence"] for entry in page["entries"]}
+    for key in last_values.keys() | actual.keys():
+        expected, may_be_replaced = last_values.get(key, (None, False))
+        if not (call["arguments"].get("after", "") < key and (page["next_after"] is None or key <= page["next_after"])):
+            expected = None
+        if actual.get(key) != expected and not (may_be_replaced and key not in actual):
+            group.report_violation("wrong state page", f"expected the sequence {expected} for {key}: {call}")
+
+
+def check_receipts(group: Group, call: Record, receipts: Record) -> None:
+    sequence, states = call["arguments"]["sequence"], group.list_states(call)
+    if sequence < states[0].first_sequence:
+        return group.report_violation("receipts of a deleted group's message", call)
+    offline_counts = {state.settings["offline_count"] for state in states if state.is_live}
+    if sequence < states[-1].first_sequence or len(offline_counts) != 1:
+        return
+    owed_count = receipts["owed_count"] - offline_counts.pop()
+    owed = {
+        peer: each for peer, memberships in group.memberships.items() for each in memberships if each.contains(sequence)
+    }
+    if not set(receipts["pending"]) <= owed.keys() or owed_count > len(owed):
+        group.report_violation("receipts count a non-member", f"the members are {list(owed)}: {call}")
+    if owed_count < sum(group.is_remembered(membership, call["end"]) for membership in owed.values()):
+        group.report_violation("receipts omit a member", f"the members are {list(owed)}: {call}")
+    for peer in owed.keys() - receipts["pending"]:
+        is_acknowledged = any(last >= sequence and time < call["end"] for last, time in list_ack_times(group, peer))
+        if not is_acknowledged and not group.can_be_dropped(owed[peer], call["end"]):
+            group.report_violation("receipt without an ack", f"{peer}: {call}")

@@ -1,0 +1,65 @@
+"""Checks that each refusal has the cause that the documentation gives for it."""
+
+from ..records import Record
+from .model import Group, State
+
+TRANSIENT_CODES = ("unavailable", "overloaded", "not_connected", "disconnected")
+
+
+def check_refusal(group: Group, call: Record) -> None:
+    if call["code"] in TRANSIENT_CODES:
+        return
+    is_justified = any(has_cause(group, call, state) for state in group.list_states(call))
+    if not is_justified:
+        group.report_violation(f"refusal without a cause: {call['op']} {call['code']}", call)
+    if "idempotency_key" in call["arguments"] and not (is_justified and call["code"] == "idempotency_conflict"):
+        for earlier in group.attempts[call["message_id"]]:
+            if earlier["outcome"] == "ok" and 0 < call["end"] - earlier["time"] < group.run.retention_s:
+                group.report_violation("retry of a saved send was refused", f"{earlier} {call}")
+
+
+def has_cause(group: Group, call: Record, state: State) -> bool:
+    match call["code"], call["op"]:
+        case "group_not_found", _:
+            return not state.is_live
+        case "storage_full", _:
+            return "max_bytes" in state.settings or group.run.has_quota
+        case "superseded", "send":
+            return True
+        case "idempotency_conflict", "send":
+            return is_retry_from_deleted_group(group, call, state)
+        case _ if not state.is_live:
+            return False
+        case "not_member", _:
+            return call["peer"] not in state.members and call["peer"] != state.admin
+        case "sequence_conflict", "send":
+            return True
+        case "invalid_request", "send":
+            return bool(state.settings["compact"] != ("key" in call["arguments"]))
+        case "invalid_request", "state":
+            return not state.settings["compact"]
+        case "invalid_request", "receipts":
+            return are_receipts_unavailable(group, call, state)
+        case _:
+            return False
+
+
+def is_retry_from_deleted_group(group: Group, call: Record, state: State) -> bool:
+    """Returns whether another attempt of the keyed send `call` can have been saved before the last creation."""
+    if "idempotency_key" not in call["arguments"] or state.predecessor_end is None:
+        return False
+    sequences = [sequence for sequence, message in group.messages.items() if message.message_id == call["message_id"]]
+    if sequences:
+        return min(sequences) < state.first_sequence
+    attempts = group.attempts[call["message_id"]]
+    return any(attempt["outcome"] == "unknown" and attempt["time"] <= state.predecessor_end for attempt in attempts)
+
+
+def are_receipts_unavailable(group: Group, call: Record, state: State) -> bool:
+    """They are below the group's first sequence, and up to the end of a membership that can have been dropped."""
+    sequence = call["arguments"]["sequence"]
+    memberships = (membership for memberships in group.memberships.values() for membership in memberships)
+    return sequence < state.first_sequence or any(
+        sequence <= membership.last_sequence and group.can_be_dropped(membership, call["end"])
+        for membership in memberships
+    )

@@ -1,0 +1,42 @@
+"""The parameters of a run. Each field is also an option of `python -m history record`."""
+
+from dataclasses import dataclass
+
+
+@dataclass
+class Options:
+    # Comma-separated names of `recorder.PROFILES`. The background faults overlap the others.
+    faults: str = "process,network"
+    background_faults: str = ""
+    # It selects the calls and the faults, but does not fix their interleaving.
+    seed: int = 1
+    duration_s: float = 90
+
+    storage_count: int = 6
+    max_storage_count: int = 12
+    member_count: int = 4
+    site_count: int = 1
+    shard_count: int = 8
+    retention_ms: int = 86_400_000
+    # For example "64MiB".
+    disk_quota: str = ""
+
+    # The storage nodes that also run an application, as each member does.
+    storage_client_count: int = 3
+    # The further shared workers of the last member.
+    worker_count: int = 2
+    max_manager_count: int = 99
+    senders_per_client: int = 2
+
+    group_count: int = 24
+    send_interval_s: float = 0.08
+    read_interval_s: float = 0.1
+    change_interval_s: float = 1.0
+    # The share of the groups that only have a history of an hour. At 1, groups are never purged or deleted.
+    history_share: float = 0.0
+    pipeline_length: int = 12
+    # Comma-separated choices. The offline members belong to no node, and make a group large.
+    payload_sizes: str = "0,20,200,200,1500,4000"
+    offline_member_counts: str = "0"
+    # Small messages that make the shards split. All are read back at the end.
+    bulk_message_count: int = 0
