@@ -33,9 +33,3 @@ fn run_blackbox(arguments: &[&str]) {
 fn keeps_every_promise_through_process_and_disk_faults() {
     run_blackbox(&["--faults", "kill,terminate,pause,restart-all,empty-disk,bit-rot", "--recovery-timeout", "120s"]);
 }
-
-#[test]
-#[ignore = "needs root, nft and /dev/net/tun"]
-fn recovers_from_network_faults_within_30_seconds() {
-    run_blackbox(&["--namespaces", "--faults", "delay,loss,small-mtu,partial-partition", "--recovery-timeout", "30s"]);
-}

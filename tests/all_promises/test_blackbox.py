@@ -1,0 +1,29 @@
+"""Short runs of `listcast-blackbox` that need root or an earlier release. `cargo test` has the other one."""
+
+import subprocess
+
+import pytest
+
+from harness import RELEASE_EXECUTABLE, get_executable
+
+
+@pytest.fixture
+def run_blackbox(namespaces, tmp_path):
+    def run(*arguments):
+        command = [get_executable("listcast-blackbox", "release"), "run", "--binary", RELEASE_EXECUTABLE]
+        command += ["--output-directory", tmp_path / "run", "--nodes", "6", "--rate", "25", *arguments]
+        result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        assert result.returncode == 0, result.stdout
+        return result.stdout
+
+    return run
+
+
+def test_cluster_recovers_from_network_faults_within_30_seconds(run_blackbox):
+    faults = "delay,loss,small-mtu,partial-partition"
+    run_blackbox("--duration", "1s", "--namespaces", "--faults", faults, "--recovery-timeout", "30s")
+
+
+def test_upgrade_from_previous_release_under_load_keeps_every_promise(run_blackbox, find_release):
+    output = run_blackbox("--duration", "40s", "--initial-binary", find_release("0.3.0"), "--faults", "upgrade,kill")
+    assert " upgrade " in output
