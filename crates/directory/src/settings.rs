@@ -26,6 +26,12 @@ pub struct ClusterSettings {
     /// The largest payload that a send may carry.
     #[n(5)]
     pub max_payload_bytes: u32,
+    /// The number of hosts that hold each sealed segment, or `None` for `replica_count`. With 0, nothing is sealed.
+    #[n(6)]
+    pub segment_copy_count: Option<u8>,
+    /// A shard seals its retained messages whenever this many bytes of them are unsealed, or `None` for 512 MiB.
+    #[n(7)]
+    pub seal_bytes: Option<u64>,
 }
 
 impl Default for ClusterSettings {
@@ -37,11 +43,23 @@ impl Default for ClusterSettings {
             initial_shard_count: 8,
             peers_per_shard: 150,
             max_payload_bytes: 4096,
+            segment_copy_count: None,
+            seal_bytes: None,
         }
     }
 }
 
 impl ClusterSettings {
+    /// Returns the value of `segment_copy_count` that applies.
+    pub fn get_segment_copy_count(&self) -> usize {
+        self.segment_copy_count.unwrap_or(self.replica_count).into()
+    }
+
+    /// Returns the value of `seal_bytes` that applies.
+    pub fn get_seal_bytes(&self) -> u64 {
+        self.seal_bytes.unwrap_or(512 << 20)
+    }
+
     /// Returns the size of the smallest configuration that may accept writes.
     pub fn get_min_replica_count(&self) -> usize {
         usize::from(self.replica_count.min(2))

@@ -234,6 +234,7 @@ impl RunConfiguration {
                 } else {
                     ClusterSettings::default().max_payload_bytes
                 },
+                ..ClusterSettings::default()
             },
             topology: Topology {
                 storage_peer_count: host_count * peers_per_host,

@@ -77,6 +77,7 @@ fn convert_header(header: frozen::Header, history_hash: u64) -> ImportedDirector
             initial_shard_count,
             peers_per_shard,
             max_payload_bytes,
+            ..Default::default()
         },
         version: header.version,
         history_hash,
