@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const MAX_UNAUTHENTICATED_COUNT: usize = 1024;
 const MAX_HTTP_CONNECTION_COUNT: usize = 4096;
-/// The bodies of requests and responses share this size. Those of `monitor.token` have as much again.
+/// The bodies of requests and responses share this size. Those of the read-only tokens have as much again.
 const MAX_TOTAL_BODY_BYTES: usize = 64 << 20;
 /// The part of a body that only the number of connections limits, so that large bodies block no small one.
 const UNCOUNTED_BODY_BYTES: usize = 8 << 10;
@@ -57,7 +57,7 @@ impl Limits {
 
     /// Returns an empty reservation for a client with `role`.
     pub fn start_body(&self, role: Role) -> BodyReservation {
-        let semaphore = if role == Role::Monitor { &self.monitor_body_bytes } else { &self.body_bytes };
+        let semaphore = if role < Role::Application { &self.monitor_body_bytes } else { &self.body_bytes };
         BodyReservation(semaphore.clone().try_acquire_many_owned(0).expect("the semaphore is never closed"))
     }
 }

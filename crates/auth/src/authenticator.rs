@@ -90,7 +90,7 @@ impl Authenticator {
 
 fn create_unauthorized_error() -> OperationError {
     let message = "the Authorization header must be \"Bearer TOKEN\", with the token of the node's file monitor.token, \
-                   api.token or operator.token";
+                   dashboard.token, api.token or operator.token";
     OperationError::refused(ErrorCode::Unauthorized, message)
 }
 

@@ -9,8 +9,10 @@ pub type Tokens = BTreeMap<Role, String>;
 /// The rights of a token. Each role includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
-    /// Reads metrics, status, peers, group summaries, member lists and traces, but no payload or receipts.
+    /// Reads metrics, status, peers and group summaries.
     Monitor,
+    /// Reads who is a member of a group and starts traces, but reads no payload or receipts.
+    Dashboard,
     /// Acts as the node's peer.
     Application,
     /// Changes the cluster, and acts as an admin of any group.
@@ -19,24 +21,26 @@ pub enum Role {
 
 impl Role {
     /// All roles in ascending order.
-    pub const ALL: [Self; 3] = [Self::Monitor, Self::Application, Self::Operator];
+    pub const ALL: [Self; 4] = [Self::Monitor, Self::Dashboard, Self::Application, Self::Operator];
 
     /// Returns the name of the file in a data directory that holds the role's token.
     pub const fn token_file_name(self) -> &'static str {
         match self {
             Self::Monitor => "monitor.token",
+            Self::Dashboard => "dashboard.token",
             Self::Application => "api.token",
             Self::Operator => "operator.token",
         }
     }
 
-    /// Returns the lowest role that may make an HTTP request. `path` is percent-encoded, and may have a query.
+    /// Returns the lowest role that may use a route. `path` is percent-encoded, and may have a query.
     pub fn required_for(method: &str, path: &str) -> Self {
         let segments: Vec<_> = path.split('?').next().unwrap_or(path).split('/').skip(1).take(4).collect();
         match (matches!(method, "GET" | "HEAD"), segments.as_slice()) {
             (true, ["v1", "groups", _, "messages" | "state" | "receipts"]) | (false, ["v1", "groups", ..]) => {
                 Self::Application
             }
+            (true, ["v1", "groups", _, "members" | "trace"]) => Self::Dashboard,
             (true, _) => Self::Monitor,
             (false, _) => Self::Operator,
         }
@@ -44,7 +48,7 @@ impl Role {
 
     /// Returns the number of open connections, of at most `max_count`, from which one with this role is refused.
     pub fn get_connection_limit(self, max_count: usize) -> usize {
-        if self == Self::Monitor { max_count - max_count / 4 } else { max_count }
+        if self < Self::Application { max_count - max_count / 4 } else { max_count }
     }
 
     /// Refuses as `forbidden` unless this role includes `required_role`.

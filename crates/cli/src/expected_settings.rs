@@ -110,7 +110,8 @@ pub fn record_initial_settings(data_directory: &Path, settings: &ClusterSettings
 /// A failure is only logged, because a node on a full disk still has data to serve.
 fn write_record(data_directory: &Path, values: &Values) {
     let path = data_directory.join(RECORD_FILE_NAME);
-    if let Err(error) = fs::write(&path, serde_json::json!(values).to_string()) {
+    let sync_paths = |()| [&*path, data_directory].into_iter().try_for_each(|path| fs::File::open(path)?.sync_all());
+    if let Err(error) = fs::write(&path, serde_json::json!(values).to_string()).and_then(sync_paths) {
         tracing::warn!(%error, ?path, "cannot record the cluster's settings");
     }
 }

@@ -169,7 +169,7 @@ fn write_temporary_file(final_path: &Path, contents: &str) -> io::Result<NamedTe
     Ok(file)
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(get_parent(path))?.sync_all()
 }
 

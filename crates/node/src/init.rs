@@ -2,6 +2,7 @@
 
 use crate::data_directory::{
     CLUSTER_ID_FILE, CONTROLLER_STORE, DataDirectory, create_file_if_absent, create_private_directory, get_parent,
+    sync_parent,
 };
 use crate::secret::{create_secret_if_absent, generate_random_bytes, read_secret};
 use crate::{InitOptions, NodeError, load_tokens};
@@ -57,7 +58,9 @@ pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
     listcast_peer::create_cluster(&mut storage, identity_seed, cluster_id, options.settings);
     storage.close().map_err(|error| NodeError::Storage(error.to_string()))?;
     data_directory.write_cluster_id(cluster_id)?;
-    fs::remove_file(&marker_file).map_err(NodeError::for_file("delete", &marker_file))?;
+    fs::remove_file(&marker_file)
+        .and_then(|()| sync_parent(&marker_file))
+        .map_err(NodeError::for_file("delete", &marker_file))?;
     Ok(InitOutcome { cluster_id: hex::encode(cluster_id), is_secret_created })
 }
 

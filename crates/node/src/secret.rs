@@ -23,7 +23,7 @@ pub fn load_api_token(data_directory: impl AsRef<Path>) -> Result<String, NodeEr
 /// Returns the tokens of all roles. Creates `data_directory` and their files if they are absent.
 pub fn load_tokens(data_directory: impl AsRef<Path>) -> Result<Tokens, NodeError> {
     let mut tokens = Tokens::from([(Role::Application, load_api_token(&data_directory)?)]);
-    for role in [Role::Monitor, Role::Operator] {
+    for role in [Role::Monitor, Role::Dashboard, Role::Operator] {
         let path = data_directory.as_ref().join(role.token_file_name());
         match create_secret_if_absent(&path) {
             Ok(_) => tokens.extend([(role, read_token(path)?)]),

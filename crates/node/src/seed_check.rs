@@ -7,11 +7,13 @@ use crate::secret::{generate_random_bytes, read_secret};
 use bytes::Bytes;
 use listcast_transport::{ClusterSecret, Destination, Identity, Transport, TransportEvent};
 use listcast_wire::{Lane, Time};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 use tokio::net::UdpSocket;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -20,10 +22,18 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(600);
 /// The time for which a check that does not wait for the seeds asks them, and the interval of the other's warnings.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns a seed that has the secret in `secret_file`, and belongs to a cluster.
+/// What the addresses of one seed have answered. None of them belongs to a cluster.
+#[derive(Clone, Copy)]
+struct SeedState {
+    has_answer: bool,
+    /// A name without an address counts as one.
+    silent_count: usize,
+}
+
+/// Returns a seed that has the secret in `secret_file`, and belongs to a cluster. Each address of a name is asked.
 ///
-/// It gives up on silent seeds after 2 s. With `waits_for_seeds` it continues until all have answered but one, which may
-/// be the first node itself.
+/// It gives up on silent addresses after 2 s. With `waits_for_seeds` it continues until one has answered, and at most one
+/// is silent, which may be that of the first node itself.
 pub async fn find_seed_in_cluster(
     seeds: &[String],
     secret_file: &Path,
@@ -34,37 +44,71 @@ pub async fn find_seed_in_cluster(
     if !secret_file.exists() {
         return Ok(None);
     }
-    let (secret, mut queries) = (read_secret(secret_file)?, JoinSet::new());
-    seeds.into_iter().for_each(|seed| _ = queries.spawn(ask_seed(seed, secret.clone())));
+    let (secret, mut queries, mut states) = (read_secret(secret_file)?, JoinSet::new(), Vec::new());
+    for seed in seeds {
+        let (sender, receiver) = watch::channel(SeedState { has_answer: false, silent_count: 1 });
+        queries.spawn(ask_seed(seed, secret.clone(), sender));
+        states.push(receiver);
+    }
     loop {
         match timeout(CHECK_TIMEOUT, queries.join_next()).await {
             Ok(Some(result)) => {
-                if let (seed, true) = result.map_err(|_| NodeError::TaskFailed)?? {
+                if let Some(seed) = result.map_err(|_| NodeError::TaskFailed)?? {
                     return Ok(Some(seed));
                 }
             }
-            Err(_) if waits_for_seeds && queries.len() > 1 => {
-                tracing::warn!(silent_count = queries.len(), "waiting until at most one seed is silent");
+            Ok(None) => return Ok(None),
+            Err(_) => {
+                let silent_count: usize = states.iter().map(|state| state.borrow().silent_count).sum();
+                let has_answer = states.iter().any(|state| state.borrow().has_answer);
+                if !waits_for_seeds || (has_answer && silent_count <= 1) {
+                    return Ok(None);
+                }
+                tracing::warn!(silent_count, "waiting until a seed has answered, and at most one address is silent");
             }
-            Ok(None) | Err(_) => return Ok(None),
         }
     }
 }
 
-/// Repeats a hello until `seed` answers. Returns it, and whether it belongs to a cluster.
-async fn ask_seed(seed: String, secret: Vec<u8>) -> Result<(String, bool), NodeError> {
+/// Repeats hellos until the addresses of `seed` have answered. Returns it if one belongs to a cluster.
+async fn ask_seed(seed: String, secret: Vec<u8>, state: watch::Sender<SeedState>) -> Result<Option<String>, NodeError> {
+    let mut answered_addresses = BTreeSet::new();
     loop {
-        for address in lookup_host(&seed).await.unwrap_or_default() {
+        let (addresses, mut hellos) =
+            (BTreeSet::from_iter(lookup_host(&seed).await.unwrap_or_default()), JoinSet::new());
+        for &address in addresses.difference(&answered_addresses) {
             let identity = Identity::from_seed(generate_random_bytes()?);
             let mut transport = Transport::new(identity, ClusterSecret::from_bytes(&secret), generate_random_bytes()?);
             // Every cluster has another ID, and refuses the handshake.
             transport.set_cluster_ids(generate_random_bytes()?, None);
-            if let Ok(Ok(is_in_cluster)) = timeout(ANSWER_TIMEOUT, exchange_hellos(transport, address)).await {
-                return Ok((seed, is_in_cluster));
+            hellos.spawn(async move { (address, timeout(ANSWER_TIMEOUT, exchange_hellos(transport, address)).await) });
+        }
+        while let Some(result) = hellos.join_next().await {
+            match result.map_err(|_| NodeError::TaskFailed)? {
+                (_, Ok(Ok(true))) => return Ok(Some(seed)),
+                (address, Ok(Ok(false))) => _ = answered_addresses.insert(address),
+                (_, Ok(Err(_)) | Err(_)) => {}
             }
+        }
+        let silent_count = count_silent_addresses(&addresses, &answered_addresses);
+        state.send_replace(SeedState { has_answer: !answered_addresses.is_empty(), silent_count });
+        if silent_count == 0 {
+            return Ok(None);
         }
         sleep(ANSWER_TIMEOUT / 6).await;
     }
+}
+
+/// A node may answer under only one IP version, so a version counts only if one of its addresses has answered.
+fn count_silent_addresses(addresses: &BTreeSet<SocketAddr>, answered_addresses: &BTreeSet<SocketAddr>) -> usize {
+    let count_version = |is_ipv4| {
+        let mut addresses = addresses.iter().filter(|address| address.is_ipv4() == is_ipv4).peekable();
+        let is_used =
+            answered_addresses.is_empty() || answered_addresses.iter().any(|address| address.is_ipv4() == is_ipv4);
+        (is_used && addresses.peek().is_some())
+            .then(|| addresses.filter(|address| !answered_addresses.contains(address)).count())
+    };
+    [true, false].into_iter().filter_map(count_version).max().unwrap_or(1)
 }
 
 /// Sends the first hello of a handshake, and returns whether the answer refuses it.

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::listener::HttpConnection;
 use axum::{Extension, http::Uri};
+use listcast_auth::Role;
 use listcast_frames::json::{
     DEFAULT_PAGE_MEMBERS, DEFAULT_PAGE_MESSAGES, ErrorBody, GroupPageBody, MessagePageBody, ReceiptsBody,
     StatePageBody, parse_peer, parse_timeout,
@@ -100,9 +101,13 @@ pub(super) async fn get_receipts(state: SharedState, target: GroupTarget, uri: U
 pub(super) async fn list_groups(
     state: SharedState,
     Extension(connection): Extension<HttpConnection>,
+    Extension(role): Extension<Role>,
     uri: Uri,
 ) -> OperationResult {
     let ListQuery { prefix, member, sort, after, limit, timeout_ms } = parse_query(&uri)?;
+    if member.is_some() {
+        role.require(Role::Dashboard)?;
+    }
     let Request { group, operation, .. } = Request::list_groups(GroupQuery {
         prefix: prefix.unwrap_or_default(),
         member: member.as_deref().map(parse_peer).transpose()?.map(|peer| peer.unwrap_or(state.node.peer_id())),

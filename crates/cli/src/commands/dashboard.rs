@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 /// sends to no server.
 pub async fn run_dashboard(connection: ConnectionArguments, output: Output) -> anyhow::Result<()> {
     connection.call_route::<Value>(Method::GET, "/v1/status").await?;
-    let credentials = connection.load_credentials(listcast_auth::Role::Monitor)?;
+    let credentials = connection.load_credentials(listcast_auth::Role::Dashboard)?;
     let mut url = Url::parse_with_params(&format!("http://{}/", credentials.address), [("token", credentials.token)])?;
     let parameters = url.query().map(str::to_owned);
     url.set_query(None);

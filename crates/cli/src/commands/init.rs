@@ -34,7 +34,7 @@ pub struct InitArguments {
     /// The seeds of the first node; no cluster is created if one of them already belongs to a cluster
     #[arg(long = "seed", env = "LISTCAST_SEED", value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Vec<String>,
-    /// Wait until every seed but one, which may be this node, has answered that it belongs to no cluster
+    /// Wait until a seed has answered that it belongs to no cluster, and at most one address, which may be this node's, is silent
     #[arg(long, env = "LISTCAST_WAIT_FOR_SEEDS", value_parser = FalseyValueParser::new())]
     wait_for_seeds: bool,
 }

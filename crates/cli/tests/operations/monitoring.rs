@@ -70,7 +70,7 @@ async fn trace_shows_one_copy_per_remote_site() {
 #[tokio::test]
 async fn dashboard_files_are_public_and_data_is_not() {
     let cluster = start_cluster(1).await;
-    let node = HttpClient::with_token_file(&cluster, 0, "monitor.token").node;
+    let node = HttpClient::with_token_file(&cluster, 0, "dashboard.token").node;
     let origin = format!("http://{}", node.api_address);
     let printed = parse_results(&run_on_node(&cluster, 0, &["dashboard"]).await);
     assert_eq!(printed, [json!({ "url": format!("{origin}/#token={}", node.api_token) })]);

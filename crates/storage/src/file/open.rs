@@ -116,6 +116,7 @@ pub(super) fn move_aside(files: &FileDirectory, cause: &str) -> io::Result<()> {
             destination = inner_destination;
             fs::create_dir_all(&destination)?;
             names.iter().try_for_each(|name| fs::rename(directory.join(name), destination.join(name)))?;
+            sync_directory(&destination)?;
         }
         result => result?,
     }
