@@ -5,6 +5,8 @@
 
 #[path = "../../crates/transport/src/backlog_window.rs"]
 mod backlog_window;
+#[path = "../../crates/transport/src/cipher.rs"]
+mod cipher;
 #[path = "../../crates/transport/src/congestion.rs"]
 mod congestion;
 #[path = "../../crates/transport/src/crypto.rs"]
