@@ -12,7 +12,7 @@ from test_restores import restart_nodes, restore_image, save_image
 DEPOSIT = '{"account": "a", "amount": 1}'
 
 
-def test_consumer_records_the_gap_of_deposits_that_got_sequences_below_its_cursor(tmp_path):
+def test_consumer_applies_each_deposit_after_a_restore_and_records_the_gap(tmp_path):
     with Cluster(tmp_path, 3) as cluster:
         sender, member, database_path = cluster.nodes[0], cluster.add_member(), tmp_path / "ledger.db"
         script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
@@ -25,11 +25,9 @@ def test_consumer_records_the_gap_of_deposits_that_got_sequences_below_its_curso
         member.stop()
         restart_nodes(cluster.nodes, restore_image)
         sender.run_command("send", "deposits", "--timeout=50s", DEPOSIT)
-        sender.run_command("cluster", "recover", "--accept-data-loss")
-        sender.run_command("send", "deposits", DEPOSIT)
         sequence = sender.get_json("/v1/groups/deposits")["last_sequence"]
         member.start()
         with start_process(*command) as consumer:
             assert read_lines(consumer, 1) == [f"applied {sequence}"]
         with closing(sqlite3.connect(database_path)) as database:
-            assert list(database.execute("SELECT min(first_sequence) FROM gaps")) == [(1,)]
+            assert list(database.execute("SELECT first_sequence, last_sequence FROM gaps")) == [(2, sequence - 1)]

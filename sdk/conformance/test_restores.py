@@ -1,4 +1,4 @@
-"""A client that runs through a restore gets each later event or a gap, and one that runs through a restart no gap."""
+"""A client that runs through a restore gets each later event, and one that runs through a restart no gap."""
 
 import shutil
 import signal
@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from cluster import Cluster, wait_until
-from driver import get_error, get_result
+from driver import get_result
 
 IS_SHARED = pytest.mark.parametrize("is_shared", [False, True])
 
@@ -37,8 +37,9 @@ def restore_image(path):
 
 
 def send_messages(environment, count):
-    for _ in range(count):
-        environment.node.call_route("POST", f"/v1/groups/{environment.group}/messages?timeout_ms=50000", b"")
+    """Returns their sequences."""
+    route = f"/v1/groups/{environment.group}/messages?timeout_ms=50000"
+    return [environment.node.call_route("POST", route, b"")["sequence"] for _ in range(count)]
 
 
 def receive_events(client, last_sequence):
@@ -54,14 +55,8 @@ def get_last_sequence(event):
 
 
 def describe_sequences(events):
-    """Returns each message's sequence, and a gap's reason for each of its sequences."""
-    descriptions = []
-    for event in events:
-        if event["type"] == "gap":
-            descriptions += [event["reason"]] * (event["last_sequence"] - event["first_sequence"] + 1)
-        else:
-            descriptions.append(event.get("sequence", event["type"]))
-    return descriptions
+    """Returns each message's sequence, each gap's reason, and the type of each other event."""
+    return [event.get("reason") or event.get("sequence", event["type"]) for event in events]
 
 
 def start_reader(environment, is_shared):
@@ -81,104 +76,65 @@ def restore_cluster(environment):
     restart_nodes([*environment.cluster.nodes, environment.node], restore_image)
 
 
+def assert_gap_and_messages(client, sequences, first_missed=6):
+    """Asserts that the next events are the gap after the undone messages, and the messages `sequences`."""
+    gap, *messages = receive_events(client, sequences[-1])
+    assert (gap["reason"], gap["first_sequence"], gap["last_sequence"]) == ("lost", first_missed, sequences[0] - 1)
+    assert describe_sequences(messages) == sequences
+
+
 @IS_SHARED
-def test_reused_sequences_are_a_gap_although_another_subscriber_was_given_them(environment, is_shared):
+def test_reader_of_undone_messages_gets_every_send_although_another_subscriber_was_given_them(environment, is_shared):
     client = start_reader(environment, is_shared)
     client.call("ack", group=environment.group, sequence=5)
     restore_cluster(environment)
-    send_messages(environment, 5)
+    sequences = send_messages(environment, 5)
     other_client = environment.start_driver()
     get_result(other_client.start_connect(address=environment.node.addresses["api"], token=environment.node.token))
     other_client.call("subscribe")
-    assert describe_sequences(receive_events(other_client, 6)) == ["joined", 1, 2, 3, 4, 5, 6]
+    assert describe_sequences(receive_events(other_client, sequences[-1])) == ["joined", 1, *sequences]
     other_client.call("close")
     environment.proxy.is_accepting = True
-    assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
+    assert_gap_and_messages(client, sequences)
     wait_until(lambda: environment.get_cursor() > 0, "the ack of the restored message")
     assert environment.get_cursor() == 1
     environment.proxy.disconnect()
-    send_messages(environment, 1)
-    assert describe_sequences(receive_events(client, 7)) == [7], "a reconnect repeated the unacknowledged gap"
+    (sequence,) = send_messages(environment, 1)
+    assert describe_sequences(receive_events(client, sequence)) == [sequence], "a reconnect repeated the gap"
 
 
 @IS_SHARED
-def test_ack_of_a_lost_history_covers_no_later_event(environment, is_shared):
+def test_acks_of_undone_messages_and_of_their_gap_cover_no_later_message(environment, is_shared):
     client = start_reader(environment, is_shared)
-    client.call("ack", group=environment.group, sequence=5)
     restore_cluster(environment)
-    send_messages(environment, 1)
+    sequences = send_messages(environment, 2)
     environment.proxy.is_accepting = True
-    assert describe_sequences(receive_events(client, 2)) == ["lost"]
-    # The next process has no record of the reused sequences.
+    assert_gap_and_messages(client, sequences)
     environment.node.stop(signal.SIGKILL)
     environment.node.start()
-    send_messages(environment, 1)
-    assert set(describe_sequences(receive_events(client, 3))) == {"lost"}
-    client.call("ack_message", index=6)
-    wait_until(lambda: environment.get_cursor() >= 2, "the ack of the first gap")
-    assert environment.get_cursor() == 2, "an unprocessed gap was acknowledged"
-
-
-def test_cursor_of_an_idle_group_gives_a_gap_after_a_restore_and_none_after_a_restart(environment):
-    start_reader(environment, False).call("close")
-    client = environment.connect_client()
-    client.call("subscribe", cursors={environment.group: 5})
-    restart_nodes([*environment.cluster.nodes, environment.node])
-    client.call("show", group=environment.group)
-    restore_cluster(environment)
-    send_messages(environment, 5)
-    environment.proxy.is_accepting = True
-    events = receive_events(client, 6)
-    assert describe_sequences(events) == [*["lost"] * 4, 6]
-    for index in range(len(events)):
+    for index in [*range(7), 8]:
         client.call("ack_message", index=index)
-    wait_until(lambda: environment.get_cursor() == 6, "the acks")
+    wait_until(lambda: environment.get_cursor() > 0, "the acks")
+    assert environment.get_cursor() == 1
+    client.call("ack_message", index=7)
+    client.call("close")
+    assert environment.get_cursor() == sequences[-1]
 
 
-@pytest.mark.parametrize(("early_count", "has_ack"), [(1, True), (5, True), (1, False)])
-def test_confirmed_cursor_and_its_ack_count_as_read_in_a_lost_history(environment, early_count, has_ack):
+@pytest.mark.parametrize(("early_count", "has_ack"), [(0, True), (5, True), (0, False), (1, False)])
+def test_stored_cursor_of_a_lost_history_hides_no_message(environment, early_count, has_ack):
     start_reader(environment, False).call("close")
     client = environment.connect_client()
     client.call("subscribe", cursors={environment.group: 5})
-    # The node's confirmation precedes this answer.
-    client.call("show", group=environment.group)
     restore_cluster(environment)
     if has_ack:
         client.call("ack", group=environment.group, sequence=5)
-    send_messages(environment, early_count)
+    sequences = send_messages(environment, early_count)
     environment.proxy.is_accepting = True
-    events = receive_events(client, 2)
-    send_messages(environment, 5 - early_count)
-    assert describe_sequences(events + receive_events(client, 6)) == [*["lost"] * 4, 6]
-
-
-def test_ack_of_a_confirmed_cursor_names_its_history_despite_earlier_handlers(environment) -> None:
-    client = start_reader(environment, False)
-    client.call("unsubscribe")
-    send_messages(environment, 1)
-    client.call("subscribe", cursors={environment.group: 6})
-    # The node's confirmation precedes this answer.
     client.call("show", group=environment.group)
-    restore_cluster(environment)
-    client.call("ack", group=environment.group, sequence=6)
-    send_messages(environment, 6)
-    environment.proxy.is_accepting = True
-    assert describe_sequences(receive_events(client, 7)) == [*["lost"] * 5, 7]
+    assert_gap_and_messages(client, sequences + send_messages(environment, 6 - early_count))
     client.call("close")
-    assert environment.get_cursor() == 1
-
-
-def test_reconnect_repeats_no_part_of_an_unacknowledged_gap(environment) -> None:
-    client = start_reader(environment, False)
-    restore_cluster(environment)
-    send_messages(environment, 2)
-    environment.proxy.is_accepting = True
-    events = receive_events(client, 3)
-    for last_sequence in (5, 7):
-        environment.proxy.disconnect()
-        send_messages(environment, 2)
-        events += receive_events(client, last_sequence)
-    assert describe_sequences(events) == [*["lost"] * 4, 6, 7]
+    assert environment.get_cursor() == int(has_ack)
 
 
 def leave_group(environment, client) -> None:
@@ -194,16 +150,16 @@ def leave_group(environment, client) -> None:
 
 
 @IS_SHARED
-def test_undone_leave_repeats_no_message_and_a_late_ack_skips_none(environment, is_shared: bool) -> None:
+def test_late_ack_after_an_undone_leave_skips_no_message(environment, is_shared: bool) -> None:
     client = start_reader(environment, is_shared)
     leave_group(environment, client)
     restore_cluster(environment)
     client.call("ack", group=environment.group, sequence=5)
-    send_messages(environment, 5)
+    sequences = send_messages(environment, 5)
     environment.proxy.is_accepting = True
-    events = [event for event in receive_events(client, 6) if event["type"] != "long_absence"]
-    assert describe_sequences(events) == [*["lost"] * 4, 6]
-    wait_until(lambda: environment.get_cursor() > 0, "the repeated ack")
+    events = receive_events(client, sequences[-1])
+    assert [event["sequence"] for event in events if event.get("sequence", 0) > 1] == sequences
+    client.call("close")
     assert environment.get_cursor() == 1
 
 
@@ -222,12 +178,13 @@ def test_late_ack_of_a_released_group_skips_no_message(environment, is_flushed: 
             get_result(client.start_send(environment.group, ""))
     restore_cluster(environment)
     client.call("ack", group=environment.group, sequence=5)
-    send_messages(environment, 5)
+    sequences = send_messages(environment, 5)
     environment.proxy.is_accepting = True
     wait_until(lambda: environment.get_cursor() > 0, "the repeated ack")
     assert environment.get_cursor() == 1
-    assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
-    client.call("ack", group=environment.group, sequence=6)
+    events = receive_events(client, sequences[-1])
+    assert [event["sequence"] for event in events if event.get("sequence", 0) > 1] == sequences
+    client.call("ack", group=environment.group, sequence=sequences[-1])
     client.call("close")
 
 
@@ -245,7 +202,6 @@ def test_undone_leave_and_join_give_no_acknowledged_gap(environment) -> None:
     wait_until(lambda: environment.get_cursor() == 7, "the ack of the join")
     for node in nodes:
         node.stop()
-    # Without a quorum, the shard skips before it first serves, so its fork point is above the client's position.
     restore_image(nodes[0].data_directory)
     shutil.rmtree(nodes[1].data_directory)
     for node in nodes[:2]:
@@ -256,82 +212,35 @@ def test_undone_leave_and_join_give_no_acknowledged_gap(environment) -> None:
     assert gap["reason"] == "lost"
 
 
-def test_gap_of_a_purge_includes_the_reused_sequences(environment):
+def test_purge_after_a_restore_gives_a_gap_of_the_new_messages(environment):
     client = start_reader(environment, False)
     client.call("ack", group=environment.group, sequence=5)
     restore_cluster(environment)
-    send_messages(environment, 5)
+    sequences = send_messages(environment, 5)
     environment.node.call_route("POST", f"/v1/groups/{environment.group}/purge")
     environment.proxy.is_accepting = True
-    assert describe_sequences(receive_events(client, 6)) == ["purged"] * 5
+    events = receive_events(client, sequences[-1])
+    assert (describe_sequences(events), events[1]["first_sequence"]) == (["lost", "purged"], sequences[0])
 
 
-def test_durable_ack_that_is_in_flight_through_a_restore_is_refused(environment):
+@pytest.mark.parametrize("is_subscribed", [False, True])
+def test_durable_ack_that_is_in_flight_through_a_restore_covers_no_new_message(environment, is_subscribed):
     client = start_reader(environment, False)
-    # An open subscription could be given the gap first, after which the ack is valid.
-    client.call("unsubscribe")
+    if not is_subscribed:
+        client.call("unsubscribe")
     restore_cluster(environment)
     ack = client.start_call("ack_durably", group=environment.group, sequence=5)
-    send_messages(environment, 5)
+    sequences = send_messages(environment, 5)
     environment.proxy.is_accepting = True
-    assert get_error(ack) == ("refused", "invalid_request")
-    client.call("subscribe")
-    assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
-
-
-def test_durable_ack_that_is_in_flight_through_a_restore_hides_no_gap(environment):
-    client = start_reader(environment, False)
-    restore_cluster(environment)
-    ack = client.start_call("ack_durably", group=environment.group, sequence=5)
-    send_messages(environment, 5)
-    environment.proxy.is_accepting = True
-    wait_until(ack.done, "the result of the ack")
-    assert describe_sequences(receive_events(client, 6)) == [*["lost"] * 4, 6]
-
-
-def test_durable_ack_that_is_in_flight_through_a_recovery_gets_its_result(environment):
-    client = start_reader(environment, False)
-    client.call("unsubscribe")
-    restore_cluster(environment)
-    acks = [client.start_call("ack_durably", group=environment.group, sequence=sequence) for sequence in (1, 5)]
-    send_messages(environment, 5)
-    environment.cluster.nodes[0].run_command("cluster", "recover", "--accept-data-loss")
-    send_messages(environment, 1)
-    environment.proxy.is_accepting = True
-    get_result(acks[0])
-    assert get_error(acks[1]) == ("refused", "invalid_request")
-    client.call("close")
+    get_result(ack)
     assert environment.get_cursor() == 1
+    if not is_subscribed:
+        client.call("subscribe")
+    events = receive_events(client, sequences[-1])
+    assert [event["sequence"] for event in events if event["type"] == "message"] == sequences
 
 
-def has_masked_text(frames: bytes, text: bytes) -> bool:
-    """Returns whether a WebSocket frame contains `text`. The XOR of bytes at a distance of 4 cancels the mask."""
-
-    def cancel_mask(data: bytes) -> bytes:
-        return bytes(first ^ second for first, second in zip(data, data[4:], strict=False))
-
-    return cancel_mask(text) in cancel_mask(frames)
-
-
-def test_ack_that_completes_a_release_names_its_history(environment):
-    client = start_reader(environment, True)
-    client.call("unsubscribe")
-    for _ in range(2):
-        # The node's `release` precedes these answers.
-        client.call("show", group=environment.group)
-    environment.proxy.drop_silently()
-    environment.proxy.request_bytes.clear()
-    client.call("ack", group=environment.group, sequence=5)
-    wait_until(lambda: has_masked_text(bytes(environment.proxy.request_bytes), environment.group.encode()), "the ack")
-    restore_cluster(environment)
-    environment.proxy.disconnect()
-    send_messages(environment, 5)
-    environment.proxy.is_accepting = True
-    wait_until(lambda: environment.get_cursor() > 0, "the repeated ack")
-    assert environment.get_cursor() == 1
-
-
-def test_membership_events_arrive_although_a_lost_history_had_their_ids(environment):
+def test_membership_events_after_a_restore_arrive_although_the_lost_history_had_many(environment):
     client = start_reader(environment, False)
     for _ in range(20):
         client.call("leave", group=environment.group)
@@ -341,14 +250,14 @@ def test_membership_events_arrive_although_a_lost_history_had_their_ids(environm
     environment.proxy.is_accepting = True
     for op in ("leave", "join"):
         client.call(op, group=environment.group)
-    send_messages(environment, 5)
-    assert describe_sequences(receive_events(client, 6)) == ["left", "joined", *["lost"] * 4, 6]
+    sequences = send_messages(environment, 5)
+    assert describe_sequences(client.call("receive", count=2)) == ["left", "joined"]
+    assert_gap_and_messages(client, sequences)
 
 
 @IS_SHARED
 def test_restarts_of_the_cluster_give_no_gap_and_lose_no_ack(environment, is_shared):
     client = start_reader(environment, is_shared)
-    # The client's connection outlasts the history for which it was opened.
     restart_nodes(environment.cluster.nodes)
     environment.node.wait_until_ready()
     send_messages(environment, 2)

@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from harness import DRIVER_COMMANDS, connect_driver
 
 GROUPS = [f"g{index}" for index in range(20)]
@@ -20,7 +18,6 @@ def read_and_leave_groups(driver):
         pass
 
 
-@pytest.mark.known_issue(799)
 def test_close_succeeds_after_restart_while_shard_of_left_group_is_unavailable(start_cluster):
     """The clients are paused until one storage node has stopped again, so that they reconnect without its shards."""
     cluster = start_cluster(3, len(DRIVER_COMMANDS), init_arguments=["--replicas=1"])

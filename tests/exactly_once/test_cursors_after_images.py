@@ -18,7 +18,6 @@ def assert_five_messages_or_notice(events):
     assert has_notice or len(get_messages(events)) >= 5, summarize_events(events)
 
 
-@pytest.mark.known_issue(109)
 def test_cursor_skips_nothing_after_all_nodes_start_from_images(start_cluster):
     """A member receives messages beyond the images of the running nodes, its own included.
 
@@ -50,7 +49,7 @@ def test_cursor_skips_nothing_after_all_nodes_start_from_images(start_cluster):
     events = member.receive_events(
         lambda events: b"new-4" in get_messages(events).values(), 15, {"room": 3}, cluster_id=cluster_id
     )
-    assert_five_messages_or_notice(events)
+    assert list(get_messages(events).values()) == [f"new-{index}".encode() for index in range(5)]
 
 
 @pytest.mark.known_issue(110)
@@ -80,11 +79,11 @@ def test_cursor_without_cluster_id_skips_nothing_after_founder_starts_from_early
     assert_five_messages_or_notice(events)
 
 
-def test_killed_member_gets_gap_for_sequences_that_images_reuse(start_cluster):
+def test_killed_member_gets_gap_and_every_send_after_start_from_images(start_cluster):
     """The directory does not change after the images of the running storage nodes. The member may also be refused."""
     cluster = start_cluster(3, 1)
     nodes, (member,) = cluster.storage_nodes, cluster.member_nodes
-    sender, record_path = nodes[0], member.data_directory / "delivery.position"
+    sender = nodes[0]
     sender.create_group("room", [member])
     for node in nodes:
         node.pause_process()
@@ -94,18 +93,17 @@ def test_killed_member_gets_gap_for_sequences_that_images_reuse(start_cluster):
         node.resume_process()
     sender.save_messages(["room"], 3, label="undone")
     receive_three_messages(member, 20)
-    poll_until(lambda: record_path.exists() and b"room" in record_path.read_bytes(), 20)
     cluster.kill_nodes(cluster.nodes)
     cluster.restore_nodes(nodes)
     sender.wait_until_ready()
-    sender.save_messages(["room"], 5, label="saved")
+    saved = sender.save_messages(["room"], 5, label="saved")
     member.start_process()
     if not poll_until(member.is_ready, 20):
         assert "descend" in member.get_field("not_ready_reason")
         return
-    events = member.receive_events(lambda events: ("room", 5) in get_messages(events), 20, {"room": 3})
+    events = member.receive_through(saved, 20, {"room": 3})
     gaps = [(event["first_sequence"], event["last_sequence"]) for event in events if event["type"] == "gap"]
-    assert (gaps, [sequence for _, sequence in get_messages(events)]) == ([(1, 3)], [4, 5])
+    assert (gaps, get_messages(events)) == ([(4, min(saved)[1] - 1)], saved)
 
 
 def read_and_leave_group(language, admin, node):
@@ -123,7 +121,6 @@ def read_and_leave_group(language, admin, node):
     return driver
 
 
-@pytest.mark.known_issue(170)
 def test_ack_of_page_is_saved_or_reported_after_images_undo_leave(start_cluster):
     """A client reads 1 to 6 and leaves. The images end at 1. It reads a page of three new messages, and acks it."""
     cluster = start_cluster(3)

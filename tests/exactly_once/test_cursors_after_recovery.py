@@ -5,7 +5,6 @@ import contextlib
 import time
 
 import listcast
-import pytest
 
 from harness import Stream, find_delivery_error, get_messages, poll_until, require
 
@@ -54,7 +53,6 @@ def test_backup_that_is_restored_twice_reuses_no_sequence(start_cluster):
         assert {event["group"] for event in events if event["type"] == "gap"} == set(groups)
 
 
-@pytest.mark.known_issue(130)
 def test_subscriber_without_acks_does_not_make_stored_cursors_skip_sends(start_cluster):
     """The cursors are of a lost history. An earlier subscriber is given the sends from before `cluster recover`."""
 
@@ -65,15 +63,13 @@ def test_subscriber_without_acks_does_not_make_stored_cursors_skip_sends(start_c
 
     cluster, sender, member = start_with_backup(start_cluster, GROUPS)
     receive_through(sender.save_messages(GROUPS, 5, label="undone"))
-    save_between_restore_and_recovery(cluster, GROUPS)
+    saved = save_between_restore_and_recovery(cluster, GROUPS)
     sent = sender.save_messages(GROUPS, 1, label="last")
     receive_through(sent)
     events = receive_through(sent, dict.fromkeys(GROUPS, 5))
-    groups = {event["group"] for event in events if event["type"] == "gap" and event["first_sequence"] == 1}
-    assert len(groups) == len(GROUPS)
+    assert get_messages(events) == saved | sent
 
 
-@pytest.mark.known_issue(143)
 def test_page_reader_acknowledges_messages_of_backup_after_restore(start_cluster):
     """It reads 1 to 10 before the restore, and 11 to 20 after it. All storage nodes have restarted earlier."""
 

@@ -1,16 +1,11 @@
 //! Coalesces acks, and remembers them until the node confirms that they are replicated.
 
-use crate::progress::GroupProgress;
 use listcast_frames::{Command, MAX_FLUSH_GROUP_COUNT, binary};
-use listcast_group::{
-    DEFAULT_TIMEOUT, ErrorCode, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Outcome, Request,
-    Sequence,
-};
+use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, GroupName, Operation, OperationError, Outcome, Request, Sequence};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 
 const MAX_ACK_REQUESTS: usize = 1024;
-const MAX_FINAL_ACK_COUNT: usize = 16_384;
 
 /// The highest ack of each group.
 ///
@@ -21,12 +16,7 @@ pub(crate) struct AckTable {
     /// The first refusal of an ack.
     pub error: Option<OperationError>,
     pub is_flush_due: bool,
-    /// The history of the current connection.
-    pub history_id: Option<HistoryId>,
     acks: FxHashMap<GroupName, Ack>,
-    final_acks: FxHashMap<GroupName, FinalAck>,
-    /// The keys of `final_acks`, by their `number`.
-    final_groups: BTreeMap<u64, GroupName>,
     unsent_groups: Vec<GroupName>,
     unsent_requests: BTreeMap<GroupName, Sequence>,
     /// The keys of `unsent_requests`, oldest first.
@@ -42,21 +32,9 @@ pub(crate) struct AckTable {
 struct Ack {
     sequence: Sequence,
     event_id: u64,
-    history_id: Option<HistoryId>,
     is_unsent: bool,
     /// The number of flush commands that were written before it.
     flush_count: u64,
-}
-
-/// The position at which a group was left or released. It is repeated in each new history, which may lack it.
-struct FinalAck {
-    sequence: Sequence,
-    event_id: u64,
-    history_id: HistoryId,
-    /// The highest sequence that was read in any history. An ack up to it adds nothing.
-    read_sequence: Sequence,
-    /// Higher for one that was recorded later.
-    number: u64,
 }
 
 impl AckTable {
@@ -80,80 +58,20 @@ impl AckTable {
         self.window_ids.clear();
     }
 
-    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64, history_id: Option<&HistoryId>) {
+    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
         let ack = match self.acks.get_mut(group) {
             Some(ack) if sequence <= ack.sequence && event_id <= ack.event_id => return,
             Some(ack) => ack,
             None => self.acks.entry(group.clone()).or_default(),
         };
         (ack.sequence, ack.event_id) = (sequence.max(ack.sequence), event_id.max(ack.event_id));
-        if history_id.is_some() && ack.history_id.as_ref() != history_id {
-            ack.history_id = history_id.cloned();
-        }
         if !std::mem::replace(&mut ack.is_unsent, true) {
             self.unsent_groups.push(group.clone());
         }
     }
 
-    pub fn set_history(&mut self, history_id: HistoryId) {
-        self.history_id = Some(history_id);
-        for group in Vec::from_iter(self.final_groups.values().cloned()) {
-            self.repeat_final_ack(&group);
-        }
-    }
-
-    /// Replaces the ack of `group` with a final one, which includes `progress`.
-    pub fn end_membership(&mut self, group: &GroupName, progress: GroupProgress) {
-        self.record_final_ack(group, progress);
-        if !self.repeat_final_ack(group) {
-            self.remove_group(group);
-        }
-    }
-
-    /// Takes a `progress` that the subscription drops, and whose events are all acknowledged.
-    pub fn record_final_ack(&mut self, group: &GroupName, progress: GroupProgress) {
-        let (sequence, read_sequence) = (progress.get_passed_sequence(), progress.get_known_sequence());
-        if let Some(history_id) = progress.history_id.filter(|_| (read_sequence, progress.event_id) != (0, 0)) {
-            let number = self.final_groups.last_key_value().map_or(0, |(last_number, _)| last_number + 1);
-            let mut ack = FinalAck { sequence, event_id: progress.event_id, history_id, read_sequence, number };
-            if let Some(previous) = self.final_acks.get(group) {
-                self.final_groups.remove(&previous.number);
-                (ack.sequence, ack.event_id) = (sequence.max(previous.sequence), ack.event_id.max(previous.event_id));
-                ack.read_sequence = read_sequence.max(previous.read_sequence);
-            }
-            self.final_acks.insert(group.clone(), ack);
-            self.final_groups.insert(number, group.clone());
-            if self.final_groups.len() > MAX_FINAL_ACK_COUNT
-                && let Some((_, oldest_group)) = self.final_groups.pop_first()
-            {
-                self.final_acks.remove(&oldest_group);
-            }
-        }
-    }
-
-    /// Returns whether a position of `history_id` has to name it on the current connection.
-    pub fn is_earlier_history(&self, history_id: &HistoryId) -> bool {
-        self.history_id.as_ref().is_some_and(|current_id| current_id != history_id)
-    }
-
-    /// Limits an ack as the node has limited it.
-    pub fn apply_fork_point(&mut self, HistoryPosition { group, sequence, event_id, history_id }: &HistoryPosition) {
-        if let Some(ack) = self.acks.get_mut(group).filter(|ack| ack.history_id.as_ref() == Some(history_id)) {
-            (ack.sequence, ack.event_id) = (ack.sequence.min(*sequence), ack.event_id.min(*event_id));
-            ack.history_id.clone_from(&self.history_id);
-        }
-        if let Some(ack) = self.final_acks.get_mut(group).filter(|ack| ack.history_id == *history_id)
-            && let Some(current_id) = &self.history_id
-        {
-            (ack.sequence, ack.event_id) = (ack.sequence.min(*sequence), ack.event_id.min(*event_id));
-            ack.history_id.clone_from(current_id);
-        }
-    }
-
     pub fn record_request(&mut self, group: GroupName, sequence: Sequence) {
-        // A request names no history, so it could cover the messages that have got the sequences of an undone one.
-        if self.final_acks.get(&group).is_none_or(|ack| sequence > ack.read_sequence)
-            && sequence > self.unsent_requests.get(&group).copied().unwrap_or(0)
+        if sequence > self.unsent_requests.get(&group).copied().unwrap_or(0)
             && self.unsent_requests.insert(group.clone(), sequence).is_none()
         {
             self.request_queue.push_back(group);
@@ -165,7 +83,6 @@ impl AckTable {
     }
 
     pub fn handle_disconnect(&mut self) {
-        self.history_id = None;
         self.clear_window();
         self.acks.values_mut().for_each(|ack| ack.is_unsent = true);
         self.unsent_groups = self.acks.keys().cloned().collect();
@@ -180,16 +97,12 @@ impl AckTable {
         while let Some(group) = self.unsent_groups.pop() {
             let Some(ack) = self.acks.get_mut(&group) else { continue };
             (ack.is_unsent, ack.flush_count) = (false, self.flush_count);
-            let (sequence, event_id, history_id) = (ack.sequence, ack.event_id, ack.history_id.clone());
+            let (sequence, event_id) = (ack.sequence, ack.event_id);
             // The ack of `long_absence` is never repeated, because it could confirm a later notice.
             if (sequence, event_id) == (0, 0) {
                 self.acks.remove(&group);
             }
-            let command = match history_id.filter(|id| self.is_earlier_history(id)) {
-                Some(history_id) => Command::AckPosition(HistoryPosition { group, sequence, event_id, history_id }),
-                None => Command::Ack { group, sequence, event_id },
-            };
-            binary::encode_command(binary::NO_ID, &command, frame);
+            binary::encode_command(binary::NO_ID, &Command::Ack { group, sequence, event_id }, frame);
             if frame.len() >= max_frame_bytes {
                 return false;
             }
@@ -207,8 +120,8 @@ impl AckTable {
         if self.flush_id.is_none() && std::mem::take(&mut self.is_flush_due) && !self.acks.is_empty() {
             *last_id += 1;
             (self.flush_id, self.flush_count) = (Some(*last_id), self.flush_count + 1);
-            // Other clients' acks may be for a silent shard. A node without histories takes no groups.
-            let command = if self.history_id.is_some() && self.acks.len() <= MAX_FLUSH_GROUP_COUNT {
+            // Other clients' acks may be for a silent shard.
+            let command = if self.acks.len() <= MAX_FLUSH_GROUP_COUNT {
                 Command::FlushGroupAcks { timeout: DEFAULT_TIMEOUT, groups: self.acks.keys().cloned().collect() }
             } else {
                 Command::FlushAcks { timeout: DEFAULT_TIMEOUT }
@@ -256,17 +169,6 @@ impl AckTable {
             self.remove_group(group);
         }
         self.record_error(error);
-    }
-
-    /// Queues the final ack of `group` if it is of an earlier history, and returns whether it is.
-    fn repeat_final_ack(&mut self, group: &GroupName) -> bool {
-        let is_due =
-            |ack: &&FinalAck| (ack.sequence, ack.event_id) != (0, 0) && self.is_earlier_history(&ack.history_id);
-        let Some(ack) = self.final_acks.get(group).filter(is_due) else { return false };
-        self.record_ack(group, ack.sequence, ack.event_id, Some(&ack.history_id.clone()));
-        // Without a flush, each later connection would repeat it too.
-        self.is_flush_due = true;
-        true
     }
 
     fn record_error(&mut self, error: &OperationError) {

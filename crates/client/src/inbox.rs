@@ -2,9 +2,7 @@
 
 use crate::{acks::AckTable, clock::CLOCK_ID, progress::GroupProgress};
 use listcast_frames::{Command, binary, get_event_cost};
-use listcast_group::{
-    ErrorCode, Event, GapReason, GroupName, HistoryId, HistoryPosition, OperationError, SessionId, SubscribeOptions,
-};
+use listcast_group::{ErrorCode, Event, GapReason, GroupName, OperationError, SessionId, SubscribeOptions};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -53,8 +51,6 @@ pub(crate) struct Inbox {
     subscriber_id: u64,
     /// Bounded by `window_bytes` plus one batch of the node.
     events: VecDeque<InboxItem>,
-    /// The history of `events`.
-    history_id: Option<HistoryId>,
     groups: FxHashMap<GroupName, GroupProgress>,
     window_bytes: u64,
     consumed_bytes: u64,
@@ -123,7 +119,6 @@ impl Inbox {
             earlier_groups,
             subscriber_id: previous_id.unwrap_or_else(rand::random),
             events: VecDeque::new(),
-            history_id: None,
             groups,
             window_bytes: window_bytes.max(2),
             consumed_bytes: 0,
@@ -193,26 +188,11 @@ impl Inbox {
         }
     }
 
-    pub fn apply_fork_point(&mut self, fork_point: &HistoryPosition, acks: &mut AckTable) {
-        for groups in [&mut self.groups, &mut self.previous_groups, &mut self.earlier_groups] {
-            if let Some(progress) = groups.get_mut(&fork_point.group) {
-                progress.apply_fork_point(fork_point, acks.history_id.clone());
-            }
-        }
-        self.advance_handover(&fork_point.group, acks);
-    }
-
-    pub fn confirm_cursors(&mut self) {
-        if matches!(self.phase, Phase::Active) {
-            self.groups.values_mut().for_each(|progress| progress.is_cursor_confirmed = true);
-        }
-    }
-
-    pub fn begin_release(&mut self, group: GroupName, acks: &mut AckTable) {
+    pub fn begin_release(&mut self, group: GroupName) {
         if matches!(self.phase, Phase::Active) || !self.draining_groups.is_empty() {
             self.discarded_groups.insert(group.clone());
             self.releasing_groups.insert(group.clone());
-            self.try_release(&group, acks);
+            self.try_release(&group);
         }
     }
 
@@ -251,19 +231,19 @@ impl Inbox {
     }
 
     /// Must follow an ack of `group`. Returns whether a release or the `unsubscribe` may have become due.
-    pub fn advance_handover(&mut self, group: &GroupName, acks: &mut AckTable) -> bool {
+    pub fn advance_handover(&mut self, group: &GroupName) -> bool {
         let is_drained = self.draining_groups.contains(group)
             && self.groups.get(group).is_none_or(GroupProgress::is_processed)
             && self.draining_groups.remove(group);
-        self.try_release(group, acks) || is_drained
+        self.try_release(group) || is_drained
     }
 
     /// Returns whether a release of `group` has become due.
-    fn try_release(&mut self, group: &GroupName, acks: &mut AckTable) -> bool {
+    fn try_release(&mut self, group: &GroupName) -> bool {
         let is_due =
             self.releasing_groups.contains(group) && self.groups.get(group).is_none_or(GroupProgress::is_processed);
         if is_due {
-            acks.record_final_ack(group, self.groups.remove(group).unwrap_or_default());
+            self.groups.remove(group);
             self.unsent_releases.extend(self.releasing_groups.take(group));
         }
         is_due
@@ -298,11 +278,10 @@ impl Inbox {
     }
 
     /// Appends a credit grant and the releases to `frame`, or the subscribe command and its cursors to `queued_frames`.
-    pub fn write_commands(&mut self, acks: &AckTable, frame: &mut Vec<u8>, queued_frames: &mut VecDeque<Vec<u8>>) {
+    pub fn write_commands(&mut self, frame: &mut Vec<u8>, queued_frames: &mut VecDeque<Vec<u8>>) {
         self.drop_discarded_events();
         if matches!(self.phase, Phase::Unsent) || std::mem::take(&mut self.is_resubscribe_due) {
-            self.write_positions(acks, queued_frames);
-            self.write_start(acks, frame);
+            self.write_start(frame);
             return self.write_subscribe(queued_frames);
         }
         let credit =
@@ -382,10 +361,9 @@ impl Inbox {
             } else if let Event::Left { group, event_id, .. } = event
                 && self.groups.get(&group).is_none_or(|progress| progress.event_id <= event_id)
             {
-                if let Some(earlier) = self.earlier_groups.remove(&group) {
-                    acks.record_final_ack(&group, earlier);
-                }
-                acks.end_membership(&group, self.groups.remove(&group).unwrap_or_default());
+                self.earlier_groups.remove(&group);
+                self.groups.remove(&group);
+                acks.remove_group(&group);
             }
         }
     }
@@ -398,37 +376,8 @@ impl Inbox {
         Poll::Pending
     }
 
-    /// Has the positions of earlier histories checked. The node answers each with a fork point, before its group's events.
-    fn write_positions(&mut self, acks: &AckTable, frames: &mut VecDeque<Vec<u8>>) {
-        self.history_id.clone_from(&acks.history_id);
-        let positions = self.groups.iter_mut().chain(&mut self.earlier_groups).flat_map(|(group, progress)| {
-            let (sequence, is_cursor) = (
-                progress.get_read_sequence(),
-                progress.get_read_sequence() > progress.verified_sequence && !progress.is_cursor_confirmed,
-            );
-            if is_cursor && progress.history_id.is_none() {
-                progress.history_id.clone_from(&acks.history_id);
-            }
-            let read = progress.history_id.clone().map(|id| (sequence, progress.event_id, id, is_cursor));
-            let undone = progress.undone_position.clone().filter(|position| position.0 > progress.verified_sequence);
-            let positions = read.into_iter().chain(undone.map(|(sequence, id)| (sequence, 0, id, false)));
-            positions.filter(|position| acks.is_earlier_history(&position.2)).map(move |position| (group, position))
-        });
-        for (index, (group, (sequence, event_id, history_id, is_cursor))) in positions.enumerate() {
-            if index % PAGE_CURSOR_COUNT == 0 {
-                frames.push_back(Vec::new());
-            }
-            let create_command = if is_cursor { Command::CursorPosition } else { Command::Position };
-            let command = create_command(HistoryPosition { group: group.clone(), sequence, event_id, history_id });
-            binary::encode_command(binary::NO_ID, &command, frames.back_mut().expect("index 0 has added a frame"));
-        }
-    }
-
-    /// Requests the `start_id` of a new subscription, or names that of a resumed one. A node without histories has no `resume`.
-    fn write_start(&self, acks: &AckTable, frame: &mut Vec<u8>) {
-        if acks.history_id.is_none() {
-            return;
-        }
+    /// Requests the `start_id` of a new subscription, or names that of a resumed one.
+    fn write_start(&self, frame: &mut Vec<u8>) {
         if !self.has_started && !self.has_ended() {
             binary::encode_command(START_COMMAND_ID, &Command::Session, frame);
         } else if let Some(start_id) = self.start_id {
@@ -448,7 +397,7 @@ impl Inbox {
         self.has_requested_takeover |= takeover;
         // Without credit, no group resumes before its release, which waits for the handlers of a closed subscription.
         let has_handlers = self.groups.values().any(|progress| progress.is_inherited && !progress.is_processed());
-        // Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
+        // Those of a shared subscription skip nothing. They let the node report a gap after the messages that a restore has undone.
         let mut cursors = self.groups.iter().filter_map(|(group, progress)| Some((group.clone(), progress.cursor?)));
         let last_page = loop {
             let page: Vec<_> = cursors.by_ref().take(PAGE_CURSOR_COUNT).collect();
@@ -482,37 +431,22 @@ impl Inbox {
         if progress.is_inherited {
             *progress = GroupProgress::default();
         }
-        if progress.history_id != self.history_id {
-            progress.history_id.clone_from(&self.history_id);
-        }
-        // The ack of a `joined` covers the sequences before it, which a restore can add to an earlier membership.
-        if let Event::Gap { last_sequence, reason: GapReason::Acknowledged, .. } = *event
-            && last_sequence <= progress.join_sequence
-        {
-            return false;
-        }
         if !self.earlier_groups.is_empty()
             && matches!(event, Event::Message { .. } | Event::Gap { .. })
             && let Some(earlier) = self.earlier_groups.remove(group)
         {
             progress.adopt_handlers(earlier);
         }
-        let drops_repeats = self.is_shared
-            || matches!(*event, Event::Gap { first_sequence, .. } if progress.is_gap_resumed(first_sequence));
         match *event {
             // After a reconnect, a shared subscription resumes behind the acks.
             Event::Message { sequence, .. } | Event::Gap { last_sequence: sequence, .. }
-                if drops_repeats && sequence <= progress.verified_sequence =>
+                if self.is_shared && sequence <= progress.verified_sequence =>
             {
                 return false;
             }
-            Event::Message { sequence, .. } => {
-                progress.record_delivery(sequence, sequence);
-                progress.message_sequence = sequence;
-            }
+            Event::Message { sequence, .. } => progress.record_delivery(sequence, sequence),
             Event::Gap { ref mut first_sequence, last_sequence, reason, .. } => {
-                let read_sequence = if drops_repeats { progress.verified_sequence } else { 0 };
-                progress.message_sequence = progress.message_sequence.min(first_sequence.saturating_sub(1));
+                let read_sequence = if self.is_shared { progress.verified_sequence } else { 0 };
                 progress.record_delivery(*first_sequence, last_sequence);
                 if reason == GapReason::Acknowledged {
                     progress.mark_processed(*first_sequence, last_sequence);
@@ -521,9 +455,6 @@ impl Inbox {
             }
             Event::Joined { event_id, .. } | Event::Left { event_id, .. } if event_id > progress.event_id => {
                 (progress.event_id, progress.has_unprocessed_event) = (event_id, true);
-                if let Event::Joined { first_sequence, .. } = *event {
-                    progress.join_sequence = first_sequence.saturating_sub(1);
-                }
             }
             _ => return false,
         }

@@ -25,7 +25,6 @@ const ACK_WINDOW_TIMEOUT: Duration = Duration::from_millis(250);
 /// The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_ID: u64 = 1;
-const HISTORY_COMMAND_ID: u64 = START_COMMAND_ID + 1;
 
 /// Whether a client's operations reach an admitted node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,8 +69,6 @@ pub struct State {
     /// The first session that the node issued. It outlives connections and restarts of the node.
     session: Option<SessionId>,
     admission: Admission,
-    /// Why the last `history` command was refused. The node may have been admitted only after it.
-    history_error: Option<OperationError>,
     ack_deadline: Option<Instant>,
     /// When the acks were last written, or made due by [`Self::expedite_acks`].
     ack_write_time: Instant,
@@ -98,10 +95,9 @@ impl State {
             handover_deadline: None,
             ack_wait_deadline: None,
             ack_window_deadline: None,
-            last_id: HISTORY_COMMAND_ID,
+            last_id: START_COMMAND_ID,
             session: None,
             admission: Admission::ProbeAt(now),
-            history_error: None,
             ack_deadline: None,
             ack_write_time: now,
             refusal: None,
@@ -137,25 +133,11 @@ impl State {
     /// Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it.
     fn mark_delivered(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) -> bool {
         let Some(inbox) = &mut self.inbox else { return false };
-        if first_sequence == 0
-            && inbox
-                .get_message_progress(group, last_sequence)
-                .is_some_and(|progress| progress.is_skipped(last_sequence))
-        {
-            inbox.confirm_earlier_ack(group, last_sequence);
-            self.record_ack(group, last_sequence, 0);
-            return true;
-        }
         let Some(progress) =
             inbox.get_message_progress(group, last_sequence).filter(|progress| progress.has_delivered(last_sequence))
         else {
             return false;
         };
-        // The message of a handler that has run through a restore may be undone.
-        let last_sequence = last_sequence.min(progress.get_delivered_sequence());
-        if last_sequence < first_sequence.max(1) {
-            return true;
-        }
         // The node refuses an ack without an ID beyond the messages that it has received.
         let sequence = progress
             .mark_processed(first_sequence, last_sequence)
@@ -168,9 +150,8 @@ impl State {
         true
     }
 
-    /// Must follow [`Self::record_ack`], because a release drops the progress that names the ack's history.
     fn advance_handover(&mut self, group: &GroupName) {
-        if self.inbox.as_mut().is_some_and(|inbox| inbox.advance_handover(group, &mut self.acks)) {
+        if self.inbox.as_mut().is_some_and(|inbox| inbox.advance_handover(group)) {
             self.driver_waker.wake_by_ref();
         }
     }
@@ -182,9 +163,6 @@ impl State {
             && sequence > progress.processed_sequence
         {
             progress.mark_processed(0, sequence);
-            if sequence >= progress.get_read_sequence() {
-                progress.history_id.clone_from(&self.acks.history_id);
-            }
             let last_sequence = sequence.min(progress.verified_sequence);
             self.mark_delivered(group, 0, last_sequence);
         }
@@ -201,10 +179,7 @@ impl State {
     }
 
     pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
-        let progress = self.inbox.as_mut().filter(|_| (sequence, event_id) != (0, 0)).and_then(|inbox| {
-            if sequence > 0 { inbox.get_message_progress(group, sequence) } else { inbox.get_progress(group) }
-        });
-        self.acks.record_ack(group, sequence, event_id, progress.and_then(|progress| progress.history_id.as_ref()));
+        self.acks.record_ack(group, sequence, event_id);
         if self.ack_deadline.is_none() {
             self.schedule_acks(compute_aligned_deadline(self.options.ack_delay));
         }
@@ -391,7 +366,6 @@ impl State {
                 self.admission = Admission::Probing;
                 // Its answer precedes that of the probe, and so any change.
                 self.calls.clock.request_sample(now, &mut frame);
-                binary::encode_command(HISTORY_COMMAND_ID, &Command::History, &mut frame);
                 binary::encode_command(PROBE_ID, &Command::Session, &mut frame);
             }
             Admission::ProbeAt(_) | Admission::Probing => {
@@ -412,15 +386,10 @@ impl State {
                 }),
                 ServerItem::Release { group } => {
                     if let Some(inbox) = &mut self.inbox {
-                        inbox.begin_release(group, &mut self.acks);
+                        inbox.begin_release(group);
                         // The next write starts the timeouts, in one pass for many releases.
                         self.handover_deadline = Some(now);
                     }
-                }
-                ServerItem::CursorsConfirmed => self.inbox.iter_mut().for_each(Inbox::confirm_cursors),
-                ServerItem::ForkPoint(fork_point) => {
-                    self.acks.apply_fork_point(&fork_point);
-                    self.inbox.iter_mut().for_each(|inbox| inbox.apply_fork_point(&fork_point, &mut self.acks));
                 }
                 ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
                 ServerItem::Error { id, error } => self.handle_result(now, id, Err(error))?,
@@ -494,7 +463,7 @@ impl State {
             binary::encode_command(binary::NO_ID, &Command::Unsubscribe, frame);
         }
         if let Some(inbox) = inbox {
-            inbox.write_commands(&self.acks, frame, &mut self.queued_frames);
+            inbox.write_commands(frame, &mut self.queued_frames);
         }
         if self.queued_frames.is_empty() && !self.calls.is_empty() {
             self.calls.write_calls(now, self.session, frame, TARGET_FRAME_BYTES);
@@ -504,13 +473,6 @@ impl State {
     fn handle_result(&mut self, now: Instant, id: u64, result: CallResult) -> Result<(), OperationError> {
         if id == PROBE_ID {
             self.handle_probe_result(now, result);
-        } else if id == HISTORY_COMMAND_ID {
-            match result {
-                Ok(Reply::History(history_id)) => self.acks.set_history(history_id),
-                // The history has ended. The next connection has the positions checked.
-                Err(error) if self.acks.history_id.is_some() => return Err(error),
-                result => self.history_error = result.err().filter(|error| error.code == ErrorCode::Unavailable),
-            }
         } else if id == START_COMMAND_ID {
             if let (Some(inbox), Ok(Reply::Session { id, .. })) = (&mut self.inbox, result) {
                 inbox.handle_start_id(id);
@@ -545,10 +507,6 @@ impl State {
     }
 
     fn handle_probe_result(&mut self, now: Instant, result: CallResult) {
-        let result = match (result, self.history_error.take()) {
-            (Ok(_), Some(error)) => Err(error),
-            (result, _) => result,
-        };
         let Ok(Reply::Session { id, cluster_id }) = result else {
             self.admission = Admission::ProbeAt(now + RETRY_DELAY);
             return self.set_connecting(result.err().map(|error| error.message).unwrap_or_default());

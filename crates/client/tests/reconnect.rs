@@ -60,7 +60,7 @@ impl MockConnection {
             self.input = self.socket.next().await.unwrap().unwrap().into_data();
         }
         match binary::take_command(&mut self.input).unwrap() {
-            (_, Command::Clock | Command::History) => Box::pin(self.read_command()).await,
+            (_, Command::Clock) => Box::pin(self.read_command()).await,
             command => command,
         }
     }
@@ -97,8 +97,12 @@ impl MockConnection {
     }
 
     async fn accept_subscription(&mut self, events: Vec<Event>) -> (SubscribeOptions, Option<u64>) {
-        let (id, Command::Subscribe { options, subscriber_id, .. }) = self.read_command().await else {
-            panic!("expected a subscribe command")
+        let (id, options, subscriber_id) = loop {
+            match self.read_command().await {
+                (id, Command::Subscribe { options, subscriber_id, .. }) => break (id, options, subscriber_id),
+                (_, Command::Session | Command::Resume { .. }) => {}
+                command => panic!("expected a subscribe command, got {command:?}"),
+            }
         };
         let result = ServerItem::Result { id, reply: Reply::Done };
         self.write_items([result].into_iter().chain(events.into_iter().map(ServerItem::Event))).await;

@@ -11,10 +11,7 @@ use listcast_auth::Role;
 use listcast_frames::{
     Command, MAX_CURSOR_COUNT, MAX_FLUSH_GROUP_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout,
 };
-use listcast_group::{
-    ABSENCE_ACK_GROUP, ErrorCode, GroupName, HistoryPosition, Operation, OperationError, PositionKind, Request,
-    Sequence,
-};
+use listcast_group::{ABSENCE_ACK_GROUP, ErrorCode, GroupName, Operation, OperationError, Request, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use std::{mem, time::Duration};
@@ -77,27 +74,15 @@ impl<S: Stream> Dispatcher<S> {
         let connection = self.connections.get_mut(&id).expect("the command was read from this connection");
         connection.role.require(get_required_role(&command))?;
         match command {
-            Command::Ack { group, sequence, event_id } => {
+            Command::Ack { group, sequence, event_id } | Command::AckPosition((group, sequence, event_id, _)) => {
                 connection.has_unflushed_acks = true;
                 self.requests.refused_acks.observe_ack(id, &group, sequence, event_id);
                 self.subscribers.observe_ack(peer, &group, sequence, event_id);
                 peer.record_ack(now, id, &group, sequence, event_id);
                 return Ok(Progress::Applied);
             }
-            Command::Position(position) => return self.claim_position(peer, now, id, position, PositionKind::Read),
-            Command::CursorPosition(position) => {
-                connection.cursor_positions.push(position);
-                return Ok(Progress::Applied);
-            }
-            Command::AckPosition(position) => {
-                connection.has_unflushed_acks = true;
-                return self.claim_position(peer, now, id, position, PositionKind::Ack);
-            }
-            Command::History => {
-                let history_id = peer.get_history_id()?;
-                connection.history = Some((command_id.clone(), history_id.clone()));
-                return Ok(Progress::Answer(Reply::History(history_id)));
-            }
+            Command::Position(_) | Command::CursorPosition(_) => return Ok(Progress::Applied),
+            Command::History => return Ok(Progress::Answer(Reply::History("0".repeat(16)))),
             // No shard has this group, so the answer is that of a flush.
             Command::Request(request) | Command::RequestWithDeadline { request, .. }
                 if matches!(request.operation, Operation::Ack { sequence: 0, event_id: 0 })
@@ -136,7 +121,6 @@ impl<S: Stream> Dispatcher<S> {
                 return Ok(Progress::Waiting);
             }
             Command::Subscribe { mut options, subscriber_id, credit, cluster_id, is_shared } => {
-                let cursor_positions = mem::take(&mut connection.cursor_positions);
                 let resumption = connection.resumption.take();
                 options.cursors =
                     append_cursors(mem::replace(&mut connection.cursors, Ok(Vec::new()))?, options.cursors)?;
@@ -147,9 +131,6 @@ impl<S: Stream> Dispatcher<S> {
                 check_cluster_id(peer, cluster_id)?;
                 if is_shared && subscriber_id.is_none() && !options.cursors.is_empty() {
                     return Err(refuse_invalid("a shared subscription takes no cursors: it resumes after the acks"));
-                }
-                for position in cursor_positions {
-                    self.claim_position(peer, now, id, position, PositionKind::Cursor)?;
                 }
                 let mut subscriber = Subscriber::for_connection(id, command_id.clone(), subscriber_id, credit);
                 if let Some((start_id, takeover)) = resumption {
@@ -179,25 +160,6 @@ impl<S: Stream> Dispatcher<S> {
             command => return self.start_command(peer, now, id, command_id.clone(), command),
         }
         Ok(Progress::Answer(Reply::Done))
-    }
-
-    /// A temporary refusal also ends the connection's events, because its client would take the position for checked.
-    fn claim_position(
-        &mut self,
-        peer: &mut Peer,
-        now: Time,
-        id: ConnectionId,
-        position: HistoryPosition,
-        kind: PositionKind,
-    ) -> Result<Progress, OperationError> {
-        let result = peer.claim_named_position(now, id, position, kind);
-        if let (Err(error), Some(connection)) = (&result, self.modify_connection(id)) {
-            connection.has_lost_acks |= kind == PositionKind::Ack;
-            if error.code != ErrorCode::InvalidRequest {
-                connection.end_history(error.clone());
-            }
-        }
-        result.map(|()| Progress::Applied)
     }
 
     /// Starts a command that is answered later, if the window has room for it.

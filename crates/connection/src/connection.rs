@@ -9,7 +9,7 @@ use crate::writer::{CommandId, Writer};
 use crate::{Protocol, Stream};
 use listcast_auth::Role;
 use listcast_frames::Command;
-use listcast_group::{EventId, GroupName, HistoryId, HistoryPosition, OperationError, Sequence, SessionId};
+use listcast_group::{EventId, GroupName, OperationError, Sequence, SessionId};
 use listcast_wire::{PeerId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{io::ErrorKind, time::Duration};
@@ -69,18 +69,12 @@ pub(crate) struct Connection<S> {
     pub ping_count: u64,
     /// The pages for the next subscription, or why one is missing.
     pub cursors: Result<Vec<(GroupName, Sequence)>, OperationError>,
-    /// The histories of those cursors.
-    pub cursor_positions: Vec<HistoryPosition>,
     /// The `start_id` and the `takeover` of the subscription that the next one continues.
     pub resumption: Option<(SessionId, bool)>,
     /// Whether requests are left unanswered, because the client retries them on its next connection.
     pub is_interrupted: bool,
     /// Whether the client has asked for a session, and so repeats its unanswered reads too.
     pub has_session: bool,
-    /// The client's `history` command and its answer, until that history ends.
-    pub history: Option<(CommandId, HistoryId)>,
-    /// Whether it has ended. The client would attribute further events to it.
-    pub has_history_ended: bool,
     pub has_unflushed_acks: bool,
     pub heartbeat_timeout: Option<Duration>,
     /// The last time at which input was read, or was not asked for although the client was reading.
@@ -115,11 +109,8 @@ impl<S: Stream> Connection<S> {
             ping_count: 0,
             cursors: Ok(Vec::new()),
             resumption: None,
-            cursor_positions: Vec::new(),
             is_interrupted: false,
             has_session: false,
-            history: None,
-            has_history_ended: false,
             has_unflushed_acks: false,
             heartbeat_timeout: None,
             input_time: now,
@@ -217,14 +208,6 @@ impl<S: Stream> Connection<S> {
         self.is_client_gone = true;
         self.writer.discard_output();
         self.begin_close(now, CloseCode::Abnormal, "");
-    }
-
-    /// Stops the events of a client that has asked for their history, and tells it to connect again.
-    pub fn end_history(&mut self, error: OperationError) {
-        if let Some((command_id, _)) = self.history.take() {
-            self.has_history_ended = true;
-            self.writer.push_answer(command_id, Err(error));
-        }
     }
 
     /// Makes the next check of the connections remove this one.

@@ -4,13 +4,13 @@
 use crate::commands::format_cluster_id;
 use crate::refused_acks::{Ack, RefusedAcks, get_ack};
 use crate::requests::LOCAL_ID;
-use listcast_group::{EventId, GroupName, HistoryPosition, PositionKind, Request, Sequence};
+use listcast_group::{EventId, GroupName, Request, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use std::mem;
 
 /// Further acks are refused until the peer is admitted.
-const MAX_UNVERIFIED_ACK_COUNT: usize = 1 << 18;
+const MAX_KEPT_ACK_COUNT: usize = 1 << 18;
 
 #[derive(Default)]
 pub(crate) struct LocalAcks {
@@ -20,14 +20,12 @@ pub(crate) struct LocalAcks {
     has_ack_requests: bool,
     /// The cluster of the last admitted peer.
     cluster_id: Option<String>,
-    verified_acks: Vec<HistoryPosition>,
-    /// The acks that no peer has checked against their groups.
-    unverified_acks: Vec<(GroupName, Sequence, EventId)>,
+    acks: Vec<(GroupName, Sequence, EventId)>,
 }
 
 impl LocalAcks {
     pub fn is_empty(&self) -> bool {
-        self.verified_acks.is_empty() && self.unverified_acks.is_empty()
+        self.acks.is_empty()
     }
 
     pub fn observe_request(&mut self, request: &Request) {
@@ -35,7 +33,7 @@ impl LocalAcks {
         self.is_used |= self.has_ack_requests;
     }
 
-    /// Returns the ack if it exceeds [`MAX_UNVERIFIED_ACK_COUNT`].
+    /// Returns the ack if it exceeds [`MAX_KEPT_ACK_COUNT`].
     pub fn record_ack(
         &mut self,
         peer: &mut Peer,
@@ -48,8 +46,8 @@ impl LocalAcks {
         // A delayed ack of `long_absence` could confirm a later notice.
         if peer.is_admitted() || (sequence, event_id) == (0, 0) {
             peer.record_ack(now, LOCAL_ID, group, sequence, event_id);
-        } else if self.unverified_acks.len() < MAX_UNVERIFIED_ACK_COUNT {
-            self.unverified_acks.push((group.clone(), sequence, event_id));
+        } else if self.acks.len() < MAX_KEPT_ACK_COUNT {
+            self.acks.push((group.clone(), sequence, event_id));
         } else {
             return Some((group.clone(), sequence, event_id));
         }
@@ -58,15 +56,14 @@ impl LocalAcks {
 
     pub fn handle_peer_stopped(&mut self, peer: &Peer, refused_acks: &mut RefusedAcks) {
         if self.has_ack_requests {
-            // In the next peer's history, they could cover other messages.
+            // Later sends could make them valid.
             peer.list_unverified_ack_calls().into_iter().for_each(|ack| refused_acks.record_refusal(LOCAL_ID, ack));
         }
-        if peer.get_history_id().is_ok() && self.is_empty() {
+        if peer.is_admitted() && self.is_empty() {
             self.cluster_id = format_cluster_id(peer);
         }
         if self.is_used {
-            self.verified_acks.extend(peer.list_verified_acks());
-            self.unverified_acks.extend(peer.list_unverified_acks(LOCAL_ID));
+            self.acks.extend(peer.list_unsaved_acks());
         }
     }
 
@@ -75,18 +72,13 @@ impl LocalAcks {
         if self.is_empty() || !peer.is_admitted() {
             return true;
         }
-        let (verified_acks, unverified_acks) =
-            (mem::take(&mut self.verified_acks), mem::take(&mut self.unverified_acks));
+        let acks = mem::take(&mut self.acks);
         if self.cluster_id.is_some() && self.cluster_id != format_cluster_id(peer) {
             return false;
         }
-        let mut are_all_taken = true;
-        for position in verified_acks {
-            are_all_taken &= peer.claim_named_position(now, LOCAL_ID, position, PositionKind::Ack).is_ok();
-        }
-        for (group, sequence, event_id) in unverified_acks {
+        for (group, sequence, event_id) in acks {
             peer.record_ack(now, LOCAL_ID, &group, sequence, event_id);
         }
-        are_all_taken
+        true
     }
 }

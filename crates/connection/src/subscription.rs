@@ -6,10 +6,7 @@ use crate::sharing::{SHARED_ID, Sharing};
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, HandoverRecord, Protocol, Stream};
 use listcast_frames::{MessageItem, Reply, ServerItem, compute_event_cost, get_event_cost};
-use listcast_group::{
-    ErrorCode, Event, EventRef, EventSink, GroupName, HistoryId, HistoryPosition, OperationError, SessionId,
-    SubscribeOptions,
-};
+use listcast_group::{ErrorCode, Event, EventRef, EventSink, GroupName, OperationError, SessionId, SubscribeOptions};
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use smallvec::SmallVec;
@@ -229,7 +226,7 @@ impl<S: Stream> Dispatcher<S> {
         }
         self.subscribers.was_last_shared = is_shared;
         if is_shared {
-            peer.claim_read_positions(id, read_positions);
+            peer.add_read_positions(id, read_positions);
             self.add_worker(peer, now, id, subscriber.client_id, subscriber.takes_groups());
             peer.resume_subscriber(SHARED_ID);
         } else {
@@ -295,8 +292,7 @@ impl<S: Stream> Dispatcher<S> {
         if let Some(queue) = &subscriber.queue {
             return queue.has_room();
         }
-        let writer =
-            self.connections.get(&subscriber.id).filter(|next| !next.has_history_ended).map(|next| &next.writer);
+        let writer = self.connections.get(&subscriber.id).map(|next| &next.writer);
         subscriber.credit > 0
             && writer.is_some_and(|writer| writer.get_pending_bytes() < MAX_EVENT_BYTES && !writer.is_closed())
     }
@@ -370,28 +366,5 @@ impl<S: Stream> EventSink for Dispatcher<S> {
 
     fn is_subscribed(&self, holder: ConnectionId) -> bool {
         self.subscribers.find_index(holder).is_some()
-    }
-
-    fn set_history(&mut self, history_id: &HistoryId) {
-        let outdated =
-            self.connections.iter().filter(|(_, next)| next.history.as_ref().is_some_and(|(_, id)| id != history_id));
-        for id in Vec::from_iter(outdated.map(|(&id, _)| id)) {
-            let message = "the cluster has been restarted or restored; connect again";
-            if let Some(connection) = self.modify_connection(id) {
-                connection.end_history(OperationError::refused(ErrorCode::Unavailable, message));
-            }
-        }
-    }
-
-    fn confirm_cursors(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.modify_connection(id).filter(|next| next.history.is_some()) {
-            connection.writer.push_item(ServerItem::CursorsConfirmed);
-        }
-    }
-
-    fn push_fork_point(&mut self, id: ConnectionId, fork_point: HistoryPosition) {
-        if let Some(connection) = self.modify_connection(id).filter(|next| !next.has_history_ended) {
-            connection.writer.push_item(ServerItem::ForkPoint(fork_point));
-        }
     }
 }

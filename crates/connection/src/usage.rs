@@ -33,7 +33,7 @@ impl Usage {
         Self {
             input_bytes: connection.reader.get_held_bytes() + connection.waiting_commands.get_byte_count(),
             output_bytes: connection.writer.get_held_bytes(),
-            cursor_count: connection.cursors.as_ref().map_or(0, Vec::len).max(connection.cursor_positions.len()),
+            cursor_count: connection.cursors.as_ref().map_or(0, Vec::len),
         }
     }
 
@@ -96,10 +96,7 @@ impl<S: Stream> Dispatcher<S> {
         while self.usage.cursor_count > MAX_CURSOR_COUNT {
             let message = format!("the pages of all connections have more than {MAX_CURSOR_COUNT} cursors");
             let error = OperationError::refused(ErrorCode::Overloaded, message);
-            self.reduce_largest(
-                |usage| usage.cursor_count,
-                |connection| (connection.cursors, connection.cursor_positions) = (Err(error), Vec::new()),
-            );
+            self.reduce_largest(|usage| usage.cursor_count, |connection| connection.cursors = Err(error));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The numbers from which a cluster continues after an accepted loss.
+//! The numbers from which a cluster continues after an accepted loss, and a shard after a start that may be a restore.
 //!
 //! The lost history has given out directory versions, log indexes and sequences of which no disk may know. Only the wall
 //! clock outlasts a restore, so the cluster continues from numbers that grow with it, faster than any history uses them.
@@ -54,15 +54,23 @@ impl Directory {
 }
 
 impl Assignment {
+    /// Returns an index above those of any lost history of a log that ends at `last_index`. If `wall_time` is wrong, the
+    /// random part of the epoch separates two starts from one image.
+    pub fn choose_skip_index(&self, wall_time: Duration, last_index: u64) -> u64 {
+        let version =
+            AcceptedLoss { wall_time, random_value: self.epoch }.choose_version(last_index / INDEXES_PER_VERSION);
+        version.saturating_mul(INDEXES_PER_VERSION)
+    }
+
     /// Returns the index to which a primary must skip before it serves. No lost history has reached it, and so none has
     /// given out a higher sequence or event ID.
     pub fn get_index_floor(&self, directory: &Directory) -> u64 {
         self.active.as_ref().map_or(0, |active| active.index_floor).max(directory.get_index_floor())
     }
 
-    /// Returns the version that a restore must exceed to raise the index floor of this shard.
+    /// Returns the version that a restore must exceed to make the log of this shard skip.
     pub fn get_floor_version(&self) -> DirectoryVersion {
-        self.active.as_ref().map_or(0, |active| active.index_floor / INDEXES_PER_VERSION)
+        self.active.as_ref().map_or(0, |active| active.index_floor.max(active.start.index) / INDEXES_PER_VERSION)
     }
 }
 

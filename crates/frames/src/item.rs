@@ -1,8 +1,7 @@
 //! Commands and server items, independent of their encoding. The variant order is part of the binary subprotocol.
 
 use listcast_group::{
-    Event, GroupName, HistoryId, HistoryPosition, Operation, OperationError, Request, Response, Sequence, SessionId,
-    SubscribeOptions,
+    Event, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId, SubscribeOptions,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -75,15 +74,14 @@ pub enum Command {
         /// The value of [`Reply::Clock`] from which the request is refused.
         deadline_us: u64,
     },
-    /// Reads the ID of the history of this connection's events. At its end, the command gets an error as a second answer,
-    /// and the connection no further event.
+    /// A command of release 0.3.0, which is answered with a constant.
     History,
-    /// Names what the client has read of a group in an earlier history. [`ServerItem::ForkPoint`] follows.
-    Position(HistoryPosition),
-    /// A [`Command::Position`] that is also an ack, up to its fork point.
-    AckPosition(HistoryPosition),
-    /// A [`Command::Position`] that only a cursor of the next [`Command::Subscribe`] shows, and no event.
-    CursorPosition(HistoryPosition),
+    /// A command of release 0.3.0, which has no effect.
+    Position(RetiredPosition),
+    /// A command of release 0.3.0, which counts as a [`Command::Ack`].
+    AckPosition(RetiredPosition),
+    /// A command of release 0.3.0, which has no effect.
+    CursorPosition(RetiredPosition),
     /// Says that the next [`Command::Subscribe`] continues a subscription of an earlier connection. It is not answered.
     Resume {
         /// The result of a [`Command::Session`] that directly preceded the subscription's start.
@@ -99,6 +97,9 @@ pub enum Command {
         groups: Vec<GroupName>,
     },
 }
+
+/// A group, a sequence, an event ID and the ID of a history. Sequences need no history, because none is used twice.
+pub type RetiredPosition = (GroupName, Sequence, u64, String);
 
 impl Command {
     /// Returns the command's operation on a group, if it has one.
@@ -129,7 +130,7 @@ pub enum Reply {
     /// Answers [`Command::Clock`] with monotonic microseconds, which have a meaning only on this connection.
     Clock(u64),
     /// Answers [`Command::History`].
-    History(HistoryId),
+    History(String),
 }
 
 /// What a node sends to a client. `Id` is the codec's type of command ID.
@@ -172,10 +173,6 @@ pub enum ServerItem<Id> {
         /// The group.
         group: GroupName,
     },
-    /// The last position of an earlier history that still holds. It precedes the group's events, and consumes no credit.
-    ForkPoint(HistoryPosition),
-    /// All cursors of the subscription hold in the history of [`Command::History`]. It consumes no credit.
-    CursorsConfirmed,
 }
 
 impl<Id> ServerItem<Id> {
@@ -186,8 +183,6 @@ impl<Id> ServerItem<Id> {
             Self::Result { id, reply } => ServerItem::Result { id: convert(id), reply },
             Self::Error { id, error } => ServerItem::Error { id: convert(id), error },
             Self::AckError { group, sequence, error } => ServerItem::AckError { group, sequence, error },
-            Self::ForkPoint(position) => ServerItem::ForkPoint(position),
-            Self::CursorsConfirmed => ServerItem::CursorsConfirmed,
             Self::Release { group } => ServerItem::Release { group },
             Self::LeftConfirmed { group, event_id } => ServerItem::LeftConfirmed { group, event_id },
         }

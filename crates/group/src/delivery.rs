@@ -4,9 +4,7 @@
 use crate::protocol::{Intervals, Message};
 use crate::{GroupName, Position, SendRef, Sequence};
 use bytes::Bytes;
-use listcast_wire::{
-    DestinationSet, DirectoryVersion, PeerId, PeerIndex, Threshold, ThresholdKind, encode_into, get_encoded_length,
-};
+use listcast_wire::{DestinationSet, PeerId, PeerIndex, Threshold, ThresholdKind, encode_into, get_encoded_length};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -15,18 +13,6 @@ pub const MIN_RELAYED_PEER_COUNT: Threshold<usize> = Threshold::new(ThresholdKin
 /// The time for which a relay collects reports.
 pub const REPORT_MERGE_DELAY: Duration = Duration::from_millis(250);
 
-/// Names the generation of the controllers that a shard has entered. A member ignores the statuses and multicasts of any
-/// generation but its own, so it knows which history its positions belong to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GenerationTag([u8; 2]);
-
-impl GenerationTag {
-    /// Returns the tag of the generation with the random `generation_id`.
-    pub fn from_id(generation_id: u64) -> Self {
-        Self((generation_id as u16).to_le_bytes())
-    }
-}
-
 /// The committed state of one peer in one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {
@@ -34,8 +20,8 @@ pub struct GroupStatus {
     pub group: GroupName,
     /// The shard log index at which the status was taken.
     pub log_index: u64,
-    /// The shard's generation at that index.
-    pub generation_tag: GenerationTag,
+    /// The log index to which the shard has last skipped, or 0. No lost history has a higher sequence or event ID.
+    pub index_floor: u64,
     /// The group's newest message at that index. If the group is deleted and has left memory, it is an upper bound
     /// without `intervals`, and with them the highest sequence that the peer can have heard of.
     pub last_sequence: Sequence,
@@ -45,6 +31,9 @@ pub struct GroupStatus {
     pub expired_through: Sequence,
     /// The first and last sequence of each purged part of those, in order.
     pub purged_ranges: Vec<(Sequence, Sequence)>,
+    /// The first and last sequence of each range after `acknowledged` that the group has skipped, or will at its next
+    /// send, in order. No message has these sequences.
+    pub skipped_ranges: Vec<(Sequence, Sequence)>,
     /// The intervals that are open, or whose leave the peer has yet to acknowledge.
     pub intervals: Intervals,
 }
@@ -101,8 +90,6 @@ pub struct Fetch {
     /// Whether the answer must follow a commit, which saves the report and shows that the primary is not deposed.
     /// Otherwise a [`Broadcast::Repair`] or a [`Broadcast::SharedAnswer`] may take the place of the answer.
     pub needs_commit: bool,
-    /// Asks for [`FetchAnswer::fork_point`] in place of messages.
-    pub fork_version: Option<DirectoryVersion>,
     /// Whether the member has a backlog in this group and no room for live messages, so that they would cross its link twice.
     pub declines_multicasts: bool,
 }
@@ -118,11 +105,9 @@ pub struct FetchAnswer {
     pub batch: MessageBatch,
     /// The first and the last sequence of the messages after `batch` that no replica has.
     pub lost_range: Option<(Sequence, Sequence)>,
-    /// The sequence and the log index that the group had reached before the generations from [`Fetch::fork_version`] on.
-    pub fork_point: Option<Position>,
 }
 
-/// All messages after `after` and up to `through`. In a compact group, those that were replaced are absent.
+/// All messages after `after` and up to `through`. Skipped sequences and replaced values are absent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MessageBatch {
     /// The sequence before the range.
@@ -162,8 +147,6 @@ pub struct FanOut {
     pub behind_mask: BehindMask,
     /// Whether the primary multicasts the message itself unless it gets [`crate::protocol::ToShard::ConfirmFanOut`].
     pub needs_confirmation: bool,
-    /// The shard's generation.
-    pub generation_tag: GenerationTag,
 }
 
 impl FanOut {
@@ -171,9 +154,8 @@ impl FanOut {
     pub fn encode_message(&self, group: &GroupName, sequence: Sequence, sender: PeerId, send: SendRef) -> Bytes {
         let (group, SendRef { key, payload, .. }) = (group.as_str(), send);
         let size_class = SizeClass::from_member_count(self.destinations.indexes().len());
-        let Self { behind_mask, generation_tag, .. } = *self;
-        let message =
-            MulticastMessage { group, generation_tag, size_class, behind_mask, sequence, sender, key, payload };
+        let Self { behind_mask, .. } = *self;
+        let message = MulticastMessage { group, size_class, behind_mask, sequence, sender, key, payload };
         let mut body = Vec::with_capacity(get_encoded_length(&Broadcast::Message(message)));
         encode_into(&Broadcast::Message(message), &mut body);
         body.into()
@@ -185,8 +167,6 @@ impl FanOut {
 pub struct MulticastMessage<'a> {
     /// The group's name.
     pub group: &'a str,
-    /// The generation of its shard.
-    pub generation_tag: GenerationTag,
     /// The size of the group.
     pub size_class: SizeClass,
     /// The destinations that need their status.
@@ -212,8 +192,6 @@ pub enum Broadcast<'a> {
     Head {
         /// The group.
         group: GroupName,
-        /// The generation of its shard.
-        generation_tag: GenerationTag,
         /// The size of the group.
         size_class: SizeClass,
         /// The group's newest message.
@@ -224,23 +202,9 @@ pub enum Broadcast<'a> {
     /// The status of every destination, after the creation or deletion of a large group.
     Status(Box<GroupStatus>, SizeClass),
     /// Saved messages that many members of a large group lack.
-    Repair(GroupName, GenerationTag, MessageBatch),
+    Repair(GroupName, MessageBatch),
     /// The answer to the fetches of the members that are equally far behind. Each confirms it with its next fetch.
-    SharedAnswer(GroupName, GenerationTag, MessageBatch),
-}
-
-impl Broadcast<'_> {
-    /// Returns the group, and the generation of its shard.
-    #[inline]
-    pub fn get_origin(&self) -> (&str, GenerationTag) {
-        match self {
-            Self::Message(message) => (message.group, message.generation_tag),
-            Self::Status(status, _) => (status.group.as_str(), status.generation_tag),
-            Self::Head { group, generation_tag, .. }
-            | Self::Repair(group, generation_tag, _)
-            | Self::SharedAnswer(group, generation_tag, _) => (group.as_str(), *generation_tag),
-        }
-    }
+    SharedAnswer(GroupName, MessageBatch),
 }
 
 /// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.

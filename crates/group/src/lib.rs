@@ -4,7 +4,6 @@ pub mod credit;
 pub mod delivery;
 mod error;
 mod event;
-mod history;
 mod limits;
 mod methods;
 mod name;
@@ -18,7 +17,6 @@ mod sink;
 
 pub use error::{ErrorCode, OperationError, Outcome};
 pub use event::{Event, GapReason, SubscribeOptions};
-pub use history::{HistoryId, HistoryPosition, PositionKind};
 pub use limits::{
     MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_BYTES, MAX_PAGE_BYTES,
     MAX_PAGE_LENGTH, MAX_PAGE_MEMBERS, MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT, MAX_UNCONFIRMED_MEMBERSHIPS,

@@ -21,9 +21,6 @@ pub struct Call {
     pub session: Option<SessionTag>,
     /// Whether the caller acts as an admin of any group.
     pub is_operator: bool,
-    /// For an ack of what an earlier generation has delivered, the first version of the next. It is refused beyond that
-    /// fork point.
-    pub fork_version: Option<DirectoryVersion>,
     /// The group.
     pub group: GroupName,
     /// What to do.

@@ -103,7 +103,7 @@ impl Refusal {
             ),
             SequenceUndone => (
                 Code::InvalidRequest,
-                format!("a restore has undone the acknowledged messages of group {group:?} after sequence {value}"),
+                format!("group {group:?} has no message with that sequence; it has skipped those after {value}"),
             ),
             SequenceBeforeFirst => (
                 Code::InvalidRequest,

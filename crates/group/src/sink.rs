@@ -1,6 +1,6 @@
 //! The borrowed form in which a member hands events to a subscriber's buffer.
 
-use crate::{Event, EventId, GapReason, GroupName, HistoryId, HistoryPosition, Sequence};
+use crate::{Event, EventId, GapReason, GroupName, Sequence};
 use bytes::Bytes;
 use listcast_wire::PeerId;
 
@@ -84,15 +84,6 @@ pub trait EventSink {
     fn is_subscribed(&self, _holder: SubscriberId) -> bool {
         false
     }
-
-    /// Names the history of the events that follow.
-    fn set_history(&mut self, _history_id: &HistoryId) {}
-
-    /// Tells a subscriber up to where the history of one of its positions still holds. It precedes the group's events.
-    fn push_fork_point(&mut self, _subscriber: SubscriberId, _fork_point: HistoryPosition) {}
-
-    /// Tells a subscriber that all its cursors hold in the present history.
-    fn confirm_cursors(&mut self, _subscriber: SubscriberId) {}
 }
 
 /// A sink without a bound, for a driver that empties it after every flush.

@@ -4,9 +4,7 @@
 use crate::calls::Calls;
 use crate::inbox::{Inbox, Notice};
 use listcast_directory::Context;
-use listcast_group::{
-    ErrorCode, EventId, GroupName, HistoryId, HistoryPosition, OperationError, Outcome, Sequence, SubscriberId,
-};
+use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Outcome, Sequence, SubscriberId};
 use listcast_wire::{Time, Timers};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +16,6 @@ struct AckCall {
     number: u64,
     group: GroupName,
     ack: (Sequence, EventId),
-    /// The history in which the inbox knew the sequence of `ack` when the call was made.
-    history_id: Option<HistoryId>,
 }
 
 #[derive(Default)]
@@ -57,31 +53,12 @@ impl AckCalls {
         self.calls.values().map(|call| (call.group.clone(), call.ack.0, call.ack.1))
     }
 
-    pub fn iter_verified_acks(&self) -> impl Iterator<Item = HistoryPosition> {
-        self.calls.values().filter_map(|call| {
-            let (sequence, event_id) = call.ack;
-            Some(HistoryPosition {
-                group: call.group.clone(),
-                sequence,
-                event_id,
-                history_id: call.history_id.clone()?,
-            })
-        })
-    }
-
-    /// Returns the unresolved calls without a history, and those that `inbox` has yet to verify after an unknown outcome.
-    pub fn list_unverified_acks(&self, inbox: &Inbox) -> Vec<(GroupName, Sequence, EventId)> {
-        let calls = self.calls.values().filter(|call| call.history_id.is_none() && call.ack != (0, 0));
-        let acks = calls.map(|call| (call.group.clone(), call.ack.0, call.ack.1));
-        acks.chain(inbox.list_unverified_acks(NO_SUBSCRIBER)).collect()
-    }
-
-    pub fn add_call(&mut self, token: u64, group: GroupName, ack: (Sequence, EventId), history_id: Option<HistoryId>) {
+    pub fn add_call(&mut self, token: u64, group: GroupName, ack: (Sequence, EventId)) {
         self.last_number += 1;
         let calls = self.groups.entry(group.clone()).or_default();
         (calls.call_count, calls.last_number) = (calls.call_count + 1, self.last_number);
         self.numbers.insert(self.last_number);
-        self.calls.insert(token, AckCall { number: self.last_number, group, ack, history_id });
+        self.calls.insert(token, AckCall { number: self.last_number, group, ack });
     }
 
     /// Keeps a group that has been resumed from delivering, if it has been rewound behind an unresolved ack.

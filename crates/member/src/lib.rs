@@ -2,11 +2,11 @@
 //!
 //! Invariants:
 //! - A member's positions and memberships are at the shards, so an empty or old disk cannot make it repeat or skip a
-//!   message. Its [`DeliveryRecord`] only serves to notice that the shards were restored.
+//!   message.
 //! - Only the application's acks advance the position that lets a shard drop an event.
 //! - A call is reported as refused only if its shard logged the refusal, or if it never left this process.
 //! - Within a subscription, a group's position only moves forward, and passes a sequence only if the message was
-//!   delivered, was reported in a gap, was acknowledged earlier, or was not owed.
+//!   delivered, was reported in a gap, was acknowledged earlier, was not owed, or does not exist.
 
 mod ack_calls;
 mod calls;
@@ -15,6 +15,6 @@ mod member;
 mod outbox;
 mod queries;
 
-pub use inbox::{AbsenceState, DeliveryRecord, Notice};
+pub use inbox::{AbsenceState, Notice};
 pub use member::{Member, MemberStatistics};
 pub use outbox::MemberOutput;

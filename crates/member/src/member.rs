@@ -2,7 +2,7 @@
 
 use crate::ack_calls::AckCalls;
 use crate::calls::Calls;
-use crate::inbox::{AbsenceState, DeliveryRecord, Inbox, Notice};
+use crate::inbox::{AbsenceState, Inbox, Notice};
 use crate::outbox::{MemberOutput, Outbox};
 use crate::queries::Queries;
 use documented::DocumentedFields;
@@ -10,8 +10,8 @@ use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{
-    ErrorCode, EventId, EventSink, GroupName, HistoryId, HistoryPosition, Operation, OperationError, PositionKind,
-    Request, Response, Sequence, SessionId, SubscribeOptions, SubscriberId,
+    ErrorCode, EventId, EventSink, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId,
+    SubscribeOptions, SubscriberId,
 };
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, Time};
 use serde::{Deserialize, Serialize};
@@ -81,16 +81,7 @@ impl Member {
             if request.session.is_none() {
                 *sequence = self.inbox.extend_ack(&request.group, *sequence, *event_id);
             }
-            if let Err(error) = self.inbox.check_ack_call(&request.group, *sequence) {
-                return self.calls.completions.push_back((token, Err(error)));
-            }
-            let version = self.inbox.find_ack_version(&request.group, (*sequence, *event_id), None);
-            let is_verified = version.is_none() && self.inbox.has_sequence(&request.group, *sequence);
-            let history_id = self.inbox.get_history_id().filter(|_| is_verified);
-            self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id), history_id);
-            if let Some(version) = version {
-                return self.calls.submit_call(context, &mut self.outbox, token, request, Some(version));
-            }
+            self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id));
         }
         if let Some(request) = self.queries.submit_request(context.now, token, request) {
             self.calls.submit_request(context, &mut self.outbox, token, request);
@@ -108,49 +99,10 @@ impl Member {
         self.ack_calls.hold_all_groups(&mut self.inbox);
     }
 
-    /// Takes the last sequences that a shared subscriber has read, which it drops as repeats. If a restore has given them
-    /// to other messages, it gets a gap in their place.
-    pub fn claim_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
-        self.inbox.claim_read_positions(worker, positions);
-    }
-
-    /// Returns the ID of the history whose events are being delivered.
-    pub fn get_history_id(&self) -> Option<HistoryId> {
-        self.inbox.get_history_id()
-    }
-
-    /// Takes a `position` that `subscriber` has reached as `kind` says. If that was in an earlier history, the
-    /// group waits for its fork point, which the sink gets. An ack counts only up to there, and the messages that now have
-    /// the sequences from there to `position` become a gap.
-    pub fn claim_named_position(
-        &mut self,
-        context: &Context,
-        subscriber: SubscriberId,
-        position: HistoryPosition,
-        kind: PositionKind,
-    ) -> Result<(), OperationError> {
-        self.inbox.claim_named_position(context, subscriber, position, kind)
-    }
-
-    /// Starts from the `record` of an earlier process. Must precede the first directory update.
-    pub fn restore_delivery_record(&mut self, record: DeliveryRecord) {
-        self.inbox.restore_delivery_record(record);
-    }
-
-    /// Returns whether the record has changed since the last [`Member::take_delivery_record`].
-    #[inline]
-    pub fn has_delivery_record_changed(&self) -> bool {
-        self.inbox.has_delivery_record_changed()
-    }
-
-    /// Returns the record that the driver stores for the next process.
-    pub fn take_delivery_record(&mut self) -> DeliveryRecord {
-        self.inbox.take_delivery_record()
-    }
-
-    /// Like [`Member::take_delivery_record`], for a peer that restarts within its process. It also lists the memberships.
-    pub fn take_restart_record(&mut self) -> DeliveryRecord {
-        self.inbox.take_restart_record()
+    /// Takes the last sequences that the shared subscriber `worker` has read, which it drops as repeats. They are checked
+    /// like cursors.
+    pub fn add_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
+        self.inbox.add_read_positions(worker, positions);
     }
 
     /// Ends the subscription of `subscriber`. Events that were not acknowledged come again in the next one.
@@ -230,11 +182,6 @@ impl Member {
                     fan_out.as_ref().map_or(0, |fan_out| fan_out.destinations.version()),
                 );
                 let call = self.calls.handle_reply(context, &mut self.outbox, counter, result, fan_out, credit);
-                if let Some((group, Operation::ReadMessages { after, .. })) = &call
-                    && let Some((_, Ok(Response::Messages(page)))) = self.calls.completions.back()
-                {
-                    self.inbox.record_page(group, *after, page);
-                }
                 if let Some((group, Operation::Ack { sequence, event_id })) = call.filter(|_| is_saved) {
                     self.inbox.handle_saved_ack(context, &group, (sequence, event_id));
                 }
@@ -276,9 +223,7 @@ impl Member {
     /// Redirects the calls and fetches whose primary has changed.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
         self.outbox.remove_stale_hints(context, update);
-        if let Some(version) = self.inbox.follow_history(context) {
-            self.calls.set_fork_versions(|group, ack| self.inbox.find_ack_version(group, ack, Some(version)));
-        }
+        self.inbox.follow_recoveries(context);
         self.inbox.reroute_fetches(context, &self.outbox, update);
         self.calls.reroute_calls(context, &mut self.outbox);
     }
@@ -356,19 +301,9 @@ impl Member {
         self.inbox.list_unsaved_acks().into_iter().chain(calls).collect()
     }
 
-    /// Returns the unsaved acks whose history is known, as arguments of [`Self::claim_named_position`].
-    pub fn list_verified_acks(&self) -> Vec<HistoryPosition> {
-        self.inbox.list_verified_acks().into_iter().chain(self.ack_calls.iter_verified_acks()).collect()
-    }
-
-    /// Returns the unsaved ack requests that [`Self::list_verified_acks`] omits, because their history is unknown.
+    /// Returns the unresolved ack calls that [`Self::list_unsaved_acks`] omits.
     pub fn list_unverified_ack_calls(&self) -> Vec<(GroupName, Sequence, EventId)> {
-        self.ack_calls.list_unverified_acks(&self.inbox)
-    }
-
-    /// Returns the acks of `subscriber` that wait for the status of their group, as arguments of [`Self::ack`].
-    pub fn list_unverified_acks(&self, subscriber: SubscriberId) -> Vec<(GroupName, Sequence, EventId)> {
-        self.inbox.list_unverified_acks(subscriber)
+        self.ack_calls.iter_acks().filter(|(group, sequence, _)| !self.inbox.has_sequence(group, *sequence)).collect()
     }
 
     /// Returns the state of `long_absence`, which the driver writes to the subscribers.

@@ -77,7 +77,6 @@ fn sender_asks_the_primary_for_the_directory_that_its_destinations_need() {
         counter,
         result: Ok(Response::Sent { sequence: 1 }),
         fan_out: destinations.map(|destinations| FanOut {
-            generation_tag: Default::default(),
             destinations,
             behind_mask: Default::default(),
             needs_confirmation: false,

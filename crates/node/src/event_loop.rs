@@ -8,7 +8,6 @@ use crate::absence::AbsenceTracker;
 use crate::address::find_replacement_address;
 use crate::commands::Callers;
 use crate::counters::Counters;
-use crate::delivery_file::DeliveryWriter;
 use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
 use crate::inbox::{ACK_DEFERRAL, Command, StopMode};
@@ -52,7 +51,6 @@ pub(crate) struct EventLoop<'a> {
     pub(crate) new_address: Option<std::net::SocketAddr>,
     hint_writer: HintWriter,
     hint_deadline: Option<Time>,
-    delivery_writer: DeliveryWriter,
     absence: AbsenceTracker,
     command_batch: Vec<Command>,
     drain_deadline: Option<Time>,
@@ -73,7 +71,6 @@ impl<'a> EventLoop<'a> {
         Self {
             absence: AbsenceTracker::new(supervisor.data_directory.clone()),
             hint_writer: HintWriter::new(supervisor.data_directory.clone(), instance.directory_file.clone()),
-            delivery_writer: DeliveryWriter::new(&supervisor.data_directory.path),
             counters: Counters { restart_count: supervisor.restart_count, ..Counters::default() },
             supervisor,
             instance,
@@ -103,7 +100,6 @@ impl<'a> EventLoop<'a> {
         self.supervisor.dispatcher.handle_peer_stopped(&self.instance.peer, self.supervisor.poller.get_time());
         drop(self.callers);
         self.hint_writer.finish(&mut self.instance.peer).await;
-        self.delivery_writer.finish(&mut self.instance.peer).await;
         self.absence.finish().await;
         exit.map_err(NodeError::for_system("wait for events"))
     }
@@ -191,7 +187,7 @@ impl<'a> EventLoop<'a> {
             self.drain_deadline,
             self.ack_deadline,
             self.hint_deadline,
-            self.delivery_writer.save_if_due(&mut self.instance.peer, now),
+            self.instance.log_marker.as_mut().map(|marker| marker.refresh_if_due(&self.instance.peer, now)),
         ];
         let deadline = deadlines.into_iter().flatten().min();
         self.deadline = deadline.unwrap_or(Time(u64::MAX));

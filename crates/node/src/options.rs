@@ -8,6 +8,8 @@ use std::path::PathBuf;
 
 /// The site of a node that names none.
 pub const DEFAULT_SITE: &str = "default";
+/// The default of [`NodeOptions::runtime_directory`].
+pub const DEFAULT_RUNTIME_DIRECTORY: &str = "/dev/shm";
 const MAX_NAME_BYTES: usize = 255;
 
 /// The arguments of [`crate::init_cluster`].
@@ -28,6 +30,9 @@ pub struct NodeOptions {
     pub data_directory: PathBuf,
     /// The file that holds the cluster secret.
     pub secret_file: PathBuf,
+    /// Where a storage node keeps the marker that tells a restart from a restore. It must outlast the process, and be
+    /// in no backup or snapshot of `data_directory`.
+    pub runtime_directory: PathBuf,
     /// The UDP address to bind. Port 0 selects a free port.
     pub listen: SocketAddr,
     /// The `HOST:PORT` at which other peers reach this one. The default is the bound address or, if its IP address is
@@ -55,6 +60,7 @@ impl NodeOptions {
         Self {
             data_directory: data_directory.into(),
             secret_file: secret_file.into(),
+            runtime_directory: DEFAULT_RUNTIME_DIRECTORY.into(),
             listen,
             advertise: None,
             seeds: Vec::new(),

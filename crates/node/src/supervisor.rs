@@ -3,12 +3,12 @@
 use crate::address::{ResolvedSeeds, Seeds, choose_advertised_address, choose_source_ip, validate_seeds};
 use crate::blocking::BlockingTask;
 use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
-use crate::delivery_file::read_delivery_record;
 use crate::directory_file::DirectoryFile;
 use crate::event_loop::{EventLoop, Exit};
 use crate::handle::Lifecycle;
 use crate::handover_file::{take_handover_record, write_handover_record};
 use crate::inbox::Inbox;
+use crate::log_marker::{LogMarker, MarkerEvidence, read_wall_clock};
 use crate::poller::{Poller, Readiness};
 use crate::rotation::Secrets;
 use crate::secret::generate_random_bytes;
@@ -16,9 +16,11 @@ use crate::socket::Socket;
 use crate::stream::{QueryHandler, SocketStream};
 use crate::{DirectoryCache, NodeError, NodeOptions};
 use listcast_connection::Dispatcher;
-use listcast_peer::{MulticastSource, Peer, PeerOptions};
+use listcast_peer::{Continuity, MulticastSource, Peer, PeerOptions};
 use listcast_storage::{Conversion, FileStorage, FileStorageOptions, StorageMonitor, copy_unchanged, import_version_1};
+use listcast_transport::Identity;
 use listcast_wire::Time;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -34,6 +36,8 @@ pub(crate) struct PeerInstance {
     pub(crate) peer: Box<Peer>,
     pub(crate) directory_file: Arc<Mutex<DirectoryFile>>,
     pub(crate) monitors: [StorageMonitor; 2],
+    /// Only a storage peer has one.
+    pub(crate) log_marker: Option<LogMarker>,
 }
 
 /// The events of one wait, other than the UDP socket's.
@@ -64,6 +68,7 @@ pub(crate) struct Supervisor {
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) lifecycle: watch::Sender<Lifecycle>,
     pub(crate) restart_count: u64,
+    runtime_directory: PathBuf,
     disk_quota: Option<u64>,
     multicast_source: MulticastSource,
     directory_cache: Option<DirectoryCache>,
@@ -119,6 +124,7 @@ impl Supervisor {
             inbox: Arc::default(),
             lifecycle: watch::Sender::new(Lifecycle::NotReady),
             restart_count: 0,
+            runtime_directory: options.runtime_directory,
             disk_quota: options.disk_quota,
             multicast_source: options.multicast_source,
             directory_cache: options.directory_cache,
@@ -136,7 +142,8 @@ impl Supervisor {
     pub(crate) async fn open_peer(&self) -> Result<PeerInstance, NodeError> {
         let (data_directory, inbox) = (self.data_directory.clone(), self.inbox.clone());
         let (peer_options, disk_quota, now) = (self.peer_options.clone(), self.disk_quota, self.poller.get_time());
-        let recover = move || recover_peer(&data_directory, &inbox, peer_options, disk_quota, now);
+        let runtime_directory = self.runtime_directory.clone();
+        let recover = move || recover_peer(&data_directory, &runtime_directory, &inbox, peer_options, disk_quota, now);
         let mut instance = run_blocking(recover).await?;
         self.secrets.apply_to_peer(&mut instance.peer);
         instance.peer.set_port_checker(crate::port_check::check_local_port);
@@ -263,6 +270,7 @@ impl Drop for InboxGuard {
 
 fn recover_peer(
     data_directory: &DataDirectory,
+    runtime_directory: &Path,
     inbox: &Arc<Inbox>,
     peer_options: PeerOptions,
     disk_quota: Option<u64>,
@@ -276,14 +284,18 @@ fn recover_peer(
             .and_then(|()| FileStorage::open(path, options))
             .map_err(|error| NodeError::Storage(error.to_string()))
     };
+    let peer_id = Identity::from_seed(peer_options.identity_seed).peer_id();
+    let evidence = peer_options.is_storage.then(|| MarkerEvidence::collect(runtime_directory, data_directory, peer_id));
     let (shards, controller) = (
         open_storage(SHARD_STORE, disk_quota, listcast_peer::import_shards)?,
         open_storage(CONTROLLER_STORE, None, copy_unchanged)?,
     );
+    let log_marker = evidence.map(|evidence| LogMarker::start(evidence, &shards)).transpose()?;
     let monitors = [shards.create_monitor(), controller.create_monitor()];
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;
-    peer.restore_delivery_record(read_delivery_record(&data_directory.path).unwrap_or_default());
+    let first_incarnation = log_marker.as_ref().and_then(|marker| marker.first_incarnation);
+    peer.set_continuity(Continuity { first_incarnation, read_wall_clock: Arc::new(read_wall_clock) });
     let (mut directory_file, directory) = DirectoryFile::open(&data_directory.path);
     if directory.is_some_and(|directory| !peer.restore_directory(now, &directory))
         || directory_file.read_position().is_some_and(|position| !peer.restore_position(position))
@@ -292,7 +304,7 @@ fn recover_peer(
             |error| format!("cannot delete the stored directory in {:?}: {error}", data_directory.path);
         directory_file.delete_directory().map_err(|error| NodeError::Storage(describe_error(error)))?;
     }
-    Ok(PeerInstance { peer: Box::new(peer), directory_file: Arc::new(directory_file.into()), monitors })
+    Ok(PeerInstance { peer: Box::new(peer), directory_file: Arc::new(directory_file.into()), monitors, log_marker })
 }
 
 pub(crate) async fn run_blocking<T: Send + 'static>(

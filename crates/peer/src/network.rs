@@ -222,16 +222,7 @@ mod tests {
 
     fn create_call(counter: u64) -> Message {
         let (group, operation) = ("room".parse().unwrap(), Operation::Describe);
-        let call = Call {
-            counter,
-            previous: None,
-            floor: 1,
-            session: None,
-            is_operator: false,
-            fork_version: None,
-            group,
-            operation,
-        };
+        let call = Call { counter, previous: None, floor: 1, session: None, is_operator: false, group, operation };
         Message::ToShard(ToShard::Call(call))
     }
 
@@ -242,7 +233,8 @@ mod tests {
 
     fn create_answer(id: u64) -> Message {
         let status = GroupStatus {
-            generation_tag: Default::default(),
+            index_floor: 0,
+            skipped_ranges: Vec::new(),
             group: "room".parse().unwrap(),
             log_index: 1,
             last_sequence: 1,
@@ -254,13 +246,7 @@ mod tests {
         let payload = vec![0; 256 << 10].into();
         let messages = vec![protocol::Message { sequence: 1, sender: PeerId([0; 16]), key: None, payload }];
         let batch = MessageBatch { after: 0, through: 1, messages };
-        Message::ToMember(ToMember::Answers(vec![FetchAnswer {
-            id,
-            status,
-            batch,
-            lost_range: None,
-            fork_point: None,
-        }]))
+        Message::ToMember(ToMember::Answers(vec![FetchAnswer { id, status, batch, lost_range: None }]))
     }
 
     #[test]

@@ -156,7 +156,8 @@ impl<M: StateMachine> Backup<M> {
             IntactLog { position: log.get_last_position(), history: log.history.clone(), commit_index, suffix }
         });
         let lane = if log.as_ref().is_none_or(|log| log.suffix.is_empty()) { Lane::Control } else { Lane::Data };
-        self.send_message(environment, lane, ToPrimary::Log(log));
+        let continuity = environment.host.continuity.create_report(environment.context);
+        self.send_message(environment, lane, ToPrimary::Log(log, continuity));
     }
 
     fn receive_batch(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>, batch: Batch) {

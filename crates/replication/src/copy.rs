@@ -134,8 +134,8 @@ impl<M: StateMachine> ShardCopy<M> {
                 self.is_damaged = true;
             }
         }
-        if let Some(index) = batch.get_skip_index() {
-            self.state.apply_skip(storage, index);
+        if let Some((index, cause)) = batch.get_skip() {
+            self.state.apply_skip(storage, index, cause);
             entry_count = index - batch.previous.index;
         }
         self.is_header_dirty = true;

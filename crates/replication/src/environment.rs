@@ -1,5 +1,6 @@
 //! Outputs and events, and the environment that every handler of this crate receives.
 
+use crate::Continuity;
 use crate::disk_watch::DiskWatch;
 use crate::message::{Body, ReplicaMessage};
 use listcast_directory::{Context, PeerState, ShardId, ShardReport};
@@ -56,6 +57,7 @@ pub(crate) struct HostState {
     pub events: VecDeque<Event>,
     pub statistics: ReplicationStatistics,
     pub scheduler: Scheduler,
+    pub continuity: Continuity,
     pub disk_watch: DiskWatch,
     /// Whether a shard with a replica on this host has refused a group for its share since the space became scarce.
     pub has_refused_share: bool,

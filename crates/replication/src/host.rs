@@ -7,7 +7,7 @@ use crate::message::{Body, ToBackup};
 use crate::persistence::load_replicas;
 use crate::replica::{Role, report_undone_split};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_key_hash, get_replica_key};
-use crate::{Event, LogHandle, Output, ReplicaMessage, ReplicationStatistics, StateMachine};
+use crate::{Continuity, Event, LogHandle, Output, ReplicaMessage, ReplicationStatistics, StateMachine};
 use listcast_directory::{Assignment, Context, DirectoryUpdate, ShardId};
 use listcast_storage::{ReadId, ReadResult, Storage, StorageError};
 use listcast_wire::{Endpoint, Lane, Time, Timers};
@@ -67,6 +67,11 @@ impl<M: StateMachine> ReplicaHost<M> {
         let copy_count = self.table.iter_copies().take((HOST_TAIL_BYTES / MIN_TAIL_BYTES) as usize).count();
         self.state.max_tail_bytes = MAX_TAIL_BYTES.min(HOST_TAIL_BYTES / copy_count.max(1) as u64);
         self.filler.is_due = true;
+    }
+
+    /// Sets what is known of rollbacks of the storage. Must precede the first input.
+    pub fn set_continuity(&mut self, continuity: Continuity) {
+        self.state.continuity = continuity;
     }
 
     /// Sets the least time between two batches of each shard that this host leads. A full batch does not wait for it.

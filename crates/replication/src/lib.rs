@@ -11,6 +11,7 @@
 //! - No copy is deleted before the shard has its target number of copies without holes.
 
 mod backup;
+mod continuity;
 mod copy;
 mod disk_watch;
 mod environment;
@@ -27,9 +28,11 @@ mod replica_table;
 mod snapshot;
 mod state_machine;
 
+pub use continuity::Continuity;
 pub use environment::{Event, Output, ReplicationStatistics};
 pub use evacuation::EvacuationProgress;
 pub use host::ReplicaHost;
+pub use log::SkipCause;
 pub use message::ReplicaMessage;
 pub use persistence::import_copy;
 pub use primary::LogHandle;

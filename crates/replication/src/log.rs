@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, is_loss_between, is_same_era};
-use listcast_wire::{decode, encode, take_decoded};
+use listcast_wire::{encode, take_decoded};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -14,6 +14,17 @@ const MAX_HISTORY_LENGTH: usize = 512;
 const MAX_INDEX: u64 = 1 << 62;
 /// An empty entry, and then a length of 4 GiB, which no entry has.
 const SKIP_PREFIX: [u8; 6] = [0, 0xff, 0xff, 0xff, 0xff, 0x0f];
+/// Follows the index of a skip for [`SkipCause::PossibleRollback`].
+const ROLLBACK_SUFFIX: u8 = 1;
+
+/// Why a log skips to a higher index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SkipCause {
+    /// An operator has accepted the loss of entries.
+    AcceptedLoss,
+    /// The replicas could not prove that they have lost none.
+    PossibleRollback,
+}
 
 /// Consecutive entries. The primary encodes a batch once, and every replica stores and forwards the same bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,14 +38,24 @@ pub(crate) struct Batch {
 
 impl Batch {
     /// Creates a batch with one entry, whose index is `index`. No entry has the indexes between.
-    pub fn new_skip(previous: LogPosition, epoch: Epoch, index: u64) -> Self {
-        Self { previous, epoch, entries: encode(&(SKIP_PREFIX, index)) }
+    pub fn new_skip(previous: LogPosition, epoch: Epoch, index: u64, cause: SkipCause) -> Self {
+        let entries = match cause {
+            SkipCause::AcceptedLoss => encode(&(SKIP_PREFIX, index)),
+            SkipCause::PossibleRollback => encode(&(SKIP_PREFIX, index, ROLLBACK_SUFFIX)),
+        };
+        Self { previous, epoch, entries }
     }
 
-    /// Returns the index of this batch's entry, if it is a skip.
-    pub fn get_skip_index(&self) -> Option<u64> {
-        let index = decode(self.entries.strip_prefix(&SKIP_PREFIX)?).ok();
-        index.filter(|&index| self.previous.index < index && index < MAX_INDEX)
+    /// Returns the index and the cause of this batch's entry, if it is a skip.
+    pub fn get_skip(&self) -> Option<(u64, SkipCause)> {
+        let mut remaining = self.entries.strip_prefix(&SKIP_PREFIX)?;
+        let index =
+            take_decoded(&mut remaining).ok().filter(|&index| self.previous.index < index && index < MAX_INDEX)?;
+        match remaining {
+            [] => Some((index, SkipCause::AcceptedLoss)),
+            [ROLLBACK_SUFFIX] => Some((index, SkipCause::PossibleRollback)),
+            _ => None,
+        }
     }
 
     /// Returns the entries before the first malformed length.

@@ -1,5 +1,6 @@
 //! The messages between the replicas of a shard.
 
+use crate::continuity::ContinuityReport;
 use crate::log::{Batch, LogHistory};
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
@@ -165,7 +166,7 @@ pub(crate) enum ToPrimary {
     /// The backup's log is a prefix of the primary's.
     Ack(Ack),
     /// The answer to a probe. Also the rejection of an append or a snapshot part.
-    Log(Option<IntactLog>),
+    Log(Option<IntactLog>, ContinuityReport),
     /// The number of snapshot parts received. If the last asked for digests, also those and whether more follow.
     SnapshotAck { part_count: u64, digests: Vec<[u8; 8]>, has_more_digests: bool },
     /// The copy would not fit on the backup's disk.

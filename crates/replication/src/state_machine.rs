@@ -1,5 +1,6 @@
 //! What the replicated log needs from the state that it replicates.
 
+use crate::SkipCause;
 use bytes::Bytes;
 use listcast_directory::{ClusterSettings, ShardId};
 use listcast_storage::{Storage, StorageError};
@@ -19,8 +20,8 @@ pub trait StateMachine: Sized {
     fn apply_encoded_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: &Bytes)
     -> Result<(), StorageError>;
 
-    /// Applies the entry by which the log skips to `index` after an accepted loss. The lost entries had lower indexes.
-    fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64);
+    /// Applies the entry by which the log skips to `index`. The entries of any lost history had lower indexes.
+    fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64, cause: SkipCause);
 
     /// Reports that the entries up to `index` are committed. Until then, a row that they have made dead is still put by
     /// [`Self::pop_dirty_record`], so a replica whose last entries never commit has all rows of the earlier ones.

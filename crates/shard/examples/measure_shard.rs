@@ -97,7 +97,6 @@ impl Measurement {
             floor: counter,
             session,
             is_operator: true,
-            fork_version: None,
             group: group.clone(),
             operation,
         };

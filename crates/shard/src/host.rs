@@ -9,7 +9,7 @@ use listcast_group::GroupName;
 use listcast_group::credit::CALL_OVERHEAD_BYTES;
 use listcast_group::delivery::Report;
 use listcast_group::protocol::{Call, ToShard};
-use listcast_replication::{EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage};
+use listcast_replication::{Continuity, EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage};
 use listcast_storage::{Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers};
 use serde::{Deserialize, Serialize};
@@ -148,6 +148,11 @@ impl ShardHost {
     /// See [`ReplicaHost::set_min_batch_interval`].
     pub fn set_min_batch_interval(&mut self, interval: Duration) {
         self.replicas.set_min_batch_interval(interval);
+    }
+
+    /// See [`ReplicaHost::set_continuity`].
+    pub fn set_continuity(&mut self, continuity: Continuity) {
+        self.replicas.set_continuity(continuity);
     }
 
     /// Selects who multicasts the messages of the shards that this host leads.

@@ -11,5 +11,5 @@ mod state;
 
 pub use host::{ShardActivity, ShardHost, ShardStatistics};
 pub use import::import_shards;
-pub use listcast_replication::{EvacuationProgress, ReplicaMessage};
+pub use listcast_replication::{Continuity, EvacuationProgress, ReplicaMessage};
 pub use outbox::{MulticastSource, ShardOutput};

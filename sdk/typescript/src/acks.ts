@@ -1,28 +1,16 @@
 import type { Connection } from "./connection.js";
 import { RefusedError } from "./errors.js";
-import type { AnswerFrame, ErrorFrame, ForkPoint } from "./frames.js";
-import type { GroupProgress } from "./progress.js";
+import type { AnswerFrame, ErrorFrame } from "./frames.js";
 
 const MAX_ACK_REQUESTS = 1024;
 const MAX_FLUSH_GROUP_COUNT = 10_000;
-const MAX_FINAL_ACK_COUNT = 16_384;
 const RETRYABLE_CODES = new Set(["unavailable", "overloaded"]);
 
 interface Ack {
   sequence: number;
   eventId: number;
-  historyId?: string | undefined;
   /** The number of `flush_acks` commands that were written before it. */
   flushCount: number;
-}
-
-/** The position at which a group was left or released. It is repeated in each new history, which may lack it. */
-interface FinalAck {
-  sequence: number;
-  eventId: number;
-  historyId: string | undefined;
-  /** The highest sequence that was read in any history. An ack up to it adds nothing. */
-  readSequence: number;
 }
 
 /**
@@ -35,12 +23,8 @@ export class AckTable {
   /** The first refusal of an ack. */
   error: RefusedError | undefined;
   isFlushDue = false;
-  /** The history of the current connection. */
-  historyId: string | undefined;
   readonly #allocateId: () => number;
   readonly #acks = new Map<string, Ack>();
-  /** Oldest first. */
-  readonly #finalAcks = new Map<string, FinalAck>();
   #unsentAcks = new Map<string, Ack>();
   readonly #unsentRequests = new Map<string, number>();
   readonly #requests = new Map<number, [group: string, sequence: number]>();
@@ -73,63 +57,16 @@ export class AckTable {
     this.#windowIds.clear();
   }
 
-  recordAck(group: string, sequence: number, eventId = 0, historyId?: string): void {
+  recordAck(group: string, sequence: number, eventId = 0): void {
     const ack = this.#acks.get(group) ?? { sequence: 0, eventId: 0, flushCount: 0 };
     if (sequence <= ack.sequence && eventId <= ack.eventId && this.#acks.has(group)) return;
     ack.sequence = Math.max(sequence, ack.sequence);
     ack.eventId = Math.max(eventId, ack.eventId);
-    ack.historyId = historyId ?? ack.historyId;
     this.#acks.set(group, ack);
     this.#unsentAcks.set(group, ack);
   }
 
-  setHistory(historyId: string): void {
-    this.historyId = historyId;
-    for (const group of this.#finalAcks.keys()) this.#repeatFinalAck(group);
-  }
-
-  /** Replaces the ack of `group` with a final one, which includes `progress`. */
-  endMembership(group: string, progress: GroupProgress | undefined): void {
-    this.recordFinalAck(group, progress);
-    if (!this.#repeatFinalAck(group)) this.removeGroup(group);
-  }
-
-  /** Takes a `progress` that the subscription drops, and whose events are all acknowledged. */
-  recordFinalAck(group: string, progress: GroupProgress | undefined): void {
-    if (progress?.historyId !== undefined && (progress.knownSequence > 0 || progress.eventId > 0)) {
-      const previous = this.#finalAcks.get(group);
-      this.#finalAcks.delete(group);
-      this.#finalAcks.set(group, {
-        sequence: Math.max(previous?.sequence ?? 0, progress.passedSequence),
-        eventId: Math.max(previous?.eventId ?? 0, progress.eventId),
-        historyId: progress.historyId,
-        readSequence: Math.max(previous?.readSequence ?? 0, progress.knownSequence),
-      });
-      for (const oldestGroup of this.#finalAcks.keys()) {
-        if (this.#finalAcks.size <= MAX_FINAL_ACK_COUNT) break;
-        this.#finalAcks.delete(oldestGroup);
-      }
-    }
-  }
-
-  /** Returns whether a position of `historyId` has to name it on the current connection. */
-  isEarlierHistory(historyId: string | undefined): boolean {
-    return historyId !== this.historyId && historyId !== undefined && this.historyId !== undefined;
-  }
-
-  /** Limits an ack as the node has limited it. */
-  applyForkPoint({ group, sequence, event_id, history_id }: ForkPoint): void {
-    for (const ack of [this.#acks.get(group), this.#finalAcks.get(group)]) {
-      if (ack?.historyId !== history_id) continue;
-      ack.sequence = Math.min(ack.sequence, sequence);
-      ack.eventId = Math.min(ack.eventId, event_id);
-      ack.historyId = this.historyId;
-    }
-  }
-
   recordRequest(group: string, sequence: number): void {
-    // A request names no history, so it could cover the messages that have got the sequences of an undone one.
-    if (sequence <= (this.#finalAcks.get(group)?.readSequence ?? 0)) return;
     if (sequence > (this.#unsentRequests.get(group) ?? 0)) this.#unsentRequests.set(group, sequence);
   }
 
@@ -139,7 +76,6 @@ export class AckTable {
   }
 
   handleDisconnect(): void {
-    this.historyId = undefined;
     this.#unsentAcks = new Map(this.#acks);
     for (const request of this.#requests.values()) this.recordRequest(...request);
     this.#requests.clear();
@@ -151,8 +87,7 @@ export class AckTable {
   writeCommands(connection: Connection): void {
     for (const [group, ack] of this.#unsentAcks) {
       ack.flushCount = this.#flushCount;
-      const history_id = this.isEarlierHistory(ack.historyId) ? ack.historyId : undefined;
-      const command = { op: "ack", group, sequence: ack.sequence, event_id: ack.eventId, history_id };
+      const command = { op: "ack", group, sequence: ack.sequence, event_id: ack.eventId };
       connection.writeFrame(JSON.stringify(command));
       // The ack of `long_absence` is never repeated, because it could confirm a later notice.
       if (ack.sequence === 0 && ack.eventId === 0) this.#acks.delete(group);
@@ -171,9 +106,8 @@ export class AckTable {
       if (this.#acks.size === 0) return;
       this.#flushId = this.#allocateId();
       this.#flushCount++;
-      // Other clients' acks may be for a silent shard. A node without histories takes no groups.
-      const canNameGroups = this.historyId !== undefined && this.#acks.size <= MAX_FLUSH_GROUP_COUNT;
-      const groups = canNameGroups ? [...this.#acks.keys()] : undefined;
+      // Other clients' acks may be for a silent shard.
+      const groups = this.#acks.size <= MAX_FLUSH_GROUP_COUNT ? [...this.#acks.keys()] : undefined;
       connection.writeFrame(JSON.stringify({ op: "flush_acks", id: this.#flushId, groups }));
     }
   }
@@ -205,16 +139,6 @@ export class AckTable {
   handleRefusal(group: string, frame: ErrorFrame): void {
     if (this.#acks.get(group)?.sequence === frame.sequence) this.removeGroup(group);
     this.#recordError(frame);
-  }
-
-  /** Queues the final ack of `group` if it is of an earlier history, and returns whether it is. */
-  #repeatFinalAck(group: string): boolean {
-    const ack = this.#finalAcks.get(group);
-    if (!ack || (ack.sequence === 0 && ack.eventId === 0) || !this.isEarlierHistory(ack.historyId)) return false;
-    this.recordAck(group, ack.sequence, ack.eventId, ack.historyId);
-    // Without a flush, each later connection would repeat it too.
-    this.isFlushDue = true;
-    return true;
   }
 
   #handleFlushAnswer(frame: AnswerFrame): boolean {

@@ -4,15 +4,7 @@ import { type CallRequest, CallTable, RETRY_DELAY_MS } from "./calls.js";
 import { CLOCK_ID } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
-import {
-  type AnswerFrame,
-  type CursorsConfirmed,
-  decodeEvent,
-  type EventFrame,
-  type ForkPoint,
-  type ReleaseFrame,
-  type ResultFrame,
-} from "./frames.js";
+import { type AnswerFrame, decodeEvent, type EventFrame, type ReleaseFrame, type ResultFrame } from "./frames.js";
 import { openNextConnection } from "./handshake.js";
 import { Inbox, START_COMMAND_ID } from "./inbox.js";
 import type { ClientOptions, Limits } from "./options.js";
@@ -20,7 +12,6 @@ import type { GroupProgress } from "./progress.js";
 import type { ConnectionState } from "./types.js";
 
 const PROBE_ID = 1;
-const HISTORY_COMMAND_ID = START_COMMAND_ID + 1;
 /** A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered. */
 const ACK_WAIT_TIMEOUT_MS = 1000;
 /** A full window of ack requests is emptied after this time, because they may all be for a silent shard. */
@@ -57,9 +48,7 @@ export class Driver {
   #inbox: Inbox | undefined;
   /** The first session that the node issued, as JSON. It outlives connections and restarts of the node. */
   #session: string | undefined;
-  /** The refusal of the last `history` command. The node may have been admitted only after it. */
-  #historyError: AnswerFrame | undefined;
-  #lastId = HISTORY_COMMAND_ID;
+  #lastId = START_COMMAND_ID;
   #probeTimer: NodeJS.Timeout | undefined;
   #ackTimer: NodeJS.Timeout | undefined;
   #closeTimer: NodeJS.Timeout | undefined;
@@ -117,7 +106,7 @@ export class Driver {
   ackEvent(group: string, eventId: number): void {
     if (this.#finished.signal.aborted) throw this.#refusal;
     const progress = this.#inbox?.ackedGroups.get(group);
-    this.#acks.recordAck(group, 0, eventId, eventId > 0 ? progress?.historyId : undefined);
+    this.#acks.recordAck(group, 0, eventId);
     this.startAckTimer();
     if (!this.#inbox || !progress) return;
     progress.hasUnprocessedEvent &&= eventId < progress.eventId;
@@ -222,24 +211,13 @@ export class Driver {
     const inbox = this.#inbox;
     const earlier = inbox?.earlierGroups.get(group);
     const progress = earlier?.hasDelivered(lastSequence) ? earlier : inbox?.ackedGroups.get(group);
-    if (!inbox || !progress || lastSequence <= 0) return false;
-    if (firstSequence === 0 && progress.isSkipped(lastSequence)) {
-      earlier?.markProcessed(0, lastSequence);
-      this.#acks.recordAck(group, lastSequence, 0, progress.historyId);
-      this.startAckTimer();
-      return true;
-    }
-    if (!progress.hasDelivered(lastSequence)) return false;
-    // The message of a handler that has run through a restore may be undone.
-    const validSequence = Math.min(lastSequence, progress.deliveredSequence);
-    if (validSequence < Math.max(firstSequence, 1)) return true;
-    if (progress.markProcessed(firstSequence, validSequence)) {
+    if (!inbox || !progress?.hasDelivered(lastSequence)) return false;
+    if (progress.markProcessed(firstSequence, lastSequence)) {
       // The node refuses an ack without an ID beyond the messages that it has received.
       this.#acks.recordAck(
         group,
         Math.min(progress.processedSequence, progress.deliveredSequence),
         progress.ackedEventId,
-        progress.historyId,
       );
       this.startAckTimer();
     }
@@ -260,7 +238,6 @@ export class Driver {
     const progress = inbox?.hasStarted ? inbox.getOrCreateProgress(group) : inbox?.ackedGroups.get(group);
     if (progress !== undefined && sequence > progress.processedSequence) {
       progress.markProcessed(0, sequence);
-      if (sequence >= progress.readSequence) progress.historyId = this.#acks.historyId;
       this.#markDelivered(group, 0, Math.min(sequence, progress.verifiedSequence));
     }
   }
@@ -406,28 +383,21 @@ export class Driver {
     if (this.#connection === undefined) return;
     // Its answer precedes that of the probe, and so any change.
     this.#calls.clock.requestSample(performance.now(), this.#connection);
-    this.#connection.writeFrame(`{"op":"history","id":${HISTORY_COMMAND_ID}}`);
     this.#connection.writeFrame(`{"op":"session","id":${PROBE_ID}}`);
   }
 
-  #handleFrame(frame: EventFrame | ReleaseFrame | ForkPoint | CursorsConfirmed | AnswerFrame): void {
+  #handleFrame(frame: EventFrame | ReleaseFrame | AnswerFrame): void {
     if (this.#finished.signal.aborted) return;
     if (frame.type === "release") {
       this.#inbox?.beginRelease(frame.group);
       // The timer starts the timeouts, in one pass for many releases.
       this.#startHandoverTimer(0);
       this.scheduleFlush();
-    } else if (frame.type === "cursors_confirmed") {
-      this.#inbox?.confirmCursors();
-    } else if (frame.type === "fork_point") {
-      this.#applyForkPoint(frame);
     } else if (frame.type !== "result" && frame.type !== "error") {
       const event = decodeEvent(frame);
       if (event !== undefined) this.#inbox?.handleEvent(event);
     } else if (frame.type === "error" && frame.op === "ack" && frame.group !== undefined) {
       this.#acks.handleRefusal(frame.group, frame);
-    } else if (frame.id === HISTORY_COMMAND_ID) {
-      this.#handleHistoryAnswer(frame);
     } else if (frame.id === START_COMMAND_ID) {
       if (frame.type === "result") this.#inbox?.handleStartId(frame.session as string);
     } else if (frame.id === CLOCK_ID) {
@@ -450,25 +420,7 @@ export class Driver {
     }
   }
 
-  #applyForkPoint(forkPoint: ForkPoint): void {
-    this.#acks.applyForkPoint(forkPoint);
-    this.#inbox?.earlierGroups.get(forkPoint.group)?.applyForkPoint(forkPoint, this.#acks.historyId);
-    const progress = this.#inbox?.ackedGroups.get(forkPoint.group);
-    if (!this.#inbox || !progress) return;
-    progress.applyForkPoint(forkPoint, this.#acks.historyId);
-    this.#advanceHandover(this.#inbox, forkPoint.group, progress);
-  }
-
-  #handleHistoryAnswer(frame: AnswerFrame): void {
-    if (frame.type === "result") this.#acks.setHistory(frame.history_id as string);
-    // The history has ended. The next connection has the positions checked.
-    else if (this.#acks.historyId !== undefined) this.#connection?.abort(frame.message);
-    else if (frame.code === "unavailable") this.#historyError = frame;
-  }
-
-  #handleProbeAnswer(answer: AnswerFrame): void {
-    const frame = answer.type === "error" ? answer : (this.#historyError ?? answer);
-    this.#historyError = undefined;
+  #handleProbeAnswer(frame: AnswerFrame): void {
     if (frame.type === "error") {
       this.#setState("connecting", frame.message);
       this.#probeTimer = setTimeout(() => this.#writeProbe(), RETRY_DELAY_MS);

@@ -17,10 +17,6 @@ export type EventFrame =
 export type LeftConfirmed = { type: "left_confirmed"; group: string; event_id: number };
 /** Asks a shared subscriber to release `group`. */
 export type ReleaseFrame = { type: "release"; group: string };
-/** The last position of the earlier history `history_id` that still holds. */
-export type ForkPoint = { type: "fork_point"; group: string; sequence: number; event_id: number; history_id: string };
-/** All cursors of the subscription hold in the connection's history. */
-export type CursorsConfirmed = { type: "cursors_confirmed" };
 export type ResultFrame = { type: "result"; id: number } & Record<string, unknown>;
 export type ErrorFrame = { type: "error"; id: number; code: string; outcome: string; message: string } & ErrorDetails;
 type ErrorDetails = { last_sequence?: number; op?: string; group?: string; sequence?: number };

@@ -43,8 +43,6 @@ export class Inbox {
   /** A queue of two stacks, bounded by the window plus one batch of the node. */
   #newEvents: (GroupEvent | LeftConfirmed)[] = [];
   #reversedEvents: (GroupEvent | LeftConfirmed)[] = [];
-  /** The history of those events. */
-  #historyId: string | undefined;
   readonly #windowBytes: number;
   #consumedBytes = 0;
   readonly #waiters = new Set<() => void>();
@@ -121,10 +119,6 @@ export class Inbox {
     }
     this.releasingGroups.clear();
     if (this.#fields.shared) this.#discardEvents(({ group }) => group !== undefined);
-  }
-
-  confirmCursors(): void {
-    if (this.#phase === "active") for (const progress of this.groups.values()) progress.isCursorConfirmed = true;
   }
 
   beginRelease(group: string): void {
@@ -250,32 +244,13 @@ export class Inbox {
     for (const group of this.releasingGroups) {
       if (this.groups.get(group)?.isProcessed === false) continue;
       this.releasingGroups.delete(group);
-      this.#acks.recordFinalAck(group, this.groups.get(group));
       this.groups.delete(group);
       connection.writeFrame(JSON.stringify({ op: "release", group }));
     }
   }
 
-  /** Has the positions of earlier histories checked. A fork point answers each, before its group's events. */
-  #writePositions(connection: Connection): void {
-    this.#historyId = this.#acks.historyId;
-    const writePosition = (history_id: string | undefined, fields: object) => {
-      if (!this.#acks.isEarlierHistory(history_id)) return;
-      connection.writeFrame(JSON.stringify({ op: "position", history_id, ...fields }));
-    };
-    for (const [group, progress] of [...this.groups, ...this.earlierGroups]) {
-      const { readSequence, verifiedSequence, eventId, undoneSequence, undoneHistoryId } = progress;
-      const isCursor = readSequence > verifiedSequence && !progress.isCursorConfirmed;
-      if (isCursor) progress.historyId ??= this.#historyId;
-      writePosition(progress.historyId, { group, sequence: readSequence, event_id: eventId, cursor: isCursor });
-      if (undoneSequence > verifiedSequence) writePosition(undoneHistoryId, { group, sequence: undoneSequence });
-    }
-  }
-
   /** Requests the `start_id` of a new subscription, or names that of a resumed one. */
   #writeStart(connection: Connection): void {
-    // A node without histories has no `resume`.
-    if (this.#acks.historyId === undefined) return;
     if (!this.hasStarted && !this.isClosed) {
       connection.writeFrame(`{"op":"session","id":${START_COMMAND_ID}}`);
     } else if (this.#startId !== undefined) {
@@ -288,7 +263,6 @@ export class Inbox {
     // The node repeats the buffered events of groups: the cursors cover only what the application has received.
     this.#discardEvents(({ group }) => group !== undefined);
     this.#consumedBytes = 0;
-    this.#writePositions(connection);
     this.#writeStart(connection);
     this.#phase = "requested";
     this.#isResubscribeDue = false;
@@ -310,8 +284,7 @@ export class Inbox {
 
   #removeGroup({ group, event_id }: LeftConfirmed): void {
     if ((this.groups.get(group)?.eventId ?? 0) > event_id) return;
-    this.#acks.recordFinalAck(group, this.earlierGroups.get(group));
-    this.#acks.endMembership(group, this.groups.get(group));
+    this.#acks.removeGroup(group);
     this.groups.delete(group);
     this.earlierGroups.delete(group);
   }
@@ -325,34 +298,26 @@ export class Inbox {
     // A group that the node no longer had with this subscriber comes without a release.
     if (this.groups.get(event.group)?.isInherited) this.groups.delete(event.group);
     const progress = this.getOrCreateProgress(event.group);
-    progress.historyId = this.#historyId;
     if (event.type === "message" || event.type === "gap") {
       const firstSequence = event.type === "gap" ? event.firstSequence : event.sequence;
       const lastSequence = event.type === "gap" ? event.lastSequence : event.sequence;
-      // The ack of a `joined` covers the sequences before it, which a restore can add to an earlier membership.
-      const isAcknowledged = event.type === "gap" && event.reason === "acknowledged";
-      if (isAcknowledged && lastSequence <= progress.joinSequence) return undefined;
       // After a reconnect, a shared subscription resumes behind the acks.
-      const dropsRepeats = this.#fields.shared || (event.type === "gap" && progress.isGapResumed(firstSequence));
-      if (dropsRepeats && lastSequence <= progress.verifiedSequence) return undefined;
+      if (this.#fields.shared && lastSequence <= progress.verifiedSequence) return undefined;
       const unreadSequence = progress.verifiedSequence + 1;
-      const isPartlyRead = dropsRepeats && event.type === "gap" && firstSequence < unreadSequence;
+      const isPartlyRead = this.#fields.shared && event.type === "gap" && firstSequence < unreadSequence;
       const earlier = this.earlierGroups.get(event.group);
       if (earlier) progress.adoptHandlers(earlier);
       this.earlierGroups.delete(event.group);
       progress.recordDelivery(firstSequence, lastSequence);
-      progress.messageSequence =
-        event.type === "gap" ? Math.min(progress.messageSequence, firstSequence - 1) : lastSequence;
-      if (isAcknowledged) progress.markProcessed(firstSequence, lastSequence);
+      if (event.type === "gap" && event.reason === "acknowledged") progress.markProcessed(firstSequence, lastSequence);
       return isPartlyRead ? { ...event, firstSequence: unreadSequence } : event;
     }
     if (event.eventId <= progress.eventId) return undefined;
-    if (event.type === "joined") progress.joinSequence = event.firstSequence - 1;
     progress.eventId = event.eventId;
     progress.hasUnprocessedEvent = !this.#acksMembershipEvents;
     if (this.#acksMembershipEvents) {
       progress.ackedEventId = event.eventId;
-      this.#acks.recordAck(event.group, 0, event.eventId, this.#historyId);
+      this.#acks.recordAck(event.group, 0, event.eventId);
     }
     return event;
   }

@@ -33,11 +33,4 @@ export class RangeHeap {
     ranges[index] = last;
     return lowest;
   }
-
-  /** Removes the sequences after `maxSequence`. */
-  truncateRanges(maxSequence: number): void {
-    for (const [first, last] of this.#ranges.splice(0)) {
-      if (first <= maxSequence) this.pushRange([first, Math.min(last, maxSequence)]);
-    }
-  }
 }

@@ -16,7 +16,7 @@ use crate::{DiskCondition, DiskDamage, Interruption, LinkQuality, Partition, Sim
 pub enum Fault {
     /// SIGKILL: a random prefix of the unsynced writes survives.
     Kill(PeerNumber),
-    /// No unsynced write survives.
+    /// No unsynced write survives, nor does the marker of the log.
     CutPower(PeerNumber),
     /// SIGTERM: the process exits once it has handed over its roles.
     Drain(PeerNumber),
@@ -70,7 +70,10 @@ impl Simulation {
         tracing::info!(?fault, "applying");
         match fault {
             Fault::Kill(peer) => self.stop_peer(peer, None),
-            Fault::CutPower(peer) => self.stop_peer(peer, Some(CrashOutcome::default())),
+            Fault::CutPower(peer) => {
+                self.stop_peer(peer, Some(CrashOutcome::default()));
+                self.lose_marker(peer);
+            }
             Fault::Drain(peer) => self.drive_machine(peer, |driver| driver.drain_process()),
             Fault::Start(peer) => self.start_peer(peer)?,
             Fault::Retire(peer) => self.drive_machine(peer, |driver| driver.retire_machine()),
@@ -160,8 +163,15 @@ impl Simulation {
         self.drive_machine(peer, |driver| driver.stop_process(outcome));
     }
 
+    /// Leaves the stopped `peer` without the proof that its disk is current.
+    pub(crate) fn lose_marker(&mut self, peer: PeerNumber) {
+        self.cluster.machines[peer].first_incarnation = None;
+        self.history.marker_loss_time.get_or_insert(self.cluster.now);
+    }
+
     fn damage_disk(&mut self, peer: PeerNumber, damage: DiskDamage) {
         self.stop_peer(peer, None);
+        self.lose_marker(peer);
         let machine = &mut self.cluster.machines[peer];
         machine.volumes.iter_mut().for_each(|volume| volume.apply_damage(&mut self.cluster.random, damage));
         if damage == DiskDamage::Erase {

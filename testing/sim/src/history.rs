@@ -241,6 +241,8 @@ pub struct History {
     pub disk_shortages: Vec<(Time, Time)>,
     /// The sequence after which every group starts, which is 0 unless an operator accepted a loss before the first call.
     pub sequence_floor: Sequence,
+    /// When a power loss or a disk fault first left a peer without the proof that its disk is current.
+    pub marker_loss_time: Option<Time>,
     /// The newest stamp.
     pub last_stamp: Stamp,
 }

@@ -12,7 +12,7 @@ use listcast_group::{OperationError, Request, Response};
 use listcast_peer::{Peer, create_cluster};
 use listcast_storage::{CrashOutcome, MemoryStorage};
 use listcast_transport::Identity;
-use listcast_wire::{PeerId, Time};
+use listcast_wire::{Incarnation, PeerId, Time};
 
 use crate::DiskCondition;
 use crate::client::Client;
@@ -37,7 +37,6 @@ pub struct ClusterFile {
     pub cluster_id: Option<[u8; 16]>,
     pub remembered_addresses: Vec<SocketAddr>,
     pub directory: Option<Directory>,
-    pub delivery_record: listcast_peer::DeliveryRecord,
 }
 
 pub struct Machine {
@@ -61,6 +60,8 @@ pub struct Machine {
     pub cluster_file: ClusterFile,
     /// The stored mark of the absence detector.
     pub caught_up_mark: Option<CaughtUpMark>,
+    /// What the marker of a node proves. A power loss or a change of the disk ends it.
+    pub first_incarnation: Option<Incarnation>,
     pub volumes: [Volume; 2],
     pub disk_condition: DiskCondition,
     /// Counts the starts, so that an event of an earlier process is ignored.
@@ -79,7 +80,6 @@ impl Machine {
             cluster_id: peer.get_cluster_id(),
             remembered_addresses: peer.get_remembered_addresses(),
             directory: directory.get_position().filter(|_| !self.is_probe).map(|_| directory.clone()),
-            delivery_record: self.cluster_file.delivery_record.clone(),
         })
     }
 
@@ -100,6 +100,7 @@ impl Machine {
             configured_seeds: Vec::new(),
             cluster_file: ClusterFile::default(),
             caught_up_mark: Some(CaughtUpMark::default()),
+            first_incarnation: None,
             volumes: Default::default(),
             disk_condition: DiskCondition::Healthy,
             run_count: 0,
@@ -114,7 +115,7 @@ impl Machine {
         let mut storage = MemoryStorage::new();
         create_cluster(&mut storage, self.identity_seed, CLUSTER_ID, settings);
         self.volumes[CONTROLLER_VOLUME].image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
-        self.cluster_file.cluster_id = Some(CLUSTER_ID);
+        (self.cluster_file.cluster_id, self.first_incarnation) = (Some(CLUSTER_ID), Some(0));
     }
 
     /// Returns the process if it is running and not paused.

@@ -14,7 +14,7 @@ use crate::{Fault, Simulation};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The Unix time at which every simulation starts.
-const START_WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
+pub(crate) const START_WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
 
 impl Simulation {
     /// Returns the Unix time for an operator's command.

@@ -51,6 +51,7 @@ impl Simulation {
     pub fn restore_image(&mut self, peer: PeerNumber, image: &MachineImage) -> Result<(), Violation> {
         self.apply_fault(Fault::Kill(peer))?;
         tracing::info!(peer, "restoring an image");
+        self.lose_marker(peer);
         let machine = &mut self.cluster.machines[peer];
         machine.volumes.iter_mut().zip(&image.volumes).for_each(|(volume, image)| volume.image = image.clone());
         machine.cluster_file = image.cluster_file.clone();

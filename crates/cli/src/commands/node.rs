@@ -5,7 +5,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use listcast_api::ApiServer;
-use listcast_node::{MulticastSource, Node, NodeError, NodeOptions};
+use listcast_node::{DEFAULT_RUNTIME_DIRECTORY, MulticastSource, Node, NodeError, NodeOptions};
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
@@ -24,6 +24,9 @@ pub struct NodeArguments {
     /// The directory of the node's identity and data; created if absent
     #[arg(long = "data-dir", env = "LISTCAST_DATA_DIR", value_name = "DIR")]
     data_directory: PathBuf,
+    /// Where a storage node keeps the marker that tells a restart from a restore; keep it out of backups
+    #[arg(long = "runtime-dir", env = "LISTCAST_RUNTIME_DIR", value_name = "DIR", default_value = DEFAULT_RUNTIME_DIRECTORY)]
+    runtime_directory: PathBuf,
     /// The file of the cluster secret
     #[arg(long, env = "LISTCAST_SECRET_FILE", value_name = "FILE")]
     secret_file: PathBuf,
@@ -141,6 +144,7 @@ impl NodeArguments {
             directory_cache: None,
             seeds: seeds.map(str::to_owned).collect(),
             data_directory: self.data_directory,
+            runtime_directory: self.runtime_directory,
             secret_file: self.secret_file,
             listen: self.listen,
             advertise: self.advertise,

@@ -36,7 +36,7 @@ async fn follow_group(TailArguments { after, count, target }: TailArguments, out
     let (client, group) = (target.connect().await?, &target.group);
     let info = client.describe_group(group).await?;
     let advice = match info.is_compact {
-        true => "they were replaced, or removed a key; see `group state`",
+        true => "they were replaced or skipped, or removed a key; see `group state`",
         false => "see --history of `group update`",
     };
     // Without --after, it is no loss that the earlier messages are gone.
@@ -54,7 +54,13 @@ async fn follow_group(TailArguments { after, count, target }: TailArguments, out
             next_expected_sequence = next_expected_sequence.max(next_sequence.saturating_add(message_count));
         };
         skip_sequences(page.first_available_sequence, 0);
-        page.messages.iter().for_each(|message| skip_sequences(message.sequence, 1));
+        for message in &page.messages {
+            // Within a page of any other group, no message has the absent sequences.
+            match info.is_compact {
+                true => skip_sequences(message.sequence, 1),
+                false => skip_sequences(0, message.sequence.saturating_add(1)),
+            }
+        }
         remaining_count -= page.messages.len();
         after = page.next_after.or(page.messages.last().map(|message| message.sequence)).unwrap_or(after);
         print_messages(group, page.messages, output)?;

@@ -120,6 +120,8 @@ pub async fn start_archive(archive: &Path, base_port: u16) -> (LocalCluster, imp
     let options = LocalClusterOptions {
         directory: Some(directory.path().into()),
         should_create: false,
+        // The marker of an earlier run of these identities would show that the archive is a restore.
+        node_arguments: vec![format!("--runtime-dir={}", directory.path().display())],
         ..create_options(PEER_COUNT as u8)
     };
     let cluster = LocalCluster::start(options).await.unwrap();

@@ -5,10 +5,11 @@ use super::{
     fields::{Fields, OperationName, SessionFields, deserialize_id},
     payload::decode_payload,
 };
+use crate::item::RetiredPosition;
 use crate::{Command, MalformedCommand, refuse_invalid, validate_timeout};
 use listcast_group::{
-    CreateOptions, DEFAULT_TIMEOUT, GroupQuery, GroupSettings, GroupUpdate, HistoryPosition, Operation, OperationError,
-    Request, SendOptions, SessionId, SessionTag, SubscribeOptions,
+    CreateOptions, DEFAULT_TIMEOUT, GroupQuery, GroupSettings, GroupUpdate, Operation, OperationError, Request,
+    SendOptions, SessionId, SessionTag, SubscribeOptions,
 };
 use listcast_wire::PeerId;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -116,9 +117,8 @@ impl Fields<'_> {
             OperationName::Clock => return Ok(Command::Clock),
             OperationName::History => return Ok(Command::History),
             OperationName::Position => {
-                let create_command =
-                    if self.cursor.take() == Some(true) { Command::CursorPosition } else { Command::Position };
-                return Ok(create_command(self.take_position()?));
+                self.cursor.take();
+                return Ok(Command::Position(self.take_position()?));
             }
             OperationName::Ack if self.id.is_none() && self.history_id.is_some() => {
                 return Ok(Command::AckPosition(self.take_position()?));
@@ -191,13 +191,9 @@ impl Fields<'_> {
         }))
     }
 
-    fn take_position(&mut self) -> Result<HistoryPosition, OperationError> {
-        Ok(HistoryPosition {
-            group: take_field(&mut self.group, "group")?,
-            sequence: take_field(&mut self.sequence, "sequence")?,
-            event_id: self.event_id.take().unwrap_or(0),
-            history_id: take_field(&mut self.history_id, "history_id")?,
-        })
+    fn take_position(&mut self) -> Result<RetiredPosition, OperationError> {
+        let (group, sequence) = (take_field(&mut self.group, "group")?, take_field(&mut self.sequence, "sequence")?);
+        Ok((group, sequence, self.event_id.take().unwrap_or(0), take_field(&mut self.history_id, "history_id")?))
     }
 
     fn take_subscribe(&mut self) -> Command {

@@ -62,8 +62,6 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
         ServerItem::AckError { group, sequence, error } => {
             encode_answer("error", None, AckErrorBody { op: "ack", group, sequence, error: error.into() })
         }
-        ServerItem::CursorsConfirmed => encode_answer("cursors_confirmed", None, serde_json::Map::new()),
-        ServerItem::ForkPoint(position) => encode_answer("fork_point", None, position),
         ServerItem::Release { group } => encode_answer("release", None, json!({ "group": group })),
         ServerItem::LeftConfirmed { group, event_id } => {
             encode_answer("left_confirmed", None, json!({ "group": group, "event_id": event_id }))

@@ -1,7 +1,7 @@
 //! The fields of a text frame.
 
 use crate::cursors::Cursors;
-use listcast_group::{GroupName, GroupOrder, HistoryId, Sequence};
+use listcast_group::{GroupName, GroupOrder, Sequence};
 use listcast_wire::PeerId;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
@@ -102,7 +102,7 @@ declare_fields! {
     cluster_id: String,
     credit: u64,
     deadline_us: u64,
-    history_id: HistoryId,
+    history_id: String,
     cursor: bool,
     groups: Vec<GroupName>,
     start_id: String,

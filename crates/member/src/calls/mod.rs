@@ -13,10 +13,8 @@ use listcast_directory::{Context, ShardId};
 use listcast_group::credit::{CALL_OVERHEAD_BYTES, Credit};
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToShard};
-use listcast_group::{
-    ErrorCode, EventId, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, Request, Response, Sequence,
-};
-use listcast_wire::{Backoff, DirectoryVersion, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use listcast_group::{ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, Request, Response};
+use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
 use rustc_hash::FxHashMap;
 use silence::{MIN_SILENCE_TIMEOUT, Silence};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -42,8 +40,6 @@ struct PendingCall {
     transmit_time: Option<Time>,
     /// Whether more than one of its transmissions may reach a primary.
     is_repeated: bool,
-    /// See [`Call::fork_version`].
-    fork_version: Option<DirectoryVersion>,
 }
 
 /// The unresolved calls of one group.
@@ -104,29 +100,6 @@ pub(crate) struct Calls {
 
 impl Calls {
     pub fn submit_request(&mut self, context: &Context, outbox: &mut Outbox, token: u64, request: Request) {
-        self.submit_call(context, outbox, token, request, None);
-    }
-
-    /// Gives each unresolved ack without a [`Call::fork_version`] the result of `find_version`.
-    pub fn set_fork_versions(
-        &mut self,
-        find_version: impl Fn(&GroupName, (Sequence, EventId)) -> Option<DirectoryVersion>,
-    ) {
-        for call in self.pending.values_mut().filter(|call| call.fork_version.is_none()) {
-            if let Operation::Ack { sequence, event_id } = call.request.operation {
-                call.fork_version = find_version(&call.request.group, (sequence, event_id));
-            }
-        }
-    }
-
-    pub fn submit_call(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        token: u64,
-        request: Request,
-        fork_version: Option<DirectoryVersion>,
-    ) {
         let (group, size) = (request.group.clone(), get_request_size(&request));
         let find_shard = || context.directory.find_shard(group.get_hash());
         let shard = self.queues.get(&group).map_or_else(find_shard, |queue| queue.shard);
@@ -149,7 +122,6 @@ impl Calls {
             submission_time: context.now,
             transmit_time: None,
             is_repeated: false,
-            fork_version,
         };
         if context.network.may_be_isolated && call.is_new_write() {
             window.silence.get_or_insert_with(|| Silence::new(context.now));
@@ -482,10 +454,9 @@ fn send_call(
 ) {
     let (counter, previous) = (queue.counters[index], index.checked_sub(1).map(|index| queue.counters[index]));
     let floor = pending.first_key_value().map_or(counter, |(&first, _)| first);
-    let PendingCall { ref request, fork_version, .. } = pending[&counter];
+    let request = &pending[&counter].request;
     let Request { group, operation, session, is_operator, .. } = request.clone();
-    let message =
-        ToShard::Call(Call { counter, previous, floor, session, is_operator, fork_version, group, operation });
+    let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, group, operation });
     outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);
 }
 

@@ -68,13 +68,6 @@ impl UnsavedAcks {
             || self.late_targets.contains_key(&key)
     }
 
-    /// Stops waiting for the confirmation of the acks after `position`, which a restore has undone.
-    pub fn lower_target(&mut self, key: Key, position: Position) {
-        self.targets.entry(key).and_modify(|target| *target = position.min(*target));
-        self.late_targets.remove(&key);
-        self.ended_groups.remove(&key);
-    }
-
     pub fn confirm_end(&mut self, key: Key) {
         self.ended_groups.insert(key);
     }
@@ -104,12 +97,9 @@ impl Inbox {
         match self.table.find_key(group) {
             _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.absence.confirm_event(),
             Some(key) => {
-                if self.needs_fork_check(ack.0) {
-                    self.claim_position(key, ack.0, None);
-                }
-                let membership = &self.table.entries[key];
-                let ack = (membership.limit_ack(ack.0), ack.1);
-                if membership.has_status() && ack.0 <= membership.head && membership.get_rare_fields().claim.is_none() {
+                let membership = &mut self.table.entries[key];
+                let ack = (membership.resolve_sequence(ack.0), ack.1);
+                if membership.has_status() && ack.0 <= membership.head {
                     self.apply_ack(context, key, ack);
                 } else {
                     self.handle_unknown_ack(subscriber, group, ack);
@@ -155,7 +145,6 @@ impl Inbox {
             }
             _ => {
                 let key = self.table.find_or_insert_key(&group);
-                self.claim_position(key, sequence, None);
                 self.defer_ack(subscriber, key, (sequence, event_id));
                 return self.mark_changed(key);
             }
@@ -174,7 +163,7 @@ impl Inbox {
     }
 
     /// Keeps an ack for [`Self::verify_acks`].
-    pub(super) fn defer_ack(&mut self, subscriber: SubscriberId, key: Key, (sequence, event_id): (Sequence, EventId)) {
+    fn defer_ack(&mut self, subscriber: SubscriberId, key: Key, (sequence, event_id): (Sequence, EventId)) {
         let acks = self.acks.unverified.entry(key).or_default();
         if sequence != acks.sequences[1] {
             acks.sequences[0] = acks.sequences[0].max(sequence);
@@ -193,14 +182,13 @@ impl Inbox {
     ) {
         let key = self.table.find_or_insert_key(group);
         let membership = &mut self.table.entries[key];
+        let sequence = membership.resolve_sequence(sequence);
         if membership.has_status() && sequence <= membership.head {
             self.apply_ack(context, key, (sequence, event_id));
             self.table.entries[key].mark_ack_saved(sequence, event_id);
             self.verify_acks(context, key);
         } else {
-            membership.update_rare_fields(|fields| fields.is_outdated = true);
-            self.fetches.cancel_fetch(key);
-            self.mark_changed(key);
+            self.require_current_status(key);
         }
     }
 
@@ -211,8 +199,8 @@ impl Inbox {
         }
         if let Some(UnverifiedAcks { subscriber, sequences, event_id }) = self.acks.unverified.remove(&key) {
             for sequence in sequences {
-                let membership = &self.table.entries[key];
-                let sequence = membership.limit_ack(sequence);
+                let membership = &mut self.table.entries[key];
+                let sequence = membership.resolve_sequence(sequence);
                 if sequence <= membership.head {
                     self.apply_ack(context, key, (sequence, event_id));
                 } else if sequence > membership.get_sequence_bound() {
@@ -224,10 +212,12 @@ impl Inbox {
             self.acks.targets.entry(key).and_modify(|target| *target = self.table.entries[key].acknowledged);
         }
         let membership = &self.table.entries[key];
-        if self.acks.targets.get(&key).is_some_and(|&target| target <= membership.saved) {
+        // A skip lowers the acks of undone events.
+        let is_saved = |target: &Position| membership.acknowledged.min(*target) <= membership.saved;
+        if self.acks.targets.get(&key).is_some_and(is_saved) {
             self.acks.targets.remove(&key);
         }
-        if self.acks.late_targets.get(&key).is_some_and(|&target| target <= membership.saved) {
+        if self.acks.late_targets.get(&key).is_some_and(is_saved) {
             self.acks.late_targets.remove(&key);
         }
         if membership.is_member() || !membership.has_intervals() || membership.acknowledged < membership.get_received()
@@ -320,7 +310,8 @@ impl Inbox {
 
     pub fn has_sequence(&self, group: &GroupName, sequence: Sequence) -> bool {
         let membership = self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]);
-        membership.is_some_and(|membership| sequence <= membership.head && membership.limit_ack(sequence) == sequence)
+        membership
+            .is_some_and(|membership| sequence <= membership.head || membership.find_skipped_range(sequence).is_some())
     }
 
     pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
@@ -337,15 +328,6 @@ impl Inbox {
             }
         }
         acks
-    }
-
-    pub fn list_unverified_acks(&self, subscriber: SubscriberId) -> Vec<(GroupName, Sequence, EventId)> {
-        let groups = self.acks.unverified.iter().filter(|(_, acks)| acks.subscriber == subscriber);
-        let acks = groups.filter_map(|(&key, acks)| {
-            let group = &self.table.entries.get(key)?.name;
-            Some(acks.sequences.map(|sequence| (group.clone(), sequence, acks.event_id)))
-        });
-        acks.flatten().filter(|&(_, sequence, event_id)| (sequence, event_id) != (0, 0)).collect()
     }
 
     /// Ends the flushes whose round is complete or whose timeout has passed, and starts the next round.

@@ -7,7 +7,7 @@ use super::table::Key;
 use crate::outbox::Outbox;
 use listcast_directory::Context;
 use listcast_group::protocol::Message;
-use listcast_group::{EventId, EventRef, EventSink, GapReason, GroupName, Position, Sequence};
+use listcast_group::{EventId, EventRef, EventSink, GroupName, Position, Sequence};
 use listcast_wire::{RateBudget, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -106,7 +106,7 @@ impl Inbox {
         max_event_count: usize,
     ) {
         self.table.entries[key].record_resumption(context.now);
-        self.check_join(context.now, key);
+        self.check_join(context, key);
         let was_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full);
         let (old_position, was_ignored) = (self.table.entries[key].delivered, self.is_ignored(key));
         let has_event = self.write_events(context, outbox, sink, key, max_event_count)
@@ -116,7 +116,7 @@ impl Inbox {
             self.buffers.discard_through(key, u64::MAX);
             self.fetches.cancel_fetch(key);
             self.wait_start_times.remove(&key);
-            return self.remove_membership(key);
+            return self.table.remove_membership(key);
         }
         if has_event {
             let sequence = membership.delivered.max(membership.acknowledged).sequence;
@@ -215,14 +215,11 @@ impl Inbox {
             let group = membership.name.as_str();
             let (event, position) = match membership.find_next_step() {
                 Step::Event(event, position) => (event, position),
+                Step::Skip(last_sequence) => {
+                    membership.delivered = Position::from_sequence(last_sequence);
+                    continue;
+                }
                 Step::Messages(first, last) => match self.buffers.find_message(key, first) {
-                    Lookup::Found(&Message { sequence, .. })
-                        if let Some(through) = membership.find_reused_end(sequence).filter(|_| sequence <= last) =>
-                    {
-                        let (last_sequence, reason) = (last.min(through), GapReason::Lost);
-                        let gap = EventRef::Gap { group, first_sequence: sequence, last_sequence, reason };
-                        (gap, Position::from_sequence(last_sequence))
-                    }
                     Lookup::Found(&Message { sequence, sender, ref key, ref payload }) if sequence <= last => {
                         let event = EventRef::Message { group, sequence, sender, key: key.as_deref(), payload };
                         (event, Position::from_sequence(sequence))
@@ -232,13 +229,6 @@ impl Inbox {
                         continue;
                     }
                     Lookup::Missing => match membership.find_gap(first, last) {
-                        // The present history has no messages with these sequences, so the application misses none.
-                        Some((EventRef::Gap { last_sequence, reason: GapReason::Lost, .. }, _))
-                            if let Some(through) = membership.find_reused_end(first) =>
-                        {
-                            membership.delivered = Position::from_sequence(last_sequence.min(through));
-                            continue;
-                        }
                         Some(gap) => gap,
                         None => return false,
                     },
@@ -246,9 +236,8 @@ impl Inbox {
                 Step::CaughtUp => {
                     let confirmation = EventRef::LeftConfirmed { group, event_id: membership.status_index };
                     let has_event = membership.has_ended() && !push_event(confirmation);
-                    let has_reused_sequences =
-                        membership.get_reused_range().is_some_and(|range| range.1 > membership.head);
-                    membership.is_streaming = membership.is_member() && !has_reused_sequences;
+                    let will_skip = membership.find_skipped_range(membership.head.saturating_add(1)).is_some();
+                    membership.is_streaming = membership.is_member() && !will_skip;
                     return has_event;
                 }
             };
@@ -258,7 +247,6 @@ impl Inbox {
             let is_gap = matches!(event, EventRef::Gap { .. });
             membership.delivered = position;
             if position.event_id == 0 {
-                self.forks.delivered_key = Some(key);
                 outbox.statistics.delivery_count += u64::from(!is_gap);
                 outbox.statistics.gap_count += u64::from(is_gap);
                 if membership.await_ack(context.now) {

@@ -3,13 +3,13 @@
 use super::live_priority::LivePriority;
 use super::membership::{CursorState, Membership};
 use super::table::Key;
-use super::{Inbox, get_reliable_stride};
+use super::{Inbox, get_reliable_stride, precedes_accepted_loss};
 use crate::outbox::Outbox;
 use listcast_directory::{Context, DirectoryUpdate, SiteId};
 use listcast_group::delivery::{Fetch, FetchAnswer, MessageBatch};
 use listcast_group::protocol::{Message, ToShard};
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{Backoff, DirectoryVersion, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
@@ -58,7 +58,6 @@ struct Need {
     needs_commit: bool,
     /// Whether nothing is needed that a multicast could still bring.
     is_hole: bool,
-    fork_version: Option<DirectoryVersion>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -259,10 +258,9 @@ impl Inbox {
 
     fn find_need(&self, key: Key) -> Option<Need> {
         let membership = &self.table.entries[key];
-        let fork_version = self.find_fork_version(key);
         let range = self
             .subscriber
-            .filter(|_| !membership.get_rare_fields().is_paused && fork_version.is_none())
+            .filter(|_| !membership.get_rare_fields().is_paused)
             .and_then(|_| self.find_missing_range(key));
         let is_awaited = needs_current_status(membership) || self.acks.needs_confirmation(key);
         let lacks_status = membership.lacks_status();
@@ -270,7 +268,7 @@ impl Inbox {
             && (!lacks_status || membership.size_class.is_large())
             && range.is_none_or(|(first, _)| first > membership.announced_sequence);
         let needs_commit = is_awaited || lacks_status;
-        (needs_commit || range.is_some()).then_some(Need { range, needs_commit, is_hole, fork_version })
+        (needs_commit || range.is_some()).then_some(Need { range, needs_commit, is_hole })
     }
 
     /// Returns whether a confirmation of acks waits for the messages that are on their way from `primary`. Its answer would
@@ -467,18 +465,17 @@ impl Inbox {
             through,
             max_bytes: max_bytes as u32,
             needs_commit: need.needs_commit,
-            fork_version: need.fork_version,
             declines_multicasts: is_link_slow || (is_backlog && self.buffers.get_byte_count() >= max_live_bytes),
         }
     }
 
     pub fn handle_answer(&mut self, context: &Context, answer: FetchAnswer) {
-        let FetchAnswer { id, status, batch, lost_range, fork_point } = answer;
+        let FetchAnswer { id, status, batch, lost_range } = answer;
         // The answer to a cancelled fetch may come from a deposed primary, or predate the subscription.
         let Some(key) = self.table.find_key(status.group.as_str()) else { return };
         let Some(fetch) = self.fetches.pending.get(&key).filter(|fetch| fetch.id == id) else { return };
         let Some((requested, primary)) = fetch.request else { return };
-        if self.is_foreign_status(&status) || fork_point.is_some() != requested.fork_version.is_some() {
+        if precedes_accepted_loss(context, &status) {
             return self.back_off(context, key);
         }
         // One sample can only double the timeout, so that an outage does not leave a long one behind.
@@ -493,10 +490,6 @@ impl Inbox {
             self.fetches.resize_share(context, key, primary);
         }
         self.fetches.pauses.remove(&primary);
-        let was_unchecked = self.table.entries[key].is_unchecked();
-        if let Some(fork_point) = fork_point {
-            self.handle_fork_point(context, key, fork_point, &status);
-        }
         let membership = &mut self.table.entries[key];
         let previous_state = (membership.has_status(), membership.saved, membership.get_rare_fields().lost_range);
         membership.update_rare_fields(|fields| (fields.is_outdated, fields.lost_range) = (false, lost_range));
@@ -508,8 +501,7 @@ impl Inbox {
         self.verify_inputs(context, key, requested.needs_commit);
         self.buffer_batch(key, batch);
         let membership = &self.table.entries[key];
-        if !was_unchecked
-            && self.find_need(key) == Some(requested)
+        if self.find_need(key) == Some(requested)
             && (membership.has_status(), membership.saved, lost_range) == previous_state
         {
             self.back_off(context, key);

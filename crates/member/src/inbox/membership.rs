@@ -4,13 +4,15 @@ use super::events::BlockedQueue;
 use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass};
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, SubscriberId, get_head_position};
-use listcast_wire::{DirectoryVersion, Time};
+use listcast_wire::Time;
 use std::sync::Arc;
 
 /// What follows a subscription's position in a group.
 pub(super) enum Step<'a> {
     /// An event that the status alone determines, and the position after it.
     Event(EventRef<'a>, Position),
+    /// The last sequence of a skipped range that is no gap.
+    Skip(Sequence),
     /// The first and the last of the next owed messages.
     Messages(Sequence, Sequence),
     CaughtUp,
@@ -38,24 +40,17 @@ pub(super) struct RareFields {
     early_event_id: EventId,
     /// The subscription's cursor, if it was beyond the last ack.
     cursor: Sequence,
-    /// The last sequence that an earlier subscription has passed, until it is acknowledged.
-    pub delivered_sequence: Sequence,
-    /// The first version of a generation in which the positions and the status have yet to be checked.
-    pub unchecked_version: Option<DirectoryVersion>,
-    /// Whether the previous process had this membership, until that check.
-    pub was_member: bool,
-    /// A position within a membership whose join an accepted loss may have undone, until the next answer shows that.
-    pub position_before_loss: Option<Position>,
-    /// The version whose fork point a position with a named history waits for.
-    pub named_version: Option<DirectoryVersion>,
-    /// The highest position of the application that waits for its fork point, and the shared subscriber that gave it.
-    pub claim: Option<(Sequence, Option<SubscriberId>)>,
-    /// The application has the sequences after the first and up to the second from a lost history. The messages that now
-    /// have them are a gap.
-    reused_range: Option<(Sequence, Sequence)>,
+    /// See [`GroupStatus::skipped_ranges`].
+    skipped_ranges: Option<Arc<[(Sequence, Sequence)]>>,
+    /// The application's highest position within those.
+    pub undone_sequence: Sequence,
+    /// The start of a membership whose join a restore may have undone, until the next answer shows that.
+    pub unchecked_start: Option<Position>,
+    /// The highest read position that waits for a current status, and the shared subscriber that gave it.
+    pub read_position: Option<(Sequence, SubscriberId)>,
     /// Without an interval, an upper bound of the group's last sequence.
     sequence_bound: Sequence,
-    /// Whether the shard has accepted an ack beyond `head`. Nothing is delivered until a later fetch is answered.
+    /// Whether the status may be out of date. Nothing is delivered until a later fetch is answered.
     pub is_outdated: bool,
     /// Whether a multicast has shown a membership that the status lacks.
     pub needs_status: bool,
@@ -67,6 +62,17 @@ pub(super) struct RareFields {
     pub is_resumed: bool,
     /// Whether the primary has repeated a multicast that asks for a report, since the last late ack was confirmed.
     pub is_polled: bool,
+}
+
+impl RareFields {
+    /// Returns whether the application has read an undone message, and has not passed the gap after it.
+    pub fn has_undone_position(&self) -> bool {
+        self.skipped_ranges
+            .as_deref()
+            .into_iter()
+            .flatten()
+            .any(|range| (range.0..range.1).contains(&self.undone_sequence))
+    }
 }
 
 /// An in-order delivery touches only the 64 bytes before `acknowledged`.
@@ -169,115 +175,25 @@ impl Membership {
 
     /// Returns whether deliveries and acks beyond `head` wait for the answer to a fetch.
     pub fn is_outdated(&self) -> bool {
-        self.get_rare_fields().is_outdated || self.awaits_fork_point()
+        self.rare_fields.as_ref().is_some_and(|fields| fields.is_outdated)
     }
 
-    /// Takes `position_before_loss` once a later status is known. Returns whether an interval still includes it.
-    pub fn finish_join_check(&mut self) -> Option<bool> {
-        let position = self.rare_fields.as_ref().filter(|fields| !fields.is_outdated)?.position_before_loss?;
-        self.update_rare_fields(|fields| fields.position_before_loss = None);
-        Some(self.intervals.iter().any(|interval| interval.get_leave_position().is_none_or(|leave| leave > position)))
-    }
-
-    pub fn is_unchecked(&self) -> bool {
-        self.get_rare_fields().unchecked_version.is_some()
-    }
-
-    pub fn awaits_fork_point(&self) -> bool {
-        self.is_unchecked()
-            || self.rare_fields.as_ref().is_some_and(|fields| fields.claim.is_some() || fields.named_version.is_some())
-    }
-
-    /// Returns whether the application may rely on a position of an earlier history.
-    pub fn has_earlier_position(&self) -> bool {
-        self.awaits_fork_point() || self.get_reused_range().is_some() || self.cursor_state == CursorState::Unverified
-    }
-
-    /// Returns the last sequence that any subscription of this process has passed, or that is acknowledged.
-    pub fn get_delivered_sequence(&self) -> Sequence {
-        let position = if self.cursor_state == CursorState::Unverified { 0 } else { self.delivered.sequence };
-        position.max(self.acknowledged.sequence).max(self.get_rare_fields().delivered_sequence)
-    }
-
-    pub fn raise_delivered_sequence(&mut self, sequence: Sequence) {
-        if sequence > self.acknowledged.sequence {
-            self.update_rare_fields(|fields| fields.delivered_sequence = fields.delivered_sequence.max(sequence));
-        }
+    pub fn get_intervals(&self) -> &[Interval] {
+        &self.intervals
     }
 
     #[inline]
-    pub fn get_reused_range(&self) -> Option<(Sequence, Sequence)> {
-        self.rare_fields.as_ref()?.reused_range.filter(|&(_, through)| through > self.acknowledged.sequence)
-    }
-
-    /// Returns the end of the reused range, if that includes `sequence`.
-    pub fn find_reused_end(&self, sequence: Sequence) -> Option<Sequence> {
-        self.get_reused_range().filter(|&(after, through)| after < sequence && sequence <= through).map(|range| range.1)
-    }
-
-    pub fn extend_reused_range(&mut self, after: Sequence, through: Sequence) {
-        let (old_after, old_through) = self.get_reused_range().unwrap_or((after, through));
-        self.update_rare_fields(|fields| fields.reused_range = Some((after.min(old_after), through.max(old_through))));
-    }
-
-    /// Records that a client has read the sequences after `after` and up to `through` in a lost history. That an earlier
-    /// subscription was given their present messages then no longer lets an ack cover them.
-    pub fn add_undone_range(&mut self, after: Sequence, through: Sequence) {
-        self.extend_reused_range(after, through);
-        self.update_rare_fields(|fields| {
-            fields.delivered_sequence = fields.delivered_sequence.min(after);
-            fields.claim.take_if(|(sequence, _)| (after + 1..=through).contains(sequence));
-        });
-    }
-
-    /// Forgets the reused range of an ended membership if the name's sequences have skipped past it to `index_floor`.
-    pub fn discard_skipped_range(&mut self, index_floor: u64) {
-        if !self.has_intervals() && self.status_index >= index_floor {
-            self.update_rare_fields(|fields| _ = fields.reused_range.take_if(|(_, through)| *through < index_floor));
-        }
-    }
-
-    /// Returns the part of an ack that covers no reused sequence whose gap has yet to be delivered.
-    pub fn limit_ack(&self, sequence: Sequence) -> Sequence {
-        let range = self.get_reused_range().filter(|&(_, through)| sequence <= through);
-        range.map_or(sequence, |(after, _)| sequence.min(after.max(self.get_delivered_sequence())))
-    }
-
-    /// Returns whether this process knows of a message or a log entry after `fork_point`.
-    pub fn is_beyond(&self, fork_point: Position) -> bool {
-        self.head.max(self.get_delivered_sequence()) > fork_point.sequence || self.status_index > fork_point.event_id
-    }
-
-    /// Forgets what followed `fork_point` in a lost history. The present one has `intervals`.
-    pub fn discard_undone_state(&mut self, fork_point: Position, intervals: &[Interval]) {
-        let (last_sequence, delivered_sequence) = (fork_point.sequence, self.get_delivered_sequence());
-        let limit_position = |position: Position| {
-            let Position { sequence, event_id } = position.min(fork_point);
-            Position::default().advance(intervals, sequence, event_id.min(fork_point.event_id))
-        };
-        (self.acknowledged, self.saved) = (limit_position(self.acknowledged), Position::default());
-        if self.cursor_state != CursorState::Unverified {
-            self.delivered = limit_position(self.delivered);
-        }
-        (self.head, self.announced_sequence, self.status_index) = (self.head.min(last_sequence), 0, 0);
-        self.intervals.clear();
-        self.update_rare_fields(|fields| {
-            (fields.early_event_id, fields.cursor) = (0, fields.cursor.min(last_sequence));
-            fields.delivered_sequence = delivered_sequence.min(last_sequence);
-        });
-        if delivered_sequence > last_sequence {
-            self.extend_reused_range(last_sequence, delivered_sequence);
-        }
+    pub fn get_skipped_ranges(&self) -> &[(Sequence, Sequence)] {
+        self.rare_fields.as_ref().and_then(|fields| fields.skipped_ranges.as_deref()).unwrap_or_default()
     }
 
     pub fn lacks_status(&self) -> bool {
         !self.has_status() || self.get_rare_fields().needs_status
     }
 
-    /// Returns whether the shard has confirmed that nothing is owed, or will be without a new join. A reused range must
-    /// outlast that, because the next membership may include it.
+    /// Returns whether the shard has confirmed that nothing is owed, or will be without a new join.
     pub fn has_ended(&self) -> bool {
-        self.intervals.is_empty() && self.can_deliver() && !self.lacks_status() && self.get_reused_range().is_none()
+        self.intervals.is_empty() && self.can_deliver() && !self.lacks_status()
     }
 
     /// Returns the highest sequence that a cursor or an ack may have, as far as this process knows.
@@ -299,7 +215,7 @@ impl Membership {
 
     /// Records that this peer is a member at `sequence`.
     pub fn raise_head(&mut self, sequence: Sequence) {
-        if sequence > self.head {
+        if sequence > self.head && self.find_skipped_range(sequence).is_none() {
             self.head = sequence;
             self.expect_membership();
         }
@@ -317,11 +233,17 @@ impl Membership {
     pub fn apply_status(&mut self, mut status: GroupStatus) {
         let inferred = self.intervals.first().filter(|_| self.status_index == 0);
         if status.log_index < self.status_index.max(1)
-            || inferred.is_some_and(|interval| status.last_sequence < interval.first_sequence)
+            || inferred.is_some_and(|interval| status.last_sequence.max(status.index_floor) < interval.first_sequence)
         {
             return;
         }
+        let follows_skip = self.status_index < status.index_floor;
         (self.status_index, self.intervals) = (status.log_index, std::mem::take(&mut status.intervals));
+        let ranges = std::mem::take(&mut status.skipped_ranges);
+        self.update_rare_fields(|fields| fields.skipped_ranges = (!ranges.is_empty()).then(|| ranges.into()));
+        if follows_skip {
+            self.discard_undone_state(&status);
+        }
         let sequence_bound = if self.has_intervals() { 0 } else { status.last_sequence };
         let needs_status = self.head > status.last_sequence && !self.is_member();
         self.update_rare_fields(|fields| {
@@ -341,7 +263,6 @@ impl Membership {
 
     /// Starts a subscription after `cursor`, or else after the last ack.
     pub fn rewind(&mut self, cursor: Option<Sequence>) {
-        self.raise_delivered_sequence(self.get_delivered_sequence());
         self.delivered = Position::from_sequence(cursor.unwrap_or(0));
         self.cursor_state = cursor.map_or(CursorState::Absent, |_| CursorState::Unverified);
         self.announced_sequence = self.head;
@@ -350,17 +271,16 @@ impl Membership {
     }
 
     /// Accepts the subscriber's cursor if its message is known to exist. `is_status_current` says that the status was
-    /// taken after the subscription started. A cursor within the reused range moves to the start of its gap.
+    /// taken after the subscription started.
     pub fn verify_cursor(&mut self, is_status_current: bool) {
-        let mut cursor = self.delivered.sequence;
-        if let Some((after, _)) = self.get_reused_range().filter(|&(_, through)| cursor <= through) {
-            cursor = cursor.min(after.max(self.acknowledged.sequence));
+        if self.cursor_state != CursorState::Unverified || self.lacks_status() || self.is_outdated() {
+            return;
         }
+        let cursor = self.resolve_sequence(self.delivered.sequence);
         // An inferred status says nothing about the messages before it.
         let is_covered = cursor <= self.head && (self.status_index > 0 || cursor >= self.acknowledged.sequence);
         let is_obsolete = is_status_current && self.intervals.is_empty() && cursor <= self.get_sequence_bound();
-        let is_known = !self.lacks_status() && !self.awaits_fork_point() && (is_covered || is_obsolete);
-        if self.cursor_state == CursorState::Unverified && is_known {
+        if is_covered || is_obsolete {
             self.delivered =
                 Position::default().advance(&self.intervals, cursor, self.get_rare_fields().early_event_id);
             self.cursor_state = CursorState::Verified;
@@ -395,9 +315,9 @@ impl Membership {
         let position = self.acknowledged.advance(&self.intervals, sequence, event_id);
         self.update_rare_fields(|fields| {
             fields.early_event_id = if position < last_event { event_id } else { 0 };
-            fields.reused_range.take_if(|(_, through)| *through <= position.sequence);
-            if fields.delivered_sequence <= position.sequence {
-                fields.delivered_sequence = 0;
+            if fields.skipped_ranges.take_if(|ranges| ranges.iter().all(|range| range.1 < position.sequence)).is_some()
+            {
+                fields.undone_sequence = 0;
             }
         });
         let has_advanced = position > self.acknowledged;
@@ -470,7 +390,7 @@ impl Membership {
                 return Step::Event(EventRef::Joined { group, first_sequence, event_id: join.event_id }, join);
             }
             if let Some((first, last)) = interval.get_overlap(position.sequence, self.head) {
-                return Step::Messages(first, last);
+                return self.find_message_step(first, last);
             }
             if let Some(leave) = interval.get_leave_position().filter(|&leave| position < leave) {
                 let left = EventRef::Left { group, last_sequence: leave.sequence, event_id: leave.event_id };
@@ -478,6 +398,22 @@ impl Membership {
             }
         }
         Step::CaughtUp
+    }
+
+    /// Returns the step for the owed sequences `first..=last`, which passes either messages or a skipped range.
+    fn find_message_step(&self, first: Sequence, last: Sequence) -> Step<'_> {
+        match self.get_skipped_ranges().iter().find(|range| first <= range.1) {
+            None => Step::Messages(first, last),
+            Some(&(first_skipped, _)) if first < first_skipped => Step::Messages(first, last.min(first_skipped - 1)),
+            Some(&(_, last_sequence)) => match self.get_rare_fields().undone_sequence {
+                undone_sequence if (first..last_sequence).contains(&undone_sequence) => {
+                    let (group, first_sequence) = (self.name.as_str(), undone_sequence + 1);
+                    let gap = EventRef::Gap { group, first_sequence, last_sequence, reason: GapReason::Lost };
+                    Step::Event(gap, Position::from_sequence(last_sequence))
+                }
+                _ => Step::Skip(last_sequence),
+            },
+        }
     }
 
     /// Returns the gap at the start of the owed messages `first_sequence..=last`, and the position after it.
@@ -504,7 +440,11 @@ impl Membership {
     pub fn find_owed_range(&self, after: Sequence) -> Option<(Sequence, Sequence)> {
         let after =
             after.max(self.delivered.max(self.acknowledged).sequence).max(self.get_rare_fields().expired_through);
-        self.intervals.iter().find_map(|interval| interval.get_overlap(after, self.head))
+        let (first, last) = self.intervals.iter().find_map(|interval| interval.get_overlap(after, self.head))?;
+        match self.find_message_step(first, last) {
+            Step::Messages(first, last) => Some((first, last)),
+            _ => self.find_owed_range(self.find_skipped_range(first)?.1),
+        }
     }
 }
 

@@ -6,17 +6,14 @@ mod acks;
 mod buffers;
 mod events;
 mod fetches;
-mod forks;
-mod history;
 mod idleness;
 mod live_priority;
 mod membership;
-mod named_positions;
 mod reports;
+mod skips;
 mod table;
 
 pub use absence::AbsenceState;
-pub use history::DeliveryRecord;
 
 use crate::outbox::Outbox;
 use bytes::Bytes;
@@ -90,9 +87,8 @@ pub(crate) struct Inbox {
     fetches: fetches::FetchQueue,
     acks: acks::UnsavedAcks,
     pub notices: VecDeque<Notice>,
-    history: history::History,
-    forks: forks::ForkChecks,
-    named: named_positions::NamedPositions,
+    /// That of the last directory.
+    recovery_id: Option<skips::RecoveryId>,
     rng: SmallRng,
 }
 
@@ -100,6 +96,11 @@ pub(crate) struct Inbox {
 /// retransmissions of thousands of members would keep a slow primary overloaded.
 fn get_reliable_stride(context: &Context) -> u32 {
     (context.directory.live_peer_count() as u32 / 128).clamp(1, 4)
+}
+
+/// Returns whether `status` is from a primary that has yet to skip to the floor of the last accepted loss.
+fn precedes_accepted_loss(context: &Context, status: &GroupStatus) -> bool {
+    status.log_index < context.directory.get_index_floor()
 }
 
 impl Inbox {
@@ -120,9 +121,7 @@ impl Inbox {
             fetches: Default::default(),
             acks: Default::default(),
             notices: VecDeque::new(),
-            history: Default::default(),
-            forks: Default::default(),
-            named: Default::default(),
+            recovery_id: None,
             rng,
         }
     }
@@ -131,9 +130,7 @@ impl Inbox {
         self.replace_subscriber(Some(Subscriber { id, is_full: self.acks.is_draining }));
         for (group, cursor) in cursors {
             let key = self.table.find_or_insert_key(&group);
-            self.claim_position(key, cursor, None);
             self.table.entries[key].rewind(Some(cursor));
-            self.named.cursor_keys.push(key);
             self.mark_changed(key);
         }
     }
@@ -146,7 +143,7 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.buffers) = (subscriber, Default::default(), Default::default());
-        (self.holders, self.backpressure.ack_time, self.named.cursor_keys) = Default::default();
+        (self.holders, self.backpressure.ack_time) = Default::default();
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
@@ -180,6 +177,13 @@ impl Inbox {
         }
     }
 
+    /// Holds back the group's deliveries until a fetch that starts now is answered.
+    fn require_current_status(&mut self, key: Key) {
+        self.table.entries[key].update_rare_fields(|fields| fields.is_outdated = true);
+        self.fetches.cancel_fetch(key);
+        self.mark_changed(key);
+    }
+
     #[inline]
     pub fn handle_broadcast(
         &mut self,
@@ -188,9 +192,6 @@ impl Inbox {
         sink: &mut dyn EventSink,
         broadcast: Broadcast,
     ) -> bool {
-        if broadcast.get_origin().1 != self.history.generation_tag {
-            return false;
-        }
         self.blocked.multicast_time = Some(context.now);
         let is_period_running = self.reports.poll_timeout().is_some() && !self.reports.is_due(context.now);
         match broadcast {
@@ -220,7 +221,7 @@ impl Inbox {
             return false;
         }
         (membership.head, membership.delivered) = (sequence, Position::from_sequence(sequence));
-        (membership.size_class, self.forks.delivered_key) = (size_class, Some(key));
+        membership.size_class = size_class;
         if membership.await_ack(context.now) {
             self.activity_time = Some(context.now);
         }
@@ -230,20 +231,17 @@ impl Inbox {
 
     #[cold]
     fn record_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
-        if self.is_unchecked(broadcast.get_origin().0) {
-            return;
-        }
         match broadcast {
             Broadcast::Message(message) => self.record_message(context, message),
-            Broadcast::Repair(group, _, batch) => {
+            Broadcast::Repair(group, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
                 self.buffer_multicast(key, batch);
             }
-            Broadcast::SharedAnswer(group, _, batch) => {
+            Broadcast::SharedAnswer(group, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
                 self.handle_shared_answer(context, key, batch);
             }
-            Broadcast::Head { group, size_class, sequence, report_mode, .. } => {
+            Broadcast::Head { group, size_class, sequence, report_mode } => {
                 let key = self.record_sequence(context, &group, sequence);
                 let membership = &mut self.table.entries[key];
                 membership.expect_membership();
@@ -306,19 +304,9 @@ impl Inbox {
         }
     }
 
-    /// Returns whether the state of `group` may be of a lost history, so that nothing must be added to it.
-    fn is_unchecked(&self, group: &str) -> bool {
-        self.table.find_key(group).is_some_and(|key| self.table.entries[key].is_unchecked())
-    }
-
-    /// Returns whether `status` is from a primary in another generation, or from one that has yet to skip to the floor.
-    fn is_foreign_status(&self, status: &GroupStatus) -> bool {
-        status.generation_tag != self.history.generation_tag || status.log_index < self.history.index_floor
-    }
-
     /// Handles a status that the primary has sent because it lacks a report.
     pub fn handle_status(&mut self, context: &Context, status: GroupStatus) {
-        if self.is_foreign_status(&status) || self.is_unchecked(status.group.as_str()) {
+        if precedes_accepted_loss(context, &status) {
             return;
         }
         let key = self.table.find_or_insert_key(&status.group);
@@ -341,14 +329,11 @@ impl Inbox {
         self.mark_changed(key);
         self.table.entries[key].verify_cursor(is_status_current);
         self.verify_acks(context, key);
-        self.table.entries[key].discard_skipped_range(self.history.index_floor);
+        self.verify_read_position(key);
         let membership = &self.table.entries[key];
         let (cursor, head) = (membership.delivered.sequence, membership.get_sequence_bound());
-        let is_invalid = is_status_current
-            && membership.cursor_state == CursorState::Unverified
-            && cursor > head
-            && !membership.awaits_fork_point();
-        if is_invalid {
+        let is_beyond_head = cursor > head && membership.find_skipped_range(cursor).is_none();
+        if is_status_current && membership.cursor_state == CursorState::Unverified && is_beyond_head {
             self.refuse_cursor(key, head);
         }
     }
@@ -365,9 +350,6 @@ impl Inbox {
         if self.acks.is_flushing() {
             self.advance_flushes(context);
         }
-        if self.named.has_output() {
-            self.write_history_items(sink);
-        }
         if !self.changed.is_empty() || !self.blocked.is_empty() {
             self.deliver_events(context, outbox, sink);
         }
@@ -375,9 +357,6 @@ impl Inbox {
         self.backpressure.update_state(context.now, is_full);
         if !self.fetches.is_empty() {
             self.send_fetches(context, outbox);
-        }
-        if self.history.is_record_outdated && self.subscriber.is_some() {
-            self.advance_delivery_record();
         }
     }
 

@@ -90,8 +90,7 @@ impl Inbox {
     pub(super) fn create_report(&self, context: &Context, key: Key) -> Report {
         let membership = &self.table.entries[key];
         let get_millis = |time: Time| (context.now - time).as_millis() as u64;
-        let positions = (!membership.is_unchecked()).then(|| (membership.acknowledged, membership.get_received()));
-        let (acknowledged, received) = positions.unwrap_or_default();
+        let (acknowledged, received) = (membership.acknowledged, membership.get_received());
         let (idle_duration, is_ignored) = self.find_idleness(context.now, key);
         Report {
             group: membership.name.clone(),
@@ -113,8 +112,7 @@ impl Inbox {
         let keys = Vec::with_capacity(self.reports.keys.len().min(1024));
         for key in std::mem::replace(&mut self.reports.keys, keys) {
             let Some(membership) = self.table.entries.get_mut(key) else { continue };
-            let has_positions = membership.has_intervals() && !membership.is_unchecked();
-            let Some(mode) = membership.report_mode.take().filter(|_| has_positions) else { continue };
+            let Some(mode) = membership.report_mode.take().filter(|_| membership.has_intervals()) else { continue };
             if mode != ReportMode::Urgent
                 && !period_count.is_multiple_of(membership.size_class.get_report_stride().into())
             {

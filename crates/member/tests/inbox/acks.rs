@@ -235,8 +235,7 @@ fn valid_ack_of_a_former_member_is_accepted_while_its_status_is_fetched_again() 
     harness.subscribe(Some(1));
     harness.answer_fetches();
     let (group, size_class, report_mode) = (get_group(0), SizeClass::default(), ReportMode::Direct);
-    let head =
-        Broadcast::Head { group, generation_tag: harness.get_generation_tag(), size_class, sequence: 0, report_mode };
+    let head = Broadcast::Head { group, size_class, sequence: 0, report_mode };
     harness.call_member(|member, context, sink| _ = member.handle_broadcast(context, head, sink));
     harness.ack(0, 1, 0);
     assert_eq!(harness.member.poll_notice(), None);

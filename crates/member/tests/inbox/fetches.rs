@@ -133,7 +133,7 @@ fn member_of_a_large_group_names_its_hole_and_backs_off_until_a_repair_arrives()
     harness.advance_time(SECOND * 60);
     let ranges: Vec<_> = harness.fetches.drain(..).map(|fetch| (fetch.after, fetch.through)).collect();
     assert!((4..=20).contains(&ranges.len()) && ranges.iter().all(|&range| range == (0, 2)), "{ranges:?}");
-    let repair = Broadcast::Repair(get_group(0), harness.get_generation_tag(), create_batch(0, 2));
+    let repair = Broadcast::Repair(get_group(0), create_batch(0, 2));
     harness.call_member(|member, context, sink| _ = member.handle_broadcast(context, repair, sink));
     harness.deliver_multicast(0, 4, 40_000, BehindMask::ALL);
     harness.advance_time(SECOND * 60);
@@ -147,13 +147,7 @@ fn replaced_messages_of_a_compact_group_are_skipped_without_a_gap() {
     let mut batch = create_batch(0, 7);
     batch.messages.retain(|message| message.sequence % 3 == 0);
     let (id, status) = (harness.fetches.remove(0).id, harness.statuses[&get_group(0)].clone());
-    harness.deliver_message(ToMember::Answers(vec![FetchAnswer {
-        id,
-        status,
-        batch,
-        lost_range: None,
-        fork_point: None,
-    }]));
+    harness.deliver_message(ToMember::Answers(vec![FetchAnswer { id, status, batch, lost_range: None }]));
     assert_eq!(harness.read_events(), ["3", "6", "8", "9"]);
 }
 

@@ -3,8 +3,7 @@
 use listcast_directory::testing::create_admission;
 use listcast_directory::{Change, ClusterSettings, Context, Directory, DirectoryUpdate, NetworkConditions, ShardId};
 use listcast_group::delivery::{
-    BehindMask, Broadcast, Fetch, FetchAnswer, GenerationTag, GroupStatus, MessageBatch, MulticastMessage, Report,
-    SizeClass,
+    BehindMask, Broadcast, Fetch, FetchAnswer, GroupStatus, MessageBatch, MulticastMessage, Report, SizeClass,
 };
 use listcast_group::protocol::{Call, Interval, Message, ToMember, ToShard};
 use listcast_group::{EventRef, EventSink, GroupName, Position, Sequence, SubscribeOptions, SubscriberId};
@@ -67,8 +66,6 @@ pub struct Harness {
     pub fetch_times: BTreeSet<Time>,
     pub reports: Vec<Report>,
     pub calls: Vec<Call>,
-    /// What the shard answers for every group.
-    pub fork_point: Position,
     pub directory: Directory,
     pub network: NetworkConditions,
     now: Time,
@@ -100,7 +97,7 @@ impl Harness {
         let mut directory = Directory::new([1; 16], settings);
         directory.apply_changes(vec![admit_peer(0), admit_peer(1), set_primary]).unwrap();
         let (member, sink) = (Member::new(1), Sink { events: Vec::new(), capacity: usize::MAX, refused_group: None });
-        let (statuses, fetches, fetch_times, reports, calls, fork_point) = Default::default();
+        let (statuses, fetches, fetch_times, reports, calls) = Default::default();
         let mut harness = Self {
             member,
             sink,
@@ -109,7 +106,6 @@ impl Harness {
             fetch_times,
             reports,
             calls,
-            fork_point,
             directory,
             network: NetworkConditions::UNMEASURED,
             now: Time(0),
@@ -123,10 +119,6 @@ impl Harness {
         self.directory
             .apply_changes((2..=255).map(|number| create_admission(number, "main", number)).collect())
             .unwrap();
-    }
-
-    pub fn get_generation_tag(&self) -> GenerationTag {
-        self.directory.last_generation_id().map(GenerationTag::from_id).unwrap_or_default()
     }
 
     pub fn publish_directory(&mut self) {
@@ -182,11 +174,11 @@ impl Harness {
 
     /// Changes the state of the shard, without telling the member.
     pub fn set_status(&mut self, number: usize, last_sequence: Sequence, intervals: &[Interval]) -> &mut GroupStatus {
-        let generation_tag = self.get_generation_tag();
         let status = self.statuses.entry(get_group(number)).or_insert(GroupStatus {
             group: get_group(number),
             log_index: 100,
-            generation_tag,
+            index_floor: 0,
+            skipped_ranges: Vec::new(),
             last_sequence,
             acknowledged: Position::default(),
             expired_through: 0,
@@ -215,17 +207,9 @@ impl Harness {
     ) {
         let (group, size_class, sender) =
             (get_group(number), SizeClass::from_member_count(member_count), PeerId::default());
-        let (group, generation_tag) = (group.as_str(), self.get_generation_tag());
-        let message = MulticastMessage {
-            group,
-            generation_tag,
-            size_class,
-            behind_mask,
-            sequence,
-            sender,
-            key: None,
-            payload: &PAYLOAD,
-        };
+        let group = group.as_str();
+        let message =
+            MulticastMessage { group, size_class, behind_mask, sequence, sender, key: None, payload: &PAYLOAD };
         self.call_member(|member, context, sink| {
             _ = member.handle_broadcast(context, Broadcast::Message(message), sink)
         });
@@ -235,23 +219,24 @@ impl Harness {
     pub fn answer_fetches(&mut self) -> usize {
         let create_answer = |fetch: Fetch| {
             let status = self.statuses.get_mut(&fetch.report.group).unwrap();
-            if fetch.needs_commit {
+            let is_undone =
+                |range: &(Sequence, Sequence)| (range.0..=range.1).contains(&fetch.report.acknowledged.sequence);
+            if fetch.needs_commit && !status.skipped_ranges.iter().any(is_undone) {
                 let position = status.acknowledged.max(fetch.report.acknowledged);
                 (status.acknowledged, status.log_index) = (position, status.log_index + 1);
                 status.intervals.retain(|interval| interval.get_leave_position().is_none_or(|leave| leave > position));
             }
             let after = fetch.after.max(status.acknowledged.sequence).max(status.expired_through);
             let range = status.intervals.iter().find_map(|interval| interval.get_overlap(after, fetch.through));
+            let skipped = status.skipped_ranges.iter().find(|skipped| range.is_some_and(|range| range.0 <= skipped.1));
+            let range = range.map(|(first, last)| match skipped {
+                Some(skipped) if first < skipped.0 => (first, last.min(skipped.0 - 1)),
+                Some(skipped) => (skipped.1 + 1, last),
+                None => (first, last),
+            });
             let max_count = u64::from(fetch.max_bytes).div_ceil(PAYLOAD.len() as u64);
             let batch = range.map(|(first, last)| create_batch(first - 1, last.min(first - 1 + max_count)));
-            let fork_point = fetch.fork_version.map(|_| self.fork_point);
-            FetchAnswer {
-                id: fetch.id,
-                status: status.clone(),
-                batch: batch.unwrap_or_default(),
-                lost_range: None,
-                fork_point,
-            }
+            FetchAnswer { id: fetch.id, status: status.clone(), batch: batch.unwrap_or_default(), lost_range: None }
         };
         let answers: Vec<_> = std::mem::take(&mut self.fetches).into_iter().map(create_answer).collect();
         let message_count = answers.iter().map(|answer| answer.batch.messages.len()).sum();

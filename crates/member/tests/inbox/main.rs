@@ -3,6 +3,6 @@
 mod absence;
 mod acks;
 mod fetches;
-mod forks;
 mod harness;
 mod membership_events;
+mod skips;

@@ -23,10 +23,10 @@ use listcast_directory::{ClusterSettings, Directory, DirectoryCache};
 use listcast_forward::{EnvelopeMerger, Forwarder};
 use listcast_group::{EventSink, OperationError};
 use listcast_member::{Member, Notice};
-use listcast_shard::{MulticastSource, ShardActivity, ShardHost};
+use listcast_shard::{Continuity, MulticastSource, ShardActivity, ShardHost};
 use listcast_storage::{Storage, StorageError};
 use listcast_transport::{ClusterSecret, Identity, Transmit, Transport};
-use listcast_wire::{PeerId, Time};
+use listcast_wire::{Incarnation, PeerId, Time};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use xxhash_rust::xxh3::xxh3_64;
@@ -191,6 +191,16 @@ impl Peer {
     /// Sets the function that tells whether an address of this machine has a socket, or `None` for another machine's.
     pub fn set_port_checker(&mut self, check_port: fn(SocketAddr) -> Option<bool>) {
         self.cluster.port_checker = Some(check_port);
+    }
+
+    /// Tells the shards what is known of rollbacks of their storage. Must precede the first input.
+    pub fn set_continuity(&mut self, continuity: Continuity) {
+        self.shards.set_continuity(continuity);
+    }
+
+    /// Returns the incarnation of this process, once it is admitted.
+    pub fn get_incarnation(&self) -> Option<Incarnation> {
+        self.cluster.local_endpoint().map(|endpoint| endpoint.incarnation)
     }
 
     /// Selects who multicasts the messages of the shards that this peer leads.

@@ -2,11 +2,8 @@
 
 use super::Peer;
 use super::application::get_serving_context;
-use listcast_group::{
-    ErrorCode, EventId, GroupName, HistoryId, HistoryPosition, OperationError, PositionKind, Sequence,
-    SubscribeOptions, SubscriberId,
-};
-use listcast_member::{AbsenceState, DeliveryRecord, Notice};
+use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Sequence, SubscribeOptions, SubscriberId};
+use listcast_member::{AbsenceState, Notice};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -31,42 +28,9 @@ impl Peer {
         Ok(())
     }
 
-    /// Takes the last sequences that a shared subscriber has read, so that a restore cannot make it drop other messages.
-    pub fn claim_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
-        self.member.claim_read_positions(worker, positions);
-    }
-
-    /// Returns the ID of the history whose events are being delivered.
-    pub fn get_history_id(&self) -> Result<HistoryId, OperationError> {
-        self.member.get_history_id().ok_or_else(create_admission_error)
-    }
-
-    /// See [`listcast_member::Member::claim_named_position`].
-    pub fn claim_named_position(
-        &mut self,
-        now: Time,
-        subscriber: SubscriberId,
-        position: HistoryPosition,
-        kind: PositionKind,
-    ) -> Result<(), OperationError> {
-        let context = self.cluster.get_context(now).ok_or_else(create_admission_error)?;
-        self.member.claim_named_position(&context, subscriber, position, kind)
-    }
-
-    /// Starts from the `record` of an earlier run. Must precede the first input.
-    pub fn restore_delivery_record(&mut self, record: DeliveryRecord) {
-        self.member.restore_delivery_record(record);
-    }
-
-    /// Returns whether the record has changed since the last [`Self::take_delivery_record`].
-    #[inline]
-    pub fn has_delivery_record_changed(&self) -> bool {
-        self.member.has_delivery_record_changed()
-    }
-
-    /// Returns the record that the driver stores for the next run.
-    pub fn take_delivery_record(&mut self) -> DeliveryRecord {
-        if self.needs_restart() { self.member.take_restart_record() } else { self.member.take_delivery_record() }
+    /// See [`listcast_member::Member::add_read_positions`].
+    pub fn add_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
+        self.member.add_read_positions(worker, positions);
     }
 
     /// Ends a subscription. Events that were not acknowledged come again in the next one.
@@ -157,19 +121,9 @@ impl Peer {
         self.member.list_unsaved_acks()
     }
 
-    /// See [`listcast_member::Member::list_verified_acks`].
-    pub fn list_verified_acks(&self) -> Vec<HistoryPosition> {
-        self.member.list_verified_acks()
-    }
-
     /// See [`listcast_member::Member::list_unverified_ack_calls`].
     pub fn list_unverified_ack_calls(&self) -> Vec<(GroupName, Sequence, EventId)> {
         self.member.list_unverified_ack_calls()
-    }
-
-    /// See [`listcast_member::Member::list_unverified_acks`].
-    pub fn list_unverified_acks(&self, subscriber: SubscriberId) -> Vec<(GroupName, Sequence, EventId)> {
-        self.member.list_unverified_acks(subscriber)
     }
 
     /// Returns whether [`Self::record_ack`] and [`Self::flush_acks`] reach the member.

@@ -35,7 +35,6 @@ fn create_call(counter: u64, operation: Operation) -> ToShard {
         floor: counter,
         session: None,
         is_operator: false,
-        fork_version: None,
         group: get_group_name(),
         operation,
     })
@@ -89,7 +88,6 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         through: 1,
         max_bytes: 1000,
         needs_commit: true,
-        fork_version: None,
         declines_multicasts: false,
     }]);
     let answer = ask_shard(&mut harness, index, true, fetch);

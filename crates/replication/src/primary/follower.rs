@@ -3,6 +3,7 @@
 use super::space::{Pause, is_over_capacity};
 use super::suspension::Suspension;
 use crate::StateMachine;
+use crate::continuity::ContinuityReport;
 use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::log::{Batch, Log};
@@ -69,6 +70,8 @@ pub(super) struct Follower {
     pub is_stalled: bool,
     /// The end of its log, if that has lost entries.
     pub truncated_position: Option<LogPosition>,
+    /// From its last answer to a probe.
+    pub continuity: Option<ContinuityReport>,
     /// The log that is kept beyond the usual tail, from the position of its snapshot until it has caught up.
     pub extra_tail_bytes: u64,
     pub disk: Option<DiskReport>,
@@ -119,6 +122,7 @@ impl Follower {
             last_latency: Duration::ZERO,
             is_stalled: false,
             truncated_position: None,
+            continuity: None,
             extra_tail_bytes: 0,
             disk: None,
             pause: Pause::default(),
@@ -206,7 +210,8 @@ impl Follower {
     pub fn handle_message(&mut self, now: Time, message: ToPrimary) {
         match (message, &mut self.mode) {
             (ToPrimary::Ack(ack), Mode::Streaming) => self.handle_ack(now, ack),
-            (ToPrimary::Log(log), _) => {
+            (ToPrimary::Log(log, continuity), _) => {
+                self.continuity = Some(continuity);
                 self.durable_index = self.durable_index.min(log.as_ref().map_or(0, |log| log.position.index));
                 (self.mode, self.waiting_since, self.holders_deadline) = (Mode::Probed(log), None, None);
             }

@@ -225,7 +225,7 @@ impl Primary {
             ToPrimary::RoundTrip { token, microseconds } => {
                 return self.handle_round_trip(environment, token, microseconds);
             }
-            ToPrimary::Log(_) => self.stored_bytes = None,
+            ToPrimary::Log(..) => self.stored_bytes = None,
             _ => {}
         }
         let fitness = follower.get_fitness();

@@ -1,11 +1,12 @@
 //! The start of an epoch: fences the last active configuration, and adopts the best log.
 
 use super::{Primary, REPORT_INTERVAL, Resignation};
+use crate::continuity::{ContinuityReport, find_skip_index};
 use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
 use crate::log::{Batch, LogHistory};
 use crate::persistence::delete_keys;
-use crate::{Event, StateMachine};
+use crate::{Event, SkipCause, StateMachine};
 use listcast_directory::{Assignment, Configuration, Directory, Epoch, LogPosition, ShardReport, is_loss_between};
 use listcast_storage::Region;
 use listcast_wire::Endpoint;
@@ -126,7 +127,9 @@ impl Primary {
         self.recovered_shared_index = shared_indexes.max().unwrap_or(0);
         let can_append = copy.as_ref().is_some_and(|copy| !copy.is_damaged && !copy.may_lack_reserve(environment));
         if best.holder == context.local || (can_append && !best.suffix.is_empty()) {
-            self.adopt_log(environment, copy, best.suffix.to_vec());
+            let mut reports = self.list_continuity_reports(environment);
+            reports.retain(|(holder, _)| logs.iter().any(|log| log.holder == *holder));
+            self.adopt_log(environment, copy, best.suffix.to_vec(), &reports);
         } else {
             self.resignation =
                 Some(Resignation { successor: Some(best.holder), is_requested: false, deadline: context.now });
@@ -161,7 +164,12 @@ impl Primary {
         // The others are dropped too, so that a fork does not descend from the start that the real cluster has activated.
         let may_have_served = directory.restored_version() > 0 || directory.settings().get_min_replica_count() == 1;
         copy.take_if(|_| !may_have_served);
-        self.adopt_log(environment, copy, Vec::new());
+        self.adopt_log(environment, copy, Vec::new(), &self.list_continuity_reports(environment));
+    }
+
+    fn list_continuity_reports(&self, environment: &Environment) -> Vec<(Endpoint, ContinuityReport)> {
+        let own_report = (environment.context.local, environment.host.continuity.create_report(environment.context));
+        self.followers.iter().filter_map(|next| Some((next.endpoint, next.continuity?))).chain([own_report]).collect()
     }
 
     /// Withholds snapshots while the disk cannot read rows of entries that no other member is known to have. A snapshot
@@ -219,6 +227,7 @@ impl Primary {
         environment: &mut Environment,
         copy: &mut Option<ShardCopy<M>>,
         suffix: Vec<Batch>,
+        reports: &[(Endpoint, ContinuityReport)],
     ) {
         let (shard, now, directory) = (self.assignment.shard, environment.context.now, environment.context.directory);
         if copy.is_some() && directory.controllers().len() == 1 && directory.settings().get_min_replica_count() > 1 {
@@ -243,7 +252,22 @@ impl Primary {
         }
         let index_floor = self.assignment.get_index_floor(environment.context.directory);
         if copy.get_last_index() < index_floor {
-            let skip = Batch::new_skip(copy.log.get_last_position(), self.assignment.epoch, index_floor);
+            let skip = Batch::new_skip(
+                copy.log.get_last_position(),
+                self.assignment.epoch,
+                index_floor,
+                SkipCause::AcceptedLoss,
+            );
+            copy.append_batch(environment.storage, skip);
+        }
+        if let Some(index) = find_skip_index(environment.context, &self.assignment, reports, copy.get_last_index()) {
+            tracing::warn!(%shard, index, "too few replicas can rule out a restore, so new sequences follow this index");
+            let skip = Batch::new_skip(
+                copy.log.get_last_position(),
+                self.assignment.epoch,
+                index,
+                SkipCause::PossibleRollback,
+            );
             copy.append_batch(environment.storage, skip);
         }
         let (mut log, _) = self.open_log(copy);

@@ -41,7 +41,7 @@ impl StateMachine for KeyValueState {
         self.restore_record(&key, &vec![entry[1]; 40_000 * usize::from(entry[1])])
     }
 
-    fn apply_skip(&mut self, _: &mut dyn Storage, _: u64) {}
+    fn apply_skip(&mut self, _: &mut dyn Storage, _: u64, _: crate::SkipCause) {}
 
     fn handle_commit(&mut self, _: u64) {}
 

@@ -5,7 +5,6 @@ mod clock;
 mod decommissions;
 mod earlier_keys;
 mod expiry;
-mod fork_points;
 mod load;
 mod notices;
 mod outputs;
@@ -86,7 +85,9 @@ impl Server<'_> {
         if !self.state.header.is_upgraded() {
             self.append_untimed_entry(Entry::Upgrade);
         }
-        self.record_fork_point();
+        if self.state.header.span_boundaries.is_empty() {
+            self.append_untimed_entry(Entry::AddSpanBoundary(0, 0));
+        }
         self.start_scan(Scan::WatchGroups);
         self.start_clock();
         self.schedule_all_reviews();
@@ -97,7 +98,6 @@ impl Server<'_> {
     }
 
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
-        self.record_fork_point();
         self.notify_arrivals(update);
         self.restore_arrivals(update);
         self.schedule_arrival_notices(update);

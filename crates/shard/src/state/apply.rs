@@ -10,6 +10,7 @@ use super::{Header, RecordKey, ShardState, rows};
 use itertools::Itertools;
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Position, Sequence};
+use listcast_replication::SkipCause;
 use listcast_storage::Storage;
 use listcast_wire::{PeerId, encode};
 
@@ -79,7 +80,7 @@ impl ShardState {
                 forgotten.for_each(|(peer, incarnation)| self.header.record_forgotten_caller(peer, incarnation));
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
-            Entry::RecordForkPoint(version, generation_id) => self.record_fork_point(index, (version, generation_id)),
+            Entry::AddSpanBoundary(..) => self.add_span_boundary(),
             Entry::RecordIdleness { group: name, peer, incarnation, idle_millis } => {
                 self.update_group((storage, index), &name, |group, header| {
                     group.record_idleness((peer, incarnation), idle_millis, header.clock);
@@ -117,16 +118,19 @@ impl ShardState {
     }
 
     /// Makes every name continue after the sequence `index`, to which the log has skipped. Each send is an entry, so a
-    /// lost history has given out only lower sequences.
-    pub(super) fn skip_sequences(&mut self, storage: &mut dyn Storage, index: u64) {
+    /// lost history has given out only lower sequences. After an accepted loss, every member is owed them as a gap.
+    pub(super) fn skip_sequences(&mut self, storage: &mut dyn Storage, index: u64, cause: SkipCause) {
         let (floor, generations) = (index.min(MAX_COUNTER - 1), &mut self.header.generations);
         generations.sequence_floor = generations.sequence_floor.max(floor);
+        if cause == SkipCause::PossibleRollback {
+            return self.header.skip_index = floor;
+        }
         let is_behind = |group: &Group| group.lifecycle != Lifecycle::Retired && group.last_sequence < floor;
         let groups = self.groups.iter_range(0..END_PREFIX).filter(|(_, group)| is_behind(group));
         for name in groups.map(|(name, _)| name.clone()).collect_vec() {
             self.update_group((storage, index), &name, |group, header| {
                 group.backlog.push_skipped((group.last_sequence + 1, floor), header.clock);
-                group.advance_sequence(floor, header);
+                group.last_sequence = floor;
                 group.trim_messages();
             });
         }
@@ -313,7 +317,7 @@ fn apply_effect(
 ) {
     let is_live = group.lifecycle == Lifecycle::Live;
     match effect {
-        Effect::Send { payload, key, idempotency_key } if is_live && sequence == group.last_sequence + 1 => {
+        Effect::Send { payload, key, idempotency_key } if is_live && sequence == group.get_next_sequence(header) => {
             if idempotency_key.is_some() && header.is_upgraded() {
                 group.record_key(index, header);
             }

@@ -399,7 +399,7 @@ mod tests {
             is_retry,
         });
         let (group, operation) = ("room".parse().unwrap(), Operation::Delete);
-        Call { counter, previous, floor: 1, session, is_operator: false, fork_version: None, group, operation }
+        Call { counter, previous, floor: 1, session, is_operator: false, group, operation }
     }
 
     fn record_call(history: &mut CallHistory, incarnation: Incarnation, call: Call, verdict: Verdict) {

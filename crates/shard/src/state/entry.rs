@@ -80,8 +80,8 @@ pub(crate) enum Entry {
     FoldNotices(Vec<PeerId>),
     /// Gives a peer that the filter matches a record again.
     UnfoldNotice(PeerId),
-    /// Enters the generation of the controllers with this first directory version and this ID.
-    RecordForkPoint(DirectoryVersion, u64),
+    /// Makes every group start a new span. Only release 0.3.0 has used the two numbers.
+    AddSpanBoundary(u64, u64),
     /// Records that the process `incarnation` of `peer` has left a message unacknowledged for `idle_millis`.
     RecordIdleness {
         group: GroupName,

@@ -9,7 +9,6 @@ pub(crate) mod archive;
 pub(crate) mod call_history;
 pub(crate) mod entry;
 pub(crate) mod entry_parts;
-mod fork_points;
 mod generations;
 pub(crate) mod group;
 pub(crate) mod hash_ordered_map;
@@ -19,6 +18,7 @@ pub(crate) mod notices;
 mod records;
 pub(crate) mod rows;
 mod sorted_set;
+mod span_boundaries;
 #[cfg(test)]
 mod tests;
 
@@ -66,12 +66,15 @@ pub(crate) struct Header {
     #[cbor(n(8), with = "as_positional", default)]
     forgotten_callers: VecDeque<([u8; 4], Incarnation)>,
     #[cbor(n(9), default)]
-    pub fork_points: fork_points::ForkPoints,
+    pub span_boundaries: span_boundaries::SpanBoundaries,
     /// The groups from this hash prefix on do not yet count their keys from before the upgrade.
     #[cbor(n(10), default)]
     pub uncounted_prefix: hash_ordered_map::HashPrefix,
     #[cbor(n(11), default)]
     archived_name_length: archive::MeanNameLength,
+    /// The index to which the log has last skipped after a possible rollback. Every later message has a higher sequence.
+    #[cbor(n(12), default)]
+    pub skip_index: u64,
 }
 
 impl Header {

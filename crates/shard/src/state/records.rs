@@ -9,7 +9,7 @@ use super::{Header, RecordKey, ShardState, legacy};
 use bytes::Bytes;
 use listcast_directory::{ClusterSettings, ShardId};
 use listcast_group::GroupName;
-use listcast_replication::StateMachine;
+use listcast_replication::{SkipCause, StateMachine};
 use listcast_storage::{Storage, StorageError};
 use listcast_wire::{DecodeError, PeerId, decode, decode_stored, encode, encode_tagged};
 
@@ -112,8 +112,8 @@ impl StateMachine for ShardState {
         Ok(())
     }
 
-    fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64) {
-        self.skip_sequences(storage, index);
+    fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64, cause: SkipCause) {
+        self.skip_sequences(storage, index, cause);
     }
 
     fn handle_commit(&mut self, index: u64) {
@@ -151,7 +151,9 @@ impl StateMachine for ShardState {
 
     fn restore_header(&mut self, header: &[u8]) -> Result<(), StorageError> {
         let header: Header = decode_stored(header, legacy::convert_header).map_err(convert_error)?;
-        if header.clock.max(header.retention_millis) >= MAX_COUNTER || !header.generations.is_valid() {
+        if header.clock.max(header.retention_millis).max(header.skip_index) >= MAX_COUNTER
+            || !header.generations.is_valid()
+        {
             return Err(StorageError(format!("the header of shard {} has a value out of range", self.shard)));
         }
         self.header = header;

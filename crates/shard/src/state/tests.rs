@@ -338,33 +338,3 @@ if let Some(bytes) = target {
         }
     }
 }
-
-#[test]
-fn fork_point_outlasts_the_later_messages_and_their_group() {
-    let (mut state, storage) = (ShardState::new(ShardId::ROOT), &mut MemoryStorage::new());
-    let (name, peer): (GroupName, _) = ("room".parse().unwrap(), PeerId([1; 16]));
-    let create_send = || Effect::Send { payload: Bytes::new(), key: None, idempotency_key: None };
-    let find_sequences = |state: &ShardState| {
-        let state = load_state(&encode_records(state), &state.encode_header()).unwrap();
-        [1, 2, 3, 4]
-            .map(|version| state.find_fork_point_before(&name, peer, Position::from_sequence(3), version).sequence)
-    };
-    state.apply_entry(storage, 1, Entry::Upgrade);
-    state.apply_entry(storage, 2, Entry::RecordForkPoint(1, 1));
-    apply_effect(&mut state, storage, 3, "room", 1, Effect::Create { members: vec![peer], options: Box::default() });
-    apply_effect(&mut state, storage, 4, "room", 1, create_send());
-    state.apply_entry(storage, 5, Entry::RecordForkPoint(2, 2));
-    state.apply_entry(storage, 6, Entry::RecordForkPoint(3, 3));
-    apply_effect(&mut state, storage, 7, "room", 2, create_send());
-    apply_effect(&mut state, storage, 8, "room", 3, create_send());
-    state.apply_entry(storage, 9, Entry::RecordForkPoint(4, 4));
-    apply_effect(&mut state, storage, 10, "room", 3, Effect::Purge { kept_through: 0 });
-    assert_eq!(find_sequences(&state), [0, 1, 1, 3]);
-
-    apply_effect(&mut state, storage, 11, "room", 3, Effect::Delete);
-    state.apply_entry(storage, 12, Entry::Archive { group: name.clone(), peers: vec![peer] });
-    assert!(state.groups.get(&name).is_none());
-    let recipients = read_archived(&state, storage, peer);
-    state.apply_entry(storage, 13, Entry::Restore(recipients));
-    assert_eq!(find_sequences(&state), [0, 1, 1, 3]);
-}

@@ -152,7 +152,6 @@ impl Harness {
             counter,
             previous: None,
             is_operator: false,
-            fork_version: None,
             floor: counter,
             session,
             group,
@@ -196,16 +195,8 @@ impl Harness {
     pub fn fetch_range(&mut self, number: u8, after: u64, through: u64) {
         self.call_count += 1;
         let (id, report) = (self.call_count, create_report(get_group(), Position::default()));
-        let fetch = Fetch {
-            id,
-            report,
-            after,
-            through,
-            max_bytes: 1 << 20,
-            needs_commit: false,
-            fork_version: None,
-            declines_multicasts: false,
-        };
+        let fetch =
+            Fetch { id, report, after, through, max_bytes: 1 << 20, needs_commit: false, declines_multicasts: false };
         self.send_as_peer(number, ToShard::Fetches(vec![fetch]));
     }
 
@@ -215,7 +206,7 @@ impl Harness {
         let (mut multicast_count, mut sequences) = (0, BTreeMap::<u8, Vec<u64>>::new());
         for output in self.outputs.drain(..) {
             if let ShardOutput::Multicast { destinations, body, .. } = output
-                && let Ok(Broadcast::Repair(_, _, batch)) = listcast_wire::decode(&body)
+                && let Ok(Broadcast::Repair(_, batch)) = listcast_wire::decode(&body)
             {
                 multicast_count += 1;
                 for index in destinations.indexes() {
@@ -239,7 +230,6 @@ impl Harness {
             counter,
             previous: None,
             is_operator: false,
-            fork_version: None,
             floor: counter,
             session: None,
             group,

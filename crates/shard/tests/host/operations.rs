@@ -36,16 +36,7 @@ impl Harness {
     pub fn create_call(&mut self, name: &str, operation: Operation) -> Call {
         self.call_count += 1;
         let (counter, group) = (self.call_count, name.parse().unwrap());
-        Call {
-            counter,
-            previous: None,
-            floor: counter,
-            session: None,
-            is_operator: false,
-            fork_version: None,
-            group,
-            operation,
-        }
+        Call { counter, previous: None, floor: counter, session: None, is_operator: false, group, operation }
     }
 
     /// Empties the outputs, and returns the results among them.
@@ -116,7 +107,6 @@ impl Harness {
                 through: Sequence::MAX,
                 max_bytes: 1 << 20,
                 needs_commit: false,
-                fork_version: None,
                 declines_multicasts: false,
             };
             self.send_as_peer(number, ToShard::Fetches(vec![fetch]));

@@ -66,7 +66,6 @@ fn collected_fetch_of_messages_that_are_then_trimmed_is_dropped() {
     let report = create_report(get_group(), Position::from_sequence(20));
     for number in LARGE_GROUP_PEERS.chain([CALLER]) {
         let fetch = listcast_group::delivery::Fetch {
-            fork_version: None,
             declines_multicasts: false,
             id: 0,
             report: report.clone(),

@@ -3,21 +3,20 @@
 use crate::harness::{DAY, Harness, OFFLINE_PEER, get_group};
 use crate::lifetime::rewrite_disk;
 use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack, create_text_send};
-use listcast_directory::Change;
 use listcast_group::protocol::ToMember;
 use listcast_group::{ErrorCode, GroupSettings, Operation, Outcome, Response, SendOptions};
 use listcast_shard::ShardOutput;
 
-/// The length and the encoding of the entries `Upgrade` and `FoldNames`. The latter has no effect on a new shard.
-const UPGRADE_ENTRY: [u8; 2] = [1, 11];
-const FOLD_NAMES_ENTRY: [u8; 2] = [1, 9];
+/// The two entries with which a release upgrades a shard, and two of the same lengths that change nothing.
+const UPGRADE_ENTRIES: [u8; 6] = [1, 11, 3, 18, 0, 0];
+const NEUTRAL_ENTRIES: [u8; 6] = [1, 9, 3, 7, 0, 0];
 
-/// Restarts the host on a log without its upgrade entry, so the upgrade follows all present entries.
+/// Restarts the host on a log without its upgrade entries, so the upgrade follows all present entries.
 fn repeat_upgrade(harness: &mut Harness) {
     rewrite_disk(harness, |_, records| {
-        let find_entry = |record: &[u8]| record.windows(2).position(|bytes| bytes == UPGRADE_ENTRY);
+        let find_entry = |record: &[u8]| record.windows(6).position(|bytes| bytes == UPGRADE_ENTRIES);
         let (offset, record) = records.iter_mut().find_map(|record| Some((find_entry(record)?, record))).unwrap();
-        record[offset..][..2].copy_from_slice(&FOLD_NAMES_ENTRY);
+        record[offset..][..6].copy_from_slice(&NEUTRAL_ENTRIES);
     });
 }
 
@@ -72,7 +71,6 @@ fn retry_of_a_send_from_before_the_upgrade_ends_as_unknown_without_a_write_quoru
     let mut harness = Harness::new(DAY);
     harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
     harness.call_group("chat", create_send("before")).unwrap();
-    harness.apply_change(Change::StartGeneration { generation_id: 1 });
     repeat_upgrade(&mut harness);
     harness.call_group("chat", create_send("after")).unwrap();
     for (key, expected) in

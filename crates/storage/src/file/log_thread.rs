@@ -109,6 +109,7 @@ impl LogThread {
         let (shared, start_time) = (&self.shared, Instant::now());
         shared.retry_write(|| writer.write_frame(&batch.payload))?;
         shared.check_linked(writer.get_identities()[writer.end.location.file_index])?;
+        shared.on_frame.get().inspect(|on_frame| on_frame(writer.end.next_number));
         shared.observed.sync_count.fetch_add(1, Ordering::Relaxed);
         shared.observed.sync_microseconds.fetch_add(start_time.elapsed().as_micros() as u64, Ordering::Relaxed);
         shared.observed.written_log_bytes.fetch_add(batch.payload.len() as u64, Ordering::Relaxed);

@@ -95,6 +95,16 @@ impl FileStorage {
         self.backend.shared.evictable_bytes.clone()
     }
 
+    /// Returns the number of frames that the log has ever had. The storage must be unused since it was opened.
+    pub fn get_opened_frame_count(&self) -> u64 {
+        self.backend.opened.as_ref().expect("the storage is unused").log_end.next_number
+    }
+
+    /// Has the log's thread call `on_frame` with that number after each sync, before it reports the sync.
+    pub fn observe_frames(&self, on_frame: impl Fn(u64) + Send + Sync + 'static) {
+        assert!(self.backend.shared.on_frame.set(Box::new(on_frame)).is_ok(), "a storage has one observer of frames");
+    }
+
     /// Waits until every appended record and a started checkpoint are durable. A failed write is not retried.
     pub fn close(mut self) -> Result<(), StorageError> {
         self.start_sync();

@@ -98,6 +98,7 @@ pub(super) struct Shared {
     pub(super) directory: PathBuf,
     pub(super) disk: Arc<dyn Disk>,
     pub(super) on_progress: Box<dyn Fn() + Send + Sync>,
+    pub(super) on_frame: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
     pub(super) queue: Mutex<Queue>,
     /// Present once the directory exists.
     pub(super) log_files: OnceLock<[FileIdentity; 2]>,
@@ -125,6 +126,7 @@ impl Shared {
             directory,
             disk,
             on_progress,
+            on_frame: OnceLock::new(),
             queue: Mutex::default(),
             log_files: OnceLock::new(),
             is_log_truncated: AtomicBool::default(),

@@ -7,12 +7,10 @@ from dataclasses import dataclass
 
 from ._connection import Connection
 from ._errors import RefusedError
-from ._frames import ErrorFrame, ForkPoint, encode_command
-from ._progress import GroupProgress
+from ._frames import ErrorFrame, encode_command
 
 MAX_ACK_REQUESTS = 1024
 MAX_FLUSH_GROUP_COUNT = 10_000
-MAX_FINAL_ACK_COUNT = 16_384
 RETRYABLE_CODES = frozenset(["unavailable", "overloaded"])
 LOGGER = logging.getLogger("listcast")
 
@@ -21,20 +19,8 @@ LOGGER = logging.getLogger("listcast")
 class Ack:
     sequence: int = 0
     event_id: int = 0
-    history_id: str | None = None
     # The number of `flush_acks` commands that were written before it.
     flush_count: int = 0
-
-
-@dataclass(slots=True)
-class FinalAck:
-    """The position at which a group was left or released. It is repeated in each new history, which may lack it."""
-
-    sequence: int = 0
-    event_id: int = 0
-    history_id: str | None = None
-    # The highest sequence that was read in any history. An ack up to it adds nothing.
-    read_sequence: int = 0
 
 
 class AckTable:
@@ -48,12 +34,8 @@ class AckTable:
         # The first refusal of an ack.
         self.error: RefusedError | None = None
         self.is_flush_due = False
-        # The history of the current connection.
-        self.history_id: str | None = None
         self._ids = ids
         self._acks: dict[str, Ack] = {}
-        # Oldest first.
-        self._final_acks: OrderedDict[str, FinalAck] = OrderedDict()
         self._unsent_groups: set[str] = set()
         self._unsent_requests: OrderedDict[str, int] = OrderedDict()
         self._requests: dict[int, tuple[str, int]] = {}
@@ -77,51 +59,16 @@ class AckTable:
     def clear_window(self) -> None:
         self._window_ids.clear()
 
-    def record_ack(self, group: str, sequence: int, event_id: int = 0, history_id: str | None = None) -> None:
+    def record_ack(self, group: str, sequence: int, event_id: int = 0) -> None:
         if (ack := self._acks.get(group)) is None:
             ack = self._acks[group] = Ack()
         elif sequence <= ack.sequence and event_id <= ack.event_id:
             return
         ack.sequence, ack.event_id = max(sequence, ack.sequence), max(event_id, ack.event_id)
-        ack.history_id = history_id or ack.history_id
         self._unsent_groups.add(group)
 
-    def set_history(self, history_id: str | None) -> None:
-        self.history_id = history_id
-        for group in self._final_acks:
-            self._repeat_final_ack(group)
-
-    def end_membership(self, group: str, progress: GroupProgress) -> None:
-        """Replaces the ack of `group` with a final one, which includes `progress`."""
-        self.record_final_ack(group, progress)
-        if not self._repeat_final_ack(group):
-            self.remove_group(group)
-
-    def record_final_ack(self, group: str, progress: GroupProgress) -> None:
-        """Takes a `progress` that the subscription drops, and whose events are all acknowledged."""
-        if progress.history_id is not None and (progress.known_sequence or progress.event_id):
-            ack = self._final_acks[group] = self._final_acks.pop(group, FinalAck())
-            ack.sequence = max(ack.sequence, progress.passed_sequence)
-            ack.event_id, ack.history_id = max(ack.event_id, progress.event_id), progress.history_id
-            ack.read_sequence = max(ack.read_sequence, progress.known_sequence)
-            if len(self._final_acks) > MAX_FINAL_ACK_COUNT:
-                self._final_acks.popitem(last=False)
-
-    def is_earlier_history(self, history_id: str | None) -> bool:
-        """Returns whether a position of `history_id` has to name it on the current connection."""
-        return history_id != self.history_id and None not in (history_id, self.history_id)
-
-    def apply_fork_point(self, fork_point: ForkPoint) -> None:
-        """Limits an ack as the node has limited it."""
-        for ack in (self._acks.get(fork_point.group), self._final_acks.get(fork_point.group)):
-            if ack is not None and ack.history_id == fork_point.history_id:
-                ack.sequence = min(ack.sequence, fork_point.sequence)
-                ack.event_id, ack.history_id = min(ack.event_id, fork_point.event_id), self.history_id
-
     def record_request(self, group: str, sequence: int) -> None:
-        # A request names no history, so it could cover the messages that have got the sequences of an undone one.
-        read_sequence = ack.read_sequence if (ack := self._final_acks.get(group)) else 0
-        if sequence > max(self._unsent_requests.get(group, 0), read_sequence):
+        if sequence > self._unsent_requests.get(group, 0):
             self._unsent_requests[group] = sequence
 
     def remove_group(self, group: str) -> None:
@@ -129,7 +76,6 @@ class AckTable:
         self._unsent_groups.discard(group)
 
     def handle_disconnect(self) -> None:
-        self.history_id = None
         self._unsent_groups = set(self._acks)
         self.clear_window()
         while self._requests:
@@ -142,8 +88,6 @@ class AckTable:
             ack = self._acks[group := self._unsent_groups.pop()]
             ack.flush_count = self._flush_count
             command = {"op": "ack", "group": group, "sequence": ack.sequence, "event_id": ack.event_id}
-            if self.is_earlier_history(ack.history_id):
-                command["history_id"] = ack.history_id
             connection.write_frame(encode_command(command))
             # The ack of `long_absence` is never repeated, because it could confirm a later notice.
             if ack.sequence == ack.event_id == 0:
@@ -160,8 +104,8 @@ class AckTable:
                 self._flush_id = next(self._ids)
                 self._flush_count += 1
                 command = {"op": "flush_acks", "id": self._flush_id}
-                # Other clients' acks may be for a silent shard. A node without histories takes no groups.
-                if self.history_id is not None and len(self._acks) <= MAX_FLUSH_GROUP_COUNT:
+                # Other clients' acks may be for a silent shard.
+                if len(self._acks) <= MAX_FLUSH_GROUP_COUNT:
                     command["groups"] = list(self._acks)
                 connection.write_frame(encode_command(command))
 
@@ -200,16 +144,6 @@ class AckTable:
         if (ack := self._acks.get(error.group)) is not None and ack.sequence == error.sequence:
             self.remove_group(error.group)
         self._record_error(error)
-
-    def _repeat_final_ack(self, group: str) -> bool:
-        """Queues the final ack of `group` if it is of an earlier history, and returns whether it is."""
-        ack = self._final_acks.get(group)
-        if ack is None or ack.sequence == ack.event_id == 0 or not self.is_earlier_history(ack.history_id):
-            return False
-        self.record_ack(group, ack.sequence, ack.event_id, ack.history_id)
-        # Without a flush, each later connection would repeat it too.
-        self.is_flush_due = True
-        return True
 
     def _record_error(self, frame: ErrorFrame) -> None:
         LOGGER.error("an ack was refused: %s", frame.message)

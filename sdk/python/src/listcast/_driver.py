@@ -17,9 +17,7 @@ from ._clock import CLOCK_ID
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._frames import (
-    CursorsConfirmed,
     ErrorFrame,
-    ForkPoint,
     Release,
     ResultFrame,
     decode_frame,
@@ -34,7 +32,6 @@ from ._progress import GroupProgress
 from ._types import ConnectionState, StateListener
 
 PROBE_ID = 1
-HISTORY_COMMAND_ID = START_COMMAND_ID + 1
 # A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
 ACK_WAIT_TIMEOUT = 1.0
 # A full window of ack requests is emptied after this time, because they may all be for a silent shard.
@@ -62,7 +59,7 @@ class Driver:
         self.limits = limits
         self._listener = listener
         self._state_reported = asyncio.Event()
-        self._ids = itertools.count(HISTORY_COMMAND_ID + 1)
+        self._ids = itertools.count(START_COMMAND_ID + 1)
         self._calls = CallTable(limits, self.schedule_flush)
         self._acks = AckTable(self._ids)
         self._connection: Connection | None = connection
@@ -70,8 +67,6 @@ class Driver:
         self._inbox: Inbox | None = None
         # The first session that the node issued, as JSON. It outlives connections and restarts of the node.
         self._session: bytes | None = None
-        # Why the last `history` command was refused. The node may have been admitted only after it.
-        self._history_error: ErrorFrame | None = None
         self._is_flush_scheduled = False
         self._flush_time = self.loop.time()
         self._is_ack_scheduled = False
@@ -290,31 +285,19 @@ class Driver:
             return False
         earlier = inbox.earlier_groups.get(group)
         progress = earlier if earlier and earlier.has_delivered(last_sequence) else inbox.acked_groups.get(group)
-        if progress is None:
+        if progress is None or not progress.has_delivered(last_sequence):
             return False
-        if not 0 < last_sequence <= progress.delivered_sequence:
-            if first_sequence == 0 and progress.is_skipped(last_sequence):
-                if earlier is not None:
-                    earlier.mark_processed(0, last_sequence)
-                self._acks.record_ack(group, last_sequence, 0, progress.history_id)
-                self.start_ack_timer()
-                return True
-            if not progress.has_delivered(last_sequence):
-                return False
-            # The handler has run through a restore that has undone its message.
-            if (last_sequence := progress.delivered_sequence) < max(first_sequence, 1):
-                return True
         if progress.mark_processed(first_sequence, last_sequence):
             # The node refuses an ack without an ID beyond the messages that it has received.
             sequence = min(progress.processed_sequence, progress.delivered_sequence)
-            self._acks.record_ack(group, sequence, progress.acked_event_id, progress.history_id)
+            self._acks.record_ack(group, sequence, progress.acked_event_id)
             self.start_ack_timer()
         self._advance_handover(inbox, group, progress)
         return True
 
     def _apply_event_ack(self, group: str, event_id: int) -> None:
         progress = inbox.acked_groups.get(group) if (inbox := self._inbox) else None
-        self._acks.record_ack(group, 0, event_id, progress.history_id if progress and event_id else None)
+        self._acks.record_ack(group, 0, event_id)
         self.start_ack_timer()
         if inbox is not None and progress is not None:
             progress.has_unprocessed_event &= event_id < progress.event_id
@@ -335,8 +318,6 @@ class Driver:
         progress = inbox.groups[group] if inbox.has_started else inbox.acked_groups.get(group)
         if progress is not None and sequence > progress.processed_sequence:
             progress.mark_processed(0, sequence)
-            if sequence >= progress.read_sequence:
-                progress.history_id = self._acks.history_id
             self._mark_delivered(group, 0, min(sequence, progress.verified_sequence))
 
     def _reset_ack_wait(self) -> None:
@@ -446,7 +427,6 @@ class Driver:
             self._is_probe_due = False
             # Its answer precedes that of the probe, and so any change.
             self._calls.clock.request_sample(self.loop.time(), connection)
-            connection.write_frame(encode_command({"op": "history", "id": HISTORY_COMMAND_ID}))
             connection.write_frame(encode_command({"op": "session", "id": PROBE_ID}))
         # Each connection first waits for admission. Otherwise the node could refuse one call and accept the next.
         if self.state != "connected":
@@ -515,13 +495,9 @@ class Driver:
         if self._is_finished or frame is None:
             return
         if not isinstance(frame, (ResultFrame, ErrorFrame)):
-            if isinstance(frame, ForkPoint):
-                self._apply_fork_point(frame)
-            elif self._inbox is None:
+            if self._inbox is None:
                 return
-            elif isinstance(frame, CursorsConfirmed):
-                self._inbox.confirm_cursors()
-            elif isinstance(frame, Release):
+            if isinstance(frame, Release):
                 self._inbox.begin_release(frame.group)
                 # The timer starts the timeouts, in one pass for many releases.
                 self._start_handover_timer(self._inbox, 0)
@@ -535,8 +511,6 @@ class Driver:
                 self._acks.handle_refusal(error)
         elif frame.id == PROBE_ID:
             self._handle_probe_answer(text, error)
-        elif frame.id == HISTORY_COMMAND_ID:
-            self._handle_history_answer(text, error)
         elif frame.id == START_COMMAND_ID:
             if self._inbox is not None and error is None:
                 self._inbox.handle_start_id(decode_scalar_result(text).session)
@@ -557,26 +531,7 @@ class Driver:
         if self._refusal is not None or self._calls.has_unsent_calls:
             self.schedule_flush()
 
-    def _apply_fork_point(self, fork_point: ForkPoint) -> None:
-        self._acks.apply_fork_point(fork_point)
-        if (inbox := self._inbox) is None:
-            return
-        for groups in (inbox.earlier_groups, inbox.acked_groups):
-            if (progress := groups.get(fork_point.group)) is not None:
-                progress.apply_fork_point(fork_point, self._acks.history_id)
-                self._advance_handover(inbox, fork_point.group, progress)
-
-    def _handle_history_answer(self, text: bytes, error: ErrorFrame | None) -> None:
-        if error is None:
-            self._acks.set_history(decode_scalar_result(text).history_id)
-        elif self._acks.history_id is not None and self._connection is not None:
-            # The history has ended. The next connection has the positions checked.
-            self._connection.abort(error.message)
-        elif error.code == "unavailable":
-            self._history_error = error
-
     def _handle_probe_answer(self, text: bytes, error: ErrorFrame | None) -> None:
-        error, self._history_error = error or self._history_error, None
         if error is not None:
             self._set_state("connecting", error.message)
             self.loop.call_later(RETRY_DELAY, self._handle_probe_timer, self._connection)

@@ -39,19 +39,6 @@ class Release(Struct, tag="release"):
     group: str
 
 
-class ForkPoint(Struct, tag="fork_point"):
-    """The last position of the earlier history `history_id` that still holds."""
-
-    group: str
-    sequence: int
-    event_id: int
-    history_id: str
-
-
-class CursorsConfirmed(Struct, tag="cursors_confirmed"):
-    """All cursors of the subscription hold in the connection's history."""
-
-
 class FrameType(Struct):
     type: str
 
@@ -65,7 +52,6 @@ class ScalarResult(Struct, gc=False):
     session: str = ""
     cluster_id: str = ""
     clock_us: int | None = None
-    history_id: str | None = None
 
 
 FRAME_TYPES = frozenset(
@@ -78,11 +64,9 @@ FRAME_TYPES = frozenset(
         "left",
         "left_confirmed",
         "release",
-        "fork_point",
-        "cursors_confirmed",
     ]
 )
-Frame = Event | LeftConfirmed | Release | ForkPoint | CursorsConfirmed | ResultFrame | ErrorFrame
+Frame = Event | LeftConfirmed | Release | ResultFrame | ErrorFrame
 FRAME_DECODER: json.Decoder[Frame] = json.Decoder(Frame)
 
 decode_scalar_result = json.Decoder(ScalarResult).decode

@@ -16,7 +16,7 @@ from ._errors import RefusedError
 from ._frames import LeftConfirmed, encode_command
 from ._options import Limits
 from ._progress import GroupProgress
-from ._types import Event, Gap, Joined, LongAbsence, Message
+from ._types import Event, Gap, LongAbsence, Message
 
 # The credit that an event consumes in addition to its payload and group name.
 EVENT_OVERHEAD_BYTES = 64
@@ -72,8 +72,6 @@ class Inbox:
         self._can_resubscribe = False
         # Bounded by the window plus one batch of the node.
         self._events: deque[Event | LeftConfirmed] = deque()
-        # The history of those events.
-        self._history_id: str | None = None
         self._consumed_bytes = 0
         self._changed = asyncio.Event()
         # The progress of earlier subscriptions' running handlers, until this unshared one delivers in their group.
@@ -115,11 +113,6 @@ class Inbox:
         self.releasing_groups.clear()
         if self._is_shared:
             self._discard_group_events()
-
-    def confirm_cursors(self) -> None:
-        if self._phase == "active":
-            for progress in self.groups.values():
-                progress.is_cursor_confirmed = True
 
     def begin_release(self, group: str) -> None:
         if self._phase == "active":
@@ -222,47 +215,35 @@ class Inbox:
         # A group that the node no longer had with this subscriber comes without a release.
         if progress.is_inherited:
             progress = self.groups[event.group] = GroupProgress()
-        progress.history_id = self._history_id
         if isinstance(event, (Message, Gap)):
             first_sequence, last_sequence = (
                 (event.first_sequence, event.last_sequence)
                 if isinstance(event, Gap)
                 else (event.sequence, event.sequence)
             )
-            # The ack of a `joined` covers the sequences before it, which a restore can add to an earlier membership.
-            if isinstance(event, Gap) and event.reason == "acknowledged" and last_sequence <= progress.join_sequence:
-                return None
             # After a reconnect, a shared subscription resumes behind the acks.
-            drops_repeats = self._is_shared or (isinstance(event, Gap) and progress.is_gap_resumed(first_sequence))
-            if drops_repeats and last_sequence <= progress.verified_sequence:
+            if self._is_shared and last_sequence <= progress.verified_sequence:
                 return None
-            if drops_repeats and isinstance(event, Gap) and first_sequence <= progress.verified_sequence:
+            if self._is_shared and isinstance(event, Gap) and first_sequence <= progress.verified_sequence:
                 event = replace(event, first_sequence=progress.verified_sequence + 1)
             if earlier := self.earlier_groups.pop(event.group, None):
                 progress.adopt_handlers(earlier)
             progress.record_delivery(first_sequence, last_sequence)
-            if isinstance(event, Message):
-                progress.message_sequence = last_sequence
-            else:
-                progress.message_sequence = min(progress.message_sequence, first_sequence - 1)
             if isinstance(event, Gap) and event.reason == "acknowledged":
                 progress.mark_processed(first_sequence, last_sequence)
             return event
         if isinstance(event, LeftConfirmed):
             if progress.event_id <= event.event_id:
                 del self.groups[event.group]
-                if earlier := self.earlier_groups.pop(event.group, None):
-                    self._acks.record_final_ack(event.group, earlier)
-                self._acks.end_membership(event.group, progress)
+                self.earlier_groups.pop(event.group, None)
+                self._acks.remove_group(event.group)
             return None
         if event.event_id <= progress.event_id:
             return None
-        if isinstance(event, Joined):
-            progress.join_sequence = event.first_sequence - 1
         progress.event_id, progress.has_unprocessed_event = event.event_id, not self._acks_membership_events
         if self._acks_membership_events:
             progress.acked_event_id = event.event_id
-            self._acks.record_ack(event.group, 0, event.event_id, self._history_id)
+            self._acks.record_ack(event.group, 0, event.event_id)
         return event
 
     def _drop_discarded_events(self) -> None:
@@ -278,28 +259,11 @@ class Inbox:
         for group in list(self.releasing_groups):
             if self.groups[group].is_processed:
                 self.releasing_groups.remove(group)
-                self._acks.record_final_ack(group, self.groups.pop(group))
+                del self.groups[group]
                 connection.write_frame(encode_command({"op": "release", "group": group}))
-
-    def _write_positions(self, connection: Connection) -> None:
-        """Has the positions of earlier histories checked. A fork point answers each, before its group's events."""
-        self._history_id = self._acks.history_id
-        for group, progress in itertools.chain(self.groups.items(), self.earlier_groups.items()):
-            if is_cursor := progress.read_sequence > progress.verified_sequence and not progress.is_cursor_confirmed:
-                progress.history_id = progress.history_id or self._history_id
-            positions = [(progress.read_sequence, progress.event_id, progress.history_id, is_cursor)]
-            if progress.undone_sequence > progress.verified_sequence:
-                positions.append((progress.undone_sequence, 0, progress.undone_history_id, False))
-            for sequence, event_id, history_id, is_cursor in positions:
-                if self._acks.is_earlier_history(history_id):
-                    fields = {"group": group, "sequence": sequence, "event_id": event_id, "history_id": history_id}
-                    connection.write_frame(encode_command({"op": "position", "cursor": is_cursor, **fields}))
 
     def _write_start(self, connection: Connection) -> None:
         """Requests the `start_id` of a new subscription, or names that of a resumed one."""
-        # A node without histories has no `resume`.
-        if self._acks.history_id is None:
-            return
         if not self.has_started and not self.is_closed:
             connection.write_frame(encode_command({"op": "session", "id": START_COMMAND_ID}))
         elif self._start_id is not None:
@@ -309,7 +273,6 @@ class Inbox:
     def _write_subscribe(self, connection: Connection) -> None:
         # The node repeats the buffered events of groups: the cursors cover only what the application has received.
         self._discard_group_events()
-        self._write_positions(connection)
         self._write_start(connection)
         self._phase = "requested"
         self.has_requested_takeover |= bool(self._options.get("takeover"))

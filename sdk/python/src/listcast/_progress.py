@@ -3,32 +3,19 @@
 import heapq
 from dataclasses import dataclass
 
-from ._frames import ForkPoint
-
 
 @dataclass(slots=True)
 class GroupProgress:
     # The last message or gap that the application has read, or the cursor that it gave.
     cursor: int | None = None
-    # Whether the node has confirmed the cursor that the application gave.
-    is_cursor_confirmed: bool = False
     # The last membership event that it has read.
     event_id: int = 0
     # The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it.
     acked_event_id: int = 0
-    # The last sequence before the last `joined` that it has read.
-    join_sequence: int = 0
     # The highest sequence that an event has shown to exist.
     verified_sequence: int = 0
-    # The history of the events that it has read, or in which it gave its cursor.
-    history_id: str | None = None
-    # The last sequence that it has read in a history which a restore has undone, and that history.
-    undone_sequence: int = 0
-    undone_history_id: str | None = None
     # No delivered message up to this sequence is unprocessed.
     processed_sequence: int = 0
-    # The application has read only gaps after this sequence.
-    message_sequence: int = 0
     # The last sequence that an earlier subscription has delivered, if it was unprocessed when this one first delivered.
     earlier_sequence: int = 0
     # Whether the last event that it has read is a membership event, and is unacknowledged.
@@ -62,54 +49,15 @@ class GroupProgress:
         """Exceeds `verified_sequence` only for a cursor that the application gave."""
         return self.cursor or 0
 
-    @property
-    def passed_sequence(self) -> int:
-        """The last sequence that a membership has passed. A cursor of a group without events may have any value."""
-        return self.read_sequence if self.is_cursor_confirmed and self.event_id else self.verified_sequence
-
-    @property
-    def known_sequence(self) -> int:
-        """The highest sequence that was delivered in any history, or that a confirmed cursor has skipped."""
-        return max(self.read_sequence if self.is_cursor_confirmed else self.verified_sequence, self.undone_sequence)
-
-    def is_skipped(self, sequence: int) -> bool:
-        """Returns whether only a confirmed cursor shows that `sequence` exists."""
-        return self.is_cursor_confirmed and self.verified_sequence < sequence <= self.read_sequence
-
     def has_delivered(self, sequence: int) -> bool:
-        """Returns whether an ack of `sequence` belongs to a message or gap that was delivered, in any history."""
-        return 0 < sequence <= max(self.delivered_sequence, self.undone_sequence)
-
-    def is_gap_resumed(self, first_sequence: int) -> bool:
-        """After a restore, the node resumes at the start of an unacknowledged gap."""
-        return self.history_id is not None and self.message_sequence < first_sequence <= self.verified_sequence
+        """Returns whether an ack of `sequence` belongs to a message or gap that was delivered."""
+        return 0 < sequence <= self.delivered_sequence
 
     def adopt_handlers(self, earlier: "GroupProgress") -> None:
         """Must precede the first delivery. What `earlier` has delivered and the cursor skips still needs its ack."""
         self.earlier_sequence, self._ranges = earlier.delivered_sequence, earlier._ranges
         self.verified_sequence = max(self.verified_sequence, min(self.read_sequence, self.earlier_sequence))
         self.mark_processed(0, earlier.processed_sequence)
-
-    def apply_fork_point(self, fork_point: ForkPoint, history_id: str | None) -> None:
-        """Moves from the history of `fork_point` to `history_id`, and forgets the events that followed that point."""
-        if self.history_id != fork_point.history_id:
-            return
-        self.history_id, sequence = history_id, fork_point.sequence
-        if self.read_sequence > sequence:
-            if self.read_sequence > self.undone_sequence:
-                self.undone_sequence, self.undone_history_id = self.read_sequence, fork_point.history_id
-            if self.verified_sequence < sequence:
-                # The application's cursor has skipped these sequences, so no handler marks them.
-                self.mark_processed(self.verified_sequence + 1, sequence)
-            self.cursor = self.verified_sequence = sequence
-            self.message_sequence = sequence
-        self.processed_sequence = min(self.processed_sequence, sequence)
-        self.earlier_sequence = min(self.earlier_sequence, sequence)
-        self._truncate_ranges(sequence)
-        self.join_sequence = min(self.join_sequence, sequence)
-        self.has_unprocessed_event &= self.event_id <= fork_point.event_id
-        self.event_id = min(self.event_id, fork_point.event_id)
-        self.acked_event_id = min(self.acked_event_id, self.event_id)
 
     def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
         if first_sequence > self.verified_sequence + 1:
@@ -129,6 +77,3 @@ class GroupProgress:
         while self._ranges and self._ranges[0][0] <= self.processed_sequence + 1:
             self.processed_sequence = max(self.processed_sequence, heapq.heappop(self._ranges)[1])
         return True
-
-    def _truncate_ranges(self, sequence: int) -> None:
-        self._ranges = sorted((first, min(last, sequence)) for first, last in self._ranges or () if first <= sequence)

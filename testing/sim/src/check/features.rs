@@ -8,6 +8,7 @@ use listcast_group::{
 };
 use listcast_wire::PeerId;
 
+use super::skips::SkipFloors;
 use super::{Promise, Violation};
 use crate::features::{FeatureCall, FeatureHistory, HOST_GROUP, MATCH_GROUP, PRESENCE_GROUP};
 use crate::history::{History, PeerNumber, Stamp};
@@ -38,7 +39,7 @@ fn get_last_known(known: &KnownMessages, before: Stamp) -> Sequence {
 }
 
 /// Fails if a sequence names two messages, or one that no send could have saved with that sequence.
-fn collect_messages(history: &FeatureHistory, name: &str) -> Result<KnownMessages, Violation> {
+fn collect_messages(history: &FeatureHistory, floors: &SkipFloors, name: &str) -> Result<KnownMessages, Violation> {
     let mut sightings = Vec::new();
     for call in iter_calls(history, name) {
         let Some((stamp, response)) = call.get_response() else { continue };
@@ -76,7 +77,10 @@ fn collect_messages(history: &FeatureHistory, name: &str) -> Result<KnownMessage
         let is_source = |(call, send): (&FeatureCall, SendRef)| {
             (history.peer_ids[call.peer], send.key, send.payload)
                 == (message.sender, message.key.as_deref(), &message.payload)
-                && send.expected_sequence.is_none_or(|expected| expected == message.sequence)
+                && send.expected_sequence.is_none_or(|expected| {
+                    floors.can_follow(expected - 1, message.sequence)
+                        && known.range(expected..message.sequence).next().is_none()
+                })
         };
         if !iter_sends(history, name).any(is_source) {
             return Promise::OneWinner.fail(format!("no send to group {name} could have saved {message:?}"));
@@ -87,29 +91,32 @@ fn collect_messages(history: &FeatureHistory, name: &str) -> Result<KnownMessage
 
 fn check_history_page(
     history: &History,
+    floors: &SkipFloors,
     known: &KnownMessages,
     call: &FeatureCall,
     after: Sequence,
     page: &MessagePage,
 ) -> Result<(), Violation> {
-    let is_retained = page.first_available_sequence == history.sequence_floor + 1;
+    // A reader from within a skipped range learns that its next message is the one after that range.
+    let is_after_skip = floors.precedes(page.first_available_sequence)
+        && known.range(after.min(page.first_available_sequence)..page.first_available_sequence).next().is_none();
+    let is_retained = is_after_skip || page.first_available_sequence == history.sequence_floor + 1;
     require(Promise::ExactReads, is_retained, "the history has lost its first messages", call)?;
     let first = page.first_available_sequence.max(after + 1);
-    let end = first + page.messages.len() as u64;
-    require(
-        Promise::ExactReads,
-        page.messages.iter().map(|next| next.sequence).eq(first..end),
-        "a message is skipped",
-        call,
-    )?;
+    let mut end = first;
+    for &MessageInfo { sequence, .. } in &page.messages {
+        let is_next = floors.can_follow(end - 1, sequence) && known.range(end..sequence).next().is_none();
+        require(Promise::ExactReads, is_next, "a message is skipped", call)?;
+        end = sequence + 1;
+    }
     let is_whole =
         page.next_after.map_or(get_last_known(known, call.start) < end, |next| next + 1 == end && first < end);
     require(Promise::ExactReads, is_whole, "the pages end before a saved message", call)
 }
 
-fn check_match(full_history: &History) -> Result<(), Violation> {
+fn check_match(full_history: &History, floors: &SkipFloors) -> Result<(), Violation> {
     let history = &full_history.features;
-    let known = collect_messages(history, MATCH_GROUP)?;
+    let known = collect_messages(history, floors, MATCH_GROUP)?;
     for call in iter_calls(history, MATCH_GROUP) {
         if let Some((send, last_sequence)) =
             call.request.operation.as_send().zip(get_refusal(call).and_then(|error| error.last_sequence))
@@ -122,7 +129,7 @@ fn check_match(full_history: &History) -> Result<(), Violation> {
         }
         match (&call.request.operation, call.get_response()) {
             (&Operation::ReadMessages { after, .. }, Some((_, Response::Messages(page)))) => {
-                check_history_page(full_history, &known, call, after, page)?;
+                check_history_page(full_history, floors, &known, call, after, page)?;
             }
             (&Operation::GetReceipts { sequence, wait, .. }, Some((end, Response::Receipts(receipts)))) => {
                 let has_read = |peer: PeerNumber| {
@@ -200,8 +207,12 @@ fn check_state_page(
     require(Promise::ExactReads, values.all(|value| page.entries.contains(value)), "the state lacks a key", call)
 }
 
-fn check_presence(history: &FeatureHistory, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
-    let known = collect_messages(history, PRESENCE_GROUP)?;
+fn check_presence(
+    history: &FeatureHistory,
+    floors: &SkipFloors,
+    complete_peers: &[PeerNumber],
+) -> Result<(), Violation> {
+    let known = collect_messages(history, floors, PRESENCE_GROUP)?;
     for call in iter_calls(history, PRESENCE_GROUP) {
         if let (Operation::ReadState { after, .. }, Some((_, Response::State(page)))) =
             (&call.request.operation, call.get_response())
@@ -300,9 +311,13 @@ fn check_lists(history: &FeatureHistory) -> Result<(), Violation> {
     Ok(())
 }
 
-pub(super) fn check_features(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
-    check_match(history)?;
-    check_presence(&history.features, complete_peers)?;
+pub(super) fn check_features(
+    history: &History,
+    floors: &SkipFloors,
+    complete_peers: &[PeerNumber],
+) -> Result<(), Violation> {
+    check_match(history, floors)?;
+    check_presence(&history.features, floors, complete_peers)?;
     check_host(history)?;
     check_lists(&history.features)
 }

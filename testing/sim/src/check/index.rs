@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use listcast_wire::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::Violation;
 use super::membership::get_added_peers;
+use super::skips::SkipFloors;
 use crate::history::{Action, Call, GroupNumber, History, Observation, PeerNumber, SubscriberRecord};
 
 /// The calls and records of one group, each in the order of the history.
@@ -20,6 +22,7 @@ pub(super) struct HistoryIndex<'a> {
     pub groups: Vec<(GroupNumber, GroupHistory<'a>)>,
     /// The deletions of all groups that were not refused.
     pub deletions: Vec<&'a Call>,
+    pub floors: SkipFloors,
     /// The records that concern all groups of a peer.
     peer_records: FxHashMap<PeerNumber, Vec<&'a SubscriberRecord>>,
     complete_peers: FxHashSet<PeerNumber>,
@@ -56,7 +59,7 @@ fn get_group(observation: &Observation) -> Option<GroupNumber> {
 }
 
 impl<'a> HistoryIndex<'a> {
-    pub fn new(history: &'a History, complete_peers: &[PeerNumber]) -> Self {
+    pub fn new(history: &'a History, complete_peers: &[PeerNumber]) -> Result<Self, Violation> {
         let (mut groups, mut peer_records) =
             (FxHashMap::<_, GroupHistory>::default(), FxHashMap::<_, Vec<_>>::default());
         for call in &history.calls {
@@ -72,7 +75,8 @@ impl<'a> HistoryIndex<'a> {
         groups.sort_unstable_by_key(|(group, _)| *group);
         let deletions =
             history.calls.iter().filter(|call| call.action == Action::Delete && !call.is_refused()).collect();
-        Self { history, groups, deletions, peer_records, complete_peers: complete_peers.iter().copied().collect() }
+        let (floors, complete_peers) = (SkipFloors::collect(history)?, complete_peers.iter().copied().collect());
+        Ok(Self { history, groups, deletions, floors, peer_records, complete_peers })
     }
 
     /// Returns the history of each peer that a call or a record of the group names.

@@ -123,18 +123,26 @@ fn is_call_ordered(earlier: &Call, later: &Call) -> bool {
     earlier.peer == later.peer && !is_by_operator && (are_both_writes || is_evaluated_once)
 }
 
-/// Returns the last sequences that groups may have had when they were deleted, seven retention periods before `call`.
-fn list_floors(HistoryIndex { history, deletions, .. }: &HistoryIndex, call: &Call) -> BTreeSet<Sequence> {
-    if !matches!(call.action, Action::Create { .. }) || call.is_refused() {
+/// Returns the sequences after which `call` may continue its name: the floors of skips and, for a creation, the last
+/// sequences that groups may have had when they were deleted, seven retention periods before.
+fn list_floors(index: &HistoryIndex, call: &Call, log: &GroupLog) -> BTreeSet<Sequence> {
+    let HistoryIndex { history, deletions, floors: skip_floors, .. } = index;
+    if call.is_refused() || !matches!(call.action, Action::Create { .. } | Action::Send { .. }) {
         return BTreeSet::new();
+    } else if call.get_message().is_some() {
+        return skip_floors
+            .iter()
+            .filter(|floor| log.find_sequence(call).is_none_or(|known| known == floor + 1))
+            .collect();
     }
     let drop_limit = find_drop_limit(history, call.get_end().unwrap_or(history.last_stamp).time);
     let old_calls = deletions.iter().take_while(|old| Some(old.get_start().time) <= drop_limit);
     let floors = old_calls.flat_map(|deletion| {
-        let all_sequences = history.sequence_floor..=history.sequence_floor + history.calls.len() as Sequence;
-        get_last_sequence(deletion).map_or(all_sequences, |sequence| sequence..=sequence)
+        let starts = skip_floors.iter().chain([history.sequence_floor]);
+        let all_sequences = || starts.flat_map(|floor| floor..=floor + history.calls.len() as Sequence).collect();
+        get_last_sequence(deletion).map_or_else(all_sequences, |sequence| vec![sequence])
     });
-    let floors = floors.chain([history.sequence_floor]);
+    let floors = floors.chain(skip_floors.iter()).chain([history.sequence_floor]);
     floors.filter(|floor| get_first_sequence(call).is_none_or(|first| first == floor + 1)).collect()
 }
 
@@ -159,7 +167,7 @@ fn build_step<'a>(history: &HistoryIndex, calls: &[&'a Call], index: usize, log:
         sequence: log.find_sequence(call),
         min_sequence,
         max_sequence,
-        floors: list_floors(history, call),
+        floors: list_floors(history, call, log),
         predecessors,
         superseded,
     }

@@ -14,6 +14,7 @@ mod membership_events;
 mod messages;
 mod receipts;
 mod retention;
+mod skips;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,8 @@ pub enum Promise {
     CallsEnd,
     /// A sequence names one message and a message has one sequence, for senders and all members.
     OneSequence,
+    /// Sequences are consecutive, unless a shard has started from disks that cannot be told from restored ones.
+    SkipOnlyIfUnproven,
     /// A refused send is never delivered.
     RefusedHasNoEffect,
     /// Sequences follow real time and each sender's call order, unknown sends included.
@@ -103,25 +106,28 @@ impl std::error::Error for Violation {}
 /// The peers in `complete_peers` must have received all that they are owed. Any other peer may lack a suffix of each
 /// group, so an empty list checks safety only.
 pub fn check_history(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
-    let index = HistoryIndex::new(history, complete_peers);
-    check_cluster(history, complete_peers)?;
+    let index = HistoryIndex::new(history, complete_peers)?;
+    check_cluster(&index, complete_peers)?;
     index.groups.iter().try_for_each(|(group, group_history)| check_group(&index, *group, group_history, usize::MAX))
 }
 
 /// Like [`check_history`], but on all threads. The search for an order is quadratic,
 /// so a group with more than [`MAX_FLEET_SEARCH_SIZE`] calls and members gets only the direct checkers.
 pub(crate) fn check_fleet_history(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
-    let index = HistoryIndex::new(history, complete_peers);
-    check_cluster(history, complete_peers)?;
+    let index = HistoryIndex::new(history, complete_peers)?;
+    check_cluster(&index, complete_peers)?;
     let violation = (index.groups.par_iter()).find_map_first(|(group, group_history)| {
         check_group(&index, *group, group_history, MAX_FLEET_SEARCH_SIZE).err()
     });
     violation.map_or(Ok(()), Err)
 }
 
-fn check_cluster(history: &History, complete_peers: &[PeerNumber]) -> Result<(), Violation> {
+fn check_cluster(
+    HistoryIndex { history, floors, .. }: &HistoryIndex,
+    complete_peers: &[PeerNumber],
+) -> Result<(), Violation> {
     calls::check_calls_end(history)?;
-    features::check_features(history, complete_peers)?;
+    features::check_features(history, floors, complete_peers)?;
     retention::check_absence_notices(history)
 }
 
@@ -137,7 +143,7 @@ fn check_group(
     let is_searched = calls.iter().map(|call| 1 + get_added_peers(call).len()).sum::<usize>() <= max_search_size;
     let (mut receivers, mut event_result) = (BTreeMap::new(), Ok(()));
     for peer_history in index.iter_peers(group, history) {
-        let receiver = Receiver::replay_subscriptions(index.history, calls, peer_history)?;
+        let receiver = Receiver::replay_subscriptions(index, calls, peer_history)?;
         retention::check_gaps(&receiver, log)?;
         membership::check_saved_is_delivered(&receiver, log)?;
         membership::check_boundaries(&receiver)?;

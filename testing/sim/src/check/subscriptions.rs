@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use listcast_group::{GapReason, Response, Sequence};
 use listcast_wire::Time;
 
-use super::index::PeerHistory;
+use super::index::{HistoryIndex, PeerHistory};
 use super::membership::get_last_sequence;
 use super::retention::find_drop_limit;
 use super::{Promise, Violation};
@@ -42,7 +42,7 @@ pub(super) struct Receiver<'a> {
 impl<'a> Receiver<'a> {
     /// Fails if a subscription repeats or reorders messages, or ignores an ack.
     pub fn replay_subscriptions(
-        history: &'a History,
+        index: &HistoryIndex<'a>,
         group_calls: &'a [&'a Call],
         own: PeerHistory<'a>,
     ) -> Result<Self, Violation> {
@@ -53,9 +53,9 @@ impl<'a> Receiver<'a> {
             {
                 stream.declared_sequence = stream.declared_sequence.max(*sequence);
             }
-            stream.apply_record(history, &own, record)?;
+            stream.apply_record(index, &own, record)?;
         }
-        Ok(Self { history, group_calls, own, stream })
+        Ok(Self { history: index.history, group_calls, own, stream })
     }
 
     /// Returns the sequences that ever arrived, as messages or in gap notices.
@@ -101,7 +101,7 @@ impl<'a> Receiver<'a> {
 impl Stream {
     fn apply_record(
         &mut self,
-        history: &History,
+        index @ HistoryIndex { history, floors, .. }: &HistoryIndex,
         own: &PeerHistory,
         record: &SubscriberRecord,
     ) -> Result<(), Violation> {
@@ -119,17 +119,19 @@ impl Stream {
                 self.declared_sequence = self.declared_sequence.max(sequence);
                 self.local_ack = self.local_ack.max(sequence);
             }
-            Observation::Message { sequence, .. } => self.receive_range(sequence, sequence, record)?,
+            Observation::Message { sequence, .. } => self.receive_range(index, sequence, sequence, record)?,
             Observation::Gap { first_sequence, last_sequence, reason, .. } => {
                 let limit = match reason {
                     GapReason::Acknowledged => self.declared_sequence,
-                    GapReason::Expired | GapReason::Purged => history.sequence_floor + history.calls.len() as Sequence,
+                    GapReason::Expired | GapReason::Purged => {
+                        floors.iter().fold(history.sequence_floor, Sequence::max) + history.calls.len() as Sequence
+                    }
                     GapReason::Lost => 0,
                 };
                 if last_sequence > limit {
                     return Promise::GapOnlyIfExpired.fail(format!("expected no sequence above {limit}: {record:?}"));
                 }
-                self.receive_range(first_sequence, last_sequence, record)?;
+                self.receive_range(index, first_sequence, last_sequence, record)?;
             }
             _ => {}
         }
@@ -144,19 +146,31 @@ impl Stream {
         self.retained.split_off(&(self.declared_sequence + 1));
     }
 
-    fn receive_range(&mut self, first: Sequence, last: Sequence, record: &SubscriberRecord) -> Result<(), Violation> {
+    fn receive_range(
+        &mut self,
+        index: &HistoryIndex,
+        first: Sequence,
+        last: Sequence,
+        record: &SubscriberRecord,
+    ) -> Result<(), Violation> {
         if first <= self.position || last < first {
             return Promise::NoDuplicates.fail(format!("expected a sequence above {}, got {record:?}", self.position));
         }
         if first <= self.ack_floor {
             return Promise::AcksHold.fail(format!("sequence {} was acknowledged, got {record:?}", self.ack_floor));
         }
-        if self.retained.range(first..).next().is_some_and(|(next, _)| *next != first) {
+        if self
+            .retained
+            .range(first..)
+            .next()
+            .is_some_and(|(&next, _)| next != first && !(next <= last && index.floors.precedes(next)))
+        {
             return Promise::NoDuplicates.fail(format!("a later sequence arrived before {record:?}"));
         }
         self.position = last;
-        self.received.extend(first..=last);
-        self.retained.extend((first..=last).map(|sequence| (sequence, record.stamp.time)));
+        let iter_sequences = || index.floors.iter_possible(first, last, index.history.calls.len());
+        self.received.extend(iter_sequences());
+        self.retained.extend(iter_sequences().map(|sequence| (sequence, record.stamp.time)));
         Ok(())
     }
 }

@@ -1,10 +1,12 @@
 //! Starts, stops, drains and resumes a machine's process.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use listcast_connection::AbsenceDetector;
-use listcast_peer::{MulticastSource, Peer, PeerOptions};
+use listcast_peer::{Continuity, MulticastSource, Peer, PeerOptions};
 use listcast_storage::CrashOutcome;
+use listcast_wire::Time;
 use rand::RngExt;
 
 use super::Driver;
@@ -12,7 +14,8 @@ use crate::check::{Promise, Violation};
 use crate::draw_duration;
 use crate::history::Observation;
 use crate::journal::Journal;
-use crate::machine::{ClusterFile, Machine, Process};
+use crate::machine::{Machine, Process};
+use crate::operator::START_WALL_TIME;
 
 const CLUSTER_SECRET: &[u8] = b"the secret of a simulated cluster";
 
@@ -43,7 +46,8 @@ impl Driver<'_> {
             state_machine.set_directory_cache(shared.cache.clone());
             state_machine.set_directory_offered(shared.is_offered);
         }
-        state_machine.restore_delivery_record(machine.cluster_file.delivery_record.clone());
+        let read_wall_clock = Arc::new(move |now: Time| START_WALL_TIME + (now - (Time(0) + clock_offset)));
+        state_machine.set_continuity(Continuity { first_incarnation: machine.first_incarnation, read_wall_clock });
         let stored_directory = &mut machine.cluster_file.directory;
         stored_directory.take_if(|directory| !state_machine.restore_directory(self.now + clock_offset, directory));
         machine.run_count += 1;
@@ -58,7 +62,7 @@ impl Driver<'_> {
     /// one. Returns the heap bytes that only the peer owned.
     pub fn stop_process(&mut self, outcome: Option<CrashOutcome>) -> Option<usize> {
         let machine = &mut *self.machine;
-        let Process { mut peer, absence, is_paused, .. } = *machine.process.take()?;
+        let Process { peer, absence, is_paused, .. } = *machine.process.take()?;
         let journal = &mut Journal { now: self.now, peer: self.peer, entries: &mut self.output.entries };
         tracing::info!("process ended");
         if is_paused {
@@ -68,9 +72,9 @@ impl Driver<'_> {
         machine.subscriber.handle_process_end(self.now);
         journal.record_observation(Observation::ProcessEnded);
         machine.caught_up_mark = absence.get_mark();
-        let delivery_record = peer.take_delivery_record();
+        machine.first_incarnation = machine.first_incarnation.or(peer.get_incarnation());
         if let Some(cluster_file) = machine.create_cluster_file(&peer) {
-            machine.cluster_file = ClusterFile { delivery_record, ..cluster_file };
+            machine.cluster_file = cluster_file;
         }
         let heap_bytes = size_of::<Peer>() + crate::heap::measure_freed_bytes(peer);
         machine.volumes.iter_mut().for_each(|volume| volume.close_storage(self.random, outcome));

@@ -421,7 +421,7 @@ fn only_replica_refuses_after_a_rollback_within_its_epoch_until_an_operator_acce
 }
 
 #[test]
-fn sends_before_the_recovery_of_restored_nodes_are_delivered_or_within_a_gap() -> TestResult {
+fn sends_before_the_recovery_of_restored_nodes_get_new_sequences_and_are_delivered() -> TestResult {
     for (is_receiver_stopped, send_count) in [(false, 3), (false, 8), (true, 3), (true, 8)] {
         let mut simulation = start_cluster(1, 2, |_| {})?;
         simulation.apply_fault(Fault::Kill(SENDER))?;
@@ -445,25 +445,14 @@ fn sends_before_the_recovery_of_restored_nodes_are_delivered_or_within_a_gap() -
         simulation.recover_cluster(0)?;
         let later = save_messages(&mut simulation, GROUP, 1)?;
         assert_delivery(&mut simulation, GROUP, &later);
-        assert_delivery_or_gap(&simulation, &saved, &undone);
+        assert!(saved.keys().next() > undone.keys().next_back());
+        assert_delivery(&mut simulation, GROUP, &saved);
     }
     Ok(())
 }
 
-/// Asserts that `RECEIVER` has got each of `saved`, or a gap in its place if its sequence is among `undone`.
-#[track_caller]
-fn assert_delivery_or_gap(simulation: &Simulation, saved: &Messages, undone: &Messages) {
-    let gaps = list_lost_gaps(simulation, RECEIVER);
-    for (&sequence, &message) in saved {
-        let expected = Observation::Message { group: GROUP, sequence, message: Some(message) };
-        let is_delivered = iter_observations(simulation, RECEIVER).any(|observation| *observation == expected);
-        let is_in_gap = gaps.iter().any(|&(first, last)| (first..=last).contains(&sequence));
-        assert!(is_delivered || (is_in_gap && undone.contains_key(&sequence)), "{sequence} is not in {gaps:?}");
-    }
-}
-
 #[test]
-fn sends_through_images_of_running_nodes_are_delivered_or_within_a_gap_without_a_recovery() -> TestResult {
+fn sends_through_images_of_running_nodes_get_new_sequences_and_are_delivered_without_a_recovery() -> TestResult {
     for (is_receiver_stopped, send_count) in [(false, 3), (false, 8), (true, 3), (true, 8)] {
         let mut simulation = start_cluster(1, 2, |_| {})?;
         let kept = save_messages(&mut simulation, GROUP, 2)?;
@@ -476,12 +465,12 @@ fn sends_through_images_of_running_nodes_are_delivered_or_within_a_gap_without_a
         apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Start))?;
         simulation.advance_time(SECOND * 10)?;
         let mut saved = save_messages(&mut simulation, GROUP, send_count)?;
-        assert_eq!(saved.keys().next(), undone.keys().next());
         simulation.apply_fault(Fault::Start(RECEIVER))?;
         simulation.advance_time(SECOND * 10)?;
         saved.extend(save_messages(&mut simulation, GROUP, 3)?);
         simulation.advance_time(SECOND * 10)?;
-        assert_delivery_or_gap(&simulation, &saved, &undone);
+        assert!(saved.keys().next() > undone.keys().next_back());
+        assert_delivery(&mut simulation, GROUP, &saved);
         assert!(list_lost_gaps(&simulation, RECEIVER).iter().all(|(first, _)| !kept.contains_key(first)));
     }
     Ok(())

@@ -9,7 +9,7 @@ use crate::state::rows::hash_message;
 use listcast_group::RefusalReason::*;
 use listcast_group::protocol::Call;
 use listcast_group::{
-    CreateOptions, ErrorCode, EventId, GroupName, MAX_GROUP_MEMBERS, Operation, Position, Refusal, SendRef, Sequence,
+    CreateOptions, ErrorCode, EventId, GroupName, MAX_GROUP_MEMBERS, Operation, Refusal, SendRef, Sequence,
 };
 use listcast_wire::PeerId;
 
@@ -67,8 +67,15 @@ impl Server<'_> {
     fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
         let earlier_sends = if let StoredRow::KeyedSend(earlier) = row { earlier } else { Vec::new() };
         for &(earlier, row_index) in &earlier_sends {
+            let skip = self
+                .state
+                .groups
+                .get(&call.group)
+                .and_then(|group| group.find_skipped_range(earlier.sequence.saturating_sub(1)));
             let is_equal = earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload))
-                && send.expected_sequence.is_none_or(|expected| expected == earlier.sequence);
+                && send
+                    .expected_sequence
+                    .is_none_or(|expected| expected == skip.map_or(earlier.sequence, |range| range.0));
             let find_origin = |group: &Group| group.find_key_origin((earlier, row_index), &self.state.header);
             let reason = match (self.state.groups.get(&call.group).map_or(KeyOrigin::LastGroup, find_origin), is_equal)
             {
@@ -88,8 +95,9 @@ impl Server<'_> {
         let group = self.state.find_live_group(&call.group).ok_or(GroupNotFound)?;
         require(is_admin(group, caller, call) || group.find_member(caller).is_some(), NotMember)?;
         require(group.is_compact == send.key.is_some(), if group.is_compact { KeyRequired } else { NotCompact })?;
-        let sequence = group.last_sequence + 1;
-        if send.expected_sequence.is_some_and(|expected| expected != sequence) {
+        let sequence = group.get_next_sequence(&self.state.header);
+        // A sender cannot know of a skip, so the condition tests the previous message.
+        if send.expected_sequence.is_some_and(|expected| expected != group.last_sequence + 1) {
             return Err(Refusal { reason: SequenceConflict, value: group.last_sequence });
         }
         if earlier_sends.len() >= MAX_SENDS_PER_KEY {
@@ -129,14 +137,16 @@ impl Server<'_> {
         }
         self.require_member_space(name, members.len())?;
         self.require_admin_space(options.admins.len())?;
-        Ok((self.get_last_sequence(name, &row) + 1, Some(Effect::Create { members: members.to_vec(), options })))
+        let first_sequence = self.get_last_sequence(name, &row).max(self.state.header.skip_index) + 1;
+        Ok((first_sequence, Some(Effect::Create { members: members.to_vec(), options })))
     }
 
     /// An ack is valid after a leave or a deletion too, and so is its repetition once the membership is forgotten.
     fn decide_ack(&self, call: &Call, caller: PeerId, ack: (Sequence, EventId), row: StoredRow) -> Decision {
         let name = &call.group;
-        let ((sequence, mut event_id), last_sequence) = (ack, self.get_last_sequence(name, &row));
+        let ((sequence, event_id), last_sequence) = (ack, self.get_last_sequence(name, &row));
         let group = self.state.groups.get(name);
+        let sequence = group.map_or(sequence, |group| group.resolve_sequence(sequence, &self.state.header));
         let recipient = group.and_then(|group| group.find_recipient(caller));
         let is_name_known = group.is_some() || matches!(row, StoredRow::DeletedName(_));
         require(is_name_known || (ack != (0, 0) && sequence <= last_sequence), GroupNotFound)?;
@@ -144,18 +154,6 @@ impl Server<'_> {
             return Err(Refusal { reason: SequenceNotFound, value: last_sequence });
         }
         require(recipient.is_some() || event_id > 0 || self.state.find_live_group(name).is_none(), NotMember)?;
-        if let Some(version) = call.fork_version {
-            let fork_point = self.state.find_fork_point_before(
-                name,
-                caller,
-                Position { sequence: last_sequence, event_id },
-                version,
-            );
-            if sequence > fork_point.sequence {
-                return Err(Refusal { reason: SequenceUndone, value: fork_point.sequence });
-            }
-            event_id = event_id.min(fork_point.event_id);
-        }
         // The effect counts as progress, so a repeated ack must have none.
         let is_progress = recipient
             .is_some_and(|next| next.acknowledged.advance(&next.intervals, sequence, event_id) > next.acknowledged);

@@ -82,7 +82,7 @@ impl Server<'_> {
         let samples = &self.service.calls.rate_samples;
         let (time, sequences) = samples.iter().rfind(|(time, _)| now - *time >= MIN_SAMPLE_AGE).or(samples.front())?;
         let sampled_sequence = sequences.get(name).copied().unwrap_or(0).max(group.get_inherited_sequence());
-        let send_count = group.last_sequence.saturating_sub(sampled_sequence);
+        let send_count = group.count_sends((sampled_sequence + 1, group.last_sequence));
         Some(send_count.saturating_mul(1000).div_ceil(((now - *time).as_millis() as u64).max(1)))
     }
 

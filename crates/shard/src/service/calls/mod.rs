@@ -123,7 +123,7 @@ impl Server<'_> {
         let sequence = verdict?;
         let may_lack_write_quorum = call.operation.as_send().is_some()
             && self.log.may_lack_legacy_rows(self.context.directory.settings())
-            && self.state.may_precede_fork_points(&call.group, sequence);
+            && self.state.may_be_legacy_message(&call.group, sequence);
         if may_lack_write_quorum {
             Err(Refusal { reason: RefusalReason::TooFewCopies, value: sequence })
         } else {

@@ -55,11 +55,19 @@ fn plan_messages(
 ) -> (PageKind, (Vec<Sequence>, bool)) {
     let last_read = after.min(group.last_sequence.saturating_sub(1));
     let ranges = group.iter_readable(if group.is_compact { last_read } else { 0 }, joined_after);
+    // A range starts with the skip before it, except for a reader of the undone messages within that skip.
+    let include_skip = |(first, last): (Sequence, Sequence)| {
+        let skip = group.find_skipped_range(first - 1).filter(|skip| !(skip.0..skip.1).contains(&after));
+        (skip.map_or(first, |skip| skip.0), last)
+    };
+    let ranges = ranges.map(include_skip).coalesce(|earlier, later| {
+        if earlier.1 + 1 == later.0 { Ok((earlier.0, later.1)) } else { Err((earlier, later)) }
+    });
     let mut ranges = ranges.skip_while(|range| range.1 <= last_read).peekable();
     let (first_available_sequence, last) = ranges.peek().copied().unwrap_or((group.last_sequence + 1, Sequence::MAX));
     let ranges = ranges.take(if group.is_compact { usize::MAX } else { 1 });
-    let sequences = ranges.flat_map(|(first, last)| first.max(after.saturating_add(1))..=last);
-    let (sequences, has_more) = take_page(sequences, limit);
+    let ranges = ranges.flat_map(|(first, last)| group.iter_unskipped((first.max(after.saturating_add(1)), last)));
+    let (sequences, has_more) = take_page(ranges.flat_map(|(first, last)| first..=last), limit);
     let precedes_hole = !group.is_compact && last < group.last_sequence;
     (PageKind::Messages { first_available_sequence }, (sequences, has_more || precedes_hole))
 }

@@ -5,7 +5,7 @@ use crate::state::entry::Entry;
 use crate::state::group::{Group, Lifecycle, Recipient};
 use itertools::Itertools;
 use listcast_group::RefusalReason::{
-    GroupNotFound, ReceiptsDropped, SequenceBeforeFirst, SequenceNotFound, TooManyAbsentPeers,
+    GroupNotFound, ReceiptsDropped, SequenceBeforeFirst, SequenceNotFound, SequenceUndone, TooManyAbsentPeers,
 };
 use listcast_group::{
     BacklogHolder, GroupInfo, GroupName, MemberInfo, MemberPage, Receipts, Refusal, Response, Sequence,
@@ -44,10 +44,7 @@ impl Server<'_> {
     fn summarize_group(&self, group: &Group) -> Response {
         let (sizes, settings) = (group.get_sizes(), group.get_settings());
         let count_owed = |recipient: &Recipient| {
-            recipient
-                .iter_owed_ranges(0, group.last_sequence)
-                .map(|range| group.backlog.count_sends(range))
-                .sum::<u64>()
+            recipient.iter_owed_ranges(0, group.last_sequence).map(|range| group.count_sends(range)).sum::<u64>()
         };
         let holders = group.iter_recipients().map(|recipient| (count_owed(recipient), recipient));
         let holders = (holders.filter(|(count, _)| *count > 0))
@@ -105,6 +102,9 @@ impl Server<'_> {
         }
         if sequence > group.last_sequence {
             return Err(Refusal { reason: SequenceNotFound, value: group.last_sequence });
+        }
+        if let Some((first, _)) = group.find_skipped_range(sequence) {
+            return Err(Refusal { reason: SequenceUndone, value: first - 1 });
         }
         if let value @ 1.. = self.state.list_archived(name, sequence).len() as u64 {
             return Err(Refusal { reason: TooManyAbsentPeers, value });

@@ -158,9 +158,7 @@ impl Server<'_> {
         let reconciler = &mut self.service.reconciler;
         found.unlisted.iter().for_each(|&process| reconciler.queue_status(process, name, false));
         let needs_confirmation = size_class.is_large() && self.environment.multicast_source == MulticastSource::Sender;
-        let generation_tag = self.state.header.fork_points.get_generation_tag();
-        let mut fan_out =
-            FanOut { destinations: found.listed, behind_mask: found.behind_mask, needs_confirmation, generation_tag };
+        let mut fan_out = FanOut { destinations: found.listed, behind_mask: found.behind_mask, needs_confirmation };
         if size_class.is_large() {
             let large_group = reconciler.watches.groups.get_mut(name)?.large_group.get_or_insert_default();
             let listed = fan_out.destinations.clone();
@@ -213,7 +211,6 @@ impl Server<'_> {
             destinations,
             behind_mask: BehindMask::ALL,
             needs_confirmation,
-            generation_tag: self.state.header.fork_points.get_generation_tag(),
         })
     }
 

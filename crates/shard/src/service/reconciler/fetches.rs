@@ -109,11 +109,7 @@ impl Server<'_> {
         }
     }
 
-    fn start_answer(
-        &mut self,
-        process: Process,
-        Fetch { id, report, after, through, max_bytes, fork_version, .. }: Fetch,
-    ) {
+    fn start_answer(&mut self, process: Process, Fetch { id, report, after, through, max_bytes, .. }: Fetch) {
         let Some(status) = self.find_status(&report.group, process.1) else {
             self.service.reconciler.fetches.open_ids.remove(&(process.0, id));
             return;
@@ -121,7 +117,7 @@ impl Server<'_> {
         let after = after.max(status.acknowledged.sequence).max(status.expired_through);
         let range =
             status.intervals.iter().find_map(|interval| interval.get_overlap(after, through.min(status.last_sequence)));
-        match range.filter(|_| max_bytes > 0 && fork_version.is_none()) {
+        match range.filter(|_| max_bytes > 0) {
             Some(range) => self.read_batch(
                 &report.group,
                 range,
@@ -129,11 +125,7 @@ impl Server<'_> {
                 Purpose::Answer(process, id, status),
             ),
             None => {
-                let fork_point = fork_version.map(|version| self.state.find_fork_point(&status, process.1, version));
-                self.queue_answer(
-                    process,
-                    FetchAnswer { id, status, batch: MessageBatch::default(), lost_range: None, fork_point },
-                )
+                self.queue_answer(process, FetchAnswer { id, status, batch: MessageBatch::default(), lost_range: None })
             }
         }
     }

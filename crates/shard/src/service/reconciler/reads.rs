@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 
 /// The bound on running reads and on answers that wait for the budget. Further reads wait for their turn.
 const MAX_READING_BYTES: usize = 4 << 20;
-/// Only a compact group has more than one range in a batch.
+/// Only a compact group has many ranges in a batch.
 const MAX_RANGE_COUNT: usize = 256;
 
 pub(super) enum Purpose {
@@ -74,8 +74,11 @@ impl Server<'_> {
         let skipped = self.state.groups.get(name).and_then(|group| group.backlog.iter_skipped((first, last)).next());
         let lost_range = skipped.filter(|range| range.0 == first);
         let last = skipped.map_or(last, |range| range.0 - 1);
-        let ranges: VecDeque<_> = match self.state.groups.get(name).filter(|group| group.get_compaction().is_some()) {
-            Some(group) => group.iter_retained(first - 1, last).take(MAX_RANGE_COUNT).collect(),
+        let ranges: VecDeque<_> = match self.state.groups.get(name) {
+            Some(group) if group.get_compaction().is_some() => {
+                group.iter_retained(first - 1, last).take(MAX_RANGE_COUNT).collect()
+            }
+            Some(group) => group.iter_unskipped((first, last)).collect(),
             None => [(first, last)].into(),
         };
         let through = ranges.front().map_or(last, |(first, _)| first - 1);
@@ -116,7 +119,7 @@ impl Server<'_> {
     ) {
         match purpose {
             Purpose::Answer(process, id, status) => {
-                self.queue_answer(process, FetchAnswer { id, status, batch, lost_range, fork_point: None })
+                self.queue_answer(process, FetchAnswer { id, status, batch, lost_range })
             }
             Purpose::Repair(repair) if batch.through > batch.after => _ = self.multicast_repair(&name, repair, batch),
             Purpose::Repair(_) if lost_range.is_some() => self.mark_hole_lost(&name, batch.after),

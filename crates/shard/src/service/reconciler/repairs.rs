@@ -243,8 +243,7 @@ impl Server<'_> {
         let (destinations, after) =
             (self.list_repaired_members(name, &repair, (batch.after + 1, batch.through))?, batch.through);
         self.environment.statistics.repair_multicast_count += 1;
-        let generation_tag = self.state.header.fork_points.get_generation_tag();
-        self.multicast_to_group(name, destinations, &Broadcast::Repair(name.clone(), generation_tag, batch));
+        self.multicast_to_group(name, destinations, &Broadcast::Repair(name.clone(), batch));
         if repair.peers.is_none() && after < repair.through {
             let hole = self.find_large_group(name)?.holes.entry(after).or_default();
             (hole.through, hole.is_due_for_all) = (repair.through, true);
@@ -259,8 +258,7 @@ impl Server<'_> {
     pub(super) fn multicast_head(&mut self, name: &GroupName, destinations: DestinationSet, report_mode: ReportMode) {
         if let Some(group) = self.state.groups.get(name) {
             let (size_class, sequence) = (get_size_class(group), group.last_sequence);
-            let generation_tag = self.state.header.fork_points.get_generation_tag();
-            let head = Broadcast::Head { group: name.clone(), generation_tag, size_class, sequence, report_mode };
+            let head = Broadcast::Head { group: name.clone(), size_class, sequence, report_mode };
             self.multicast_to_group(name, destinations, &head);
         }
     }

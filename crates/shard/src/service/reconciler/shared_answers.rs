@@ -390,12 +390,7 @@ impl Server<'_> {
         if let Some(destinations) = self.confirm_recipients(&key, batch.after, batch.through) {
             self.environment.statistics.repair_multicast_count += 1;
             self.update_omissions(&key.0, destinations.indexes(), &batch, MAX_BUFFERED_LAG_BYTES);
-            let generation_tag = self.state.header.fork_points.get_generation_tag();
-            self.multicast_to_group(
-                &key.0,
-                destinations,
-                &Broadcast::SharedAnswer(key.0.clone(), generation_tag, batch),
-            );
+            self.multicast_to_group(&key.0, destinations, &Broadcast::SharedAnswer(key.0.clone(), batch));
         }
     }
 }
@@ -449,7 +444,6 @@ mod tests {
                     through: last_sequence,
                     max_bytes: 1,
                     needs_commit: false,
-                    fork_version: None,
                     declines_multicasts: false,
                 };
                 let is_shared = shared.record_fetch(

@@ -44,14 +44,19 @@ impl Server<'_> {
 
     fn create_status(&self, name: &GroupName, group: Option<&Group>, recipient: Option<&Recipient>) -> GroupStatus {
         let purged_ranges = group.zip(recipient).map(|(group, recipient)| group.list_purged_ranges(recipient));
+        let (header, log_index) = (&self.state.header, self.log.get_last_index());
+        let loss_floor = self.log.get_assignment().get_index_floor(self.context.directory);
+        let acknowledged = recipient.map_or(Position::default(), |recipient| recipient.acknowledged);
+        let skipped_ranges = group.into_iter().flat_map(|group| group.iter_skipped_ranges(header));
         GroupStatus {
             group: name.clone(),
-            log_index: self.log.get_last_index(),
-            generation_tag: self.state.header.fork_points.get_generation_tag(),
+            log_index,
+            index_floor: header.skip_index.max(if loss_floor <= log_index { loss_floor } else { 0 }),
             last_sequence: group
                 .filter(|_| recipient.is_some())
                 .map_or_else(|| self.state.get_sequence_bound(name), |group| self.get_status_sequence(group)),
-            acknowledged: recipient.map_or(Position::default(), |recipient| recipient.acknowledged),
+            acknowledged,
+            skipped_ranges: skipped_ranges.filter(|range| range.1 > acknowledged.sequence).collect(),
             expired_through: recipient.map_or(0, |recipient| recipient.expired_through),
             purged_ranges: purged_ranges.unwrap_or_default(),
             intervals: recipient.map(|recipient| recipient.intervals.clone()).unwrap_or_default(),

@@ -191,8 +191,22 @@ impl Watches {
 }
 
 impl Server<'_> {
+    /// Returns whether `report` names a message of a lost history, which would hide the member's later positions.
+    fn is_report_undone(&self, report: &Report) -> bool {
+        let (header, sequence) = (&self.state.header, report.received.unwrap_or(report.acknowledged).sequence);
+        sequence < header.skip_index
+            && self
+                .state
+                .groups
+                .get(&report.group)
+                .is_some_and(|group| group.resolve_sequence(sequence, header) < sequence)
+    }
+
     /// Notes a report for the group's next check, which logs the acks of all its members together.
     pub(in crate::service) fn record_report(&mut self, (endpoint, peer): Process, report: &Report) {
+        if self.is_report_undone(report) {
+            return self.service.reconciler.queue_status((endpoint, peer), &report.group, false);
+        }
         let (name, watches) = (&report.group, &mut self.service.reconciler.watches);
         let watch = match watches.groups.get_mut(name) {
             Some(watch) => watch,

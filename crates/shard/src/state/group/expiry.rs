@@ -343,7 +343,7 @@ impl Group {
         index: u64,
         header: &Header,
     ) -> Option<ArchivedRecipient> {
-        let mut recipient = self.remove_recipient(peer)?;
+        let recipient = self.remove_recipient(peer)?;
         let is_member = recipient.get_open_interval().is_some();
         let is_dormant = is_member && self.is_dormant(absent_clock, header);
         let (extras, mut hold_id) = (self.extras.get_or_insert_default(), 0);
@@ -363,9 +363,6 @@ impl Group {
             hold.progress_clock = hold.progress_clock.max(is_member.then_some(absent_clock));
             hold.recipient_count = hold.recipient_count.saturating_add(1);
             hold_id = if header.is_upgraded() { index } else { hold.id };
-        }
-        if last_sequence > recipient.acknowledged.sequence {
-            recipient.copy_fork_sequences(&self.fork_sequences);
         }
         let purged_through = extras.purged_through;
         if is_dormant {
@@ -397,7 +394,7 @@ impl Group {
         if let (Some(clock), Some((_, last))) =
             (archived.absent_clock, recipient.iter_owed_ranges(0, Sequence::MAX).last())
             && last < Sequence::MAX
-            && self.backlog.find_last_missing((last, last)).is_some()
+            && self.find_last_missing((last, last)).is_some()
         {
             recipient.progress_clock = header.clock.min(
                 (clock + get_usual_hold_millis(header) + header.retention_millis / 8).max(header.late_release_clock),
@@ -418,8 +415,8 @@ impl Group {
         {
             recipient.iter_owed_ranges(0, Sequence::MAX).for_each(|range| held_ranges.remove_range(range));
         }
-        let last_missing = (recipient.iter_owed_ranges(0, self.last_sequence).rev())
-            .find_map(|range| self.backlog.find_last_missing(range));
+        let last_missing =
+            (recipient.iter_owed_ranges(0, self.last_sequence).rev()).find_map(|range| self.find_last_missing(range));
         recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
         if header.is_upgraded() {
             recipient.record_expiry_clock(header.clock);

@@ -2,18 +2,18 @@
 
 use super::Recipient;
 use super::backlog::SequenceRange;
-use super::fork_sequences::ForkSequences;
 use crate::state::entry::ClockMillis;
 use listcast_group::Sequence;
 use listcast_group::protocol::Interval;
-use listcast_wire::{as_positional, impl_serde_as_tagged};
+use listcast_wire::impl_serde_as_tagged;
 use minicbor::{Decode, Encode};
+use serde::{Deserialize, Deserializer};
 
 /// Past it, the two oldest purged ranges are merged, together with the expired messages between them.
 const MAX_PURGED_RANGE_COUNT: usize = 1024;
 
 /// The part of a [`Recipient`] that most lack. It is tagged, so a new field of a recipient belongs here.
-#[derive(Clone, Debug, Default, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct GapDetails {
     /// The parts of the gap that purges have dropped, in order. The other parts have expired.
     #[n(0)]
@@ -21,12 +21,16 @@ pub(crate) struct GapDetails {
     /// The last sequences of ended memberships, in order, each with a clock by which the gap had reached it.
     #[n(1)]
     expiry_clocks: Vec<(Sequence, ClockMillis)>,
-    /// Those of an archived former member's group, which may leave memory.
-    #[cbor(n(2), with = "as_positional")]
-    fork_sequences: ForkSequences,
 }
 
 impl_serde_as_tagged!(GapDetails);
+
+/// Drops details that have only removed fields, so that a loaded recipient equals a replayed one.
+pub(super) fn deserialize_details<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Box<GapDetails>>, D::Error> {
+    Ok(Option::<Box<GapDetails>>::deserialize(deserializer)?.filter(|details| **details != GapDetails::default()))
+}
 
 impl Recipient {
     pub(super) fn get_purged_ranges(&self) -> &[SequenceRange] {
@@ -63,25 +67,13 @@ impl Recipient {
         expiry_clocks.rfind(|(_, expiry_clock)| *expiry_clock < clock).map_or(0, |(sequence, _)| *sequence)
     }
 
-    pub(super) fn copy_fork_sequences(&mut self, fork_sequences: &ForkSequences) {
-        if !fork_sequences.is_empty() {
-            self.gap_details.get_or_insert_default().fork_sequences.add_later_entries(fork_sequences);
-        }
-    }
-
-    pub(super) fn find_fork_sequence(&self, fork_index: u64) -> Option<Sequence> {
-        self.gap_details.as_ref()?.fork_sequences.find_sequence(fork_index)
-    }
-
     /// Must follow a rise of `acknowledged`.
     pub(super) fn trim_gap_details(&mut self) {
         let after = self.acknowledged.sequence;
         self.gap_details.take_if(|details| {
             details.purged_ranges.retain(|&(_, last)| last > after);
             details.expiry_clocks.retain(|&(last, _)| last > after);
-            details.purged_ranges.is_empty()
-                && details.expiry_clocks.is_empty()
-                && (details.fork_sequences.is_empty() || after >= self.expired_through)
+            details.purged_ranges.is_empty() && details.expiry_clocks.is_empty()
         });
     }
 }

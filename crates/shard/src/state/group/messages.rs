@@ -42,7 +42,7 @@ impl Group {
     pub(in crate::state) fn add_message(&mut self, stored: StoredMessage, header: &Header) {
         let Message { sequence, ref key, ref payload, .. } = stored.message;
         self.review_dormancy(stored.log_index, header);
-        self.advance_sequence(sequence, header);
+        self.advance_sequence(sequence);
         let mut size = get_retained_size(key.as_deref(), payload);
         if let Some(key) = key {
             let compaction = self.extras.get_or_insert_default().compaction.get_or_insert_default();
@@ -50,9 +50,9 @@ impl Group {
             self.untrimmed_count = self.untrimmed_count.max((needs_trim && header.is_upgraded()).into());
             compaction.add_message(key, sequence, std::mem::take(&mut size) as u32, payload.is_empty());
         }
-        let follows_fork_point =
-            self.backlog.get_clock_after(sequence.saturating_sub(2)) < Some(header.fork_points.get_last_clock());
-        if follows_fork_point || (sequence - 1 == self.get_inherited_sequence() && header.is_upgraded()) {
+        let follows_boundary =
+            self.backlog.get_clock_after(sequence.saturating_sub(2)) < Some(header.span_boundaries.get_last_clock());
+        if follows_boundary || (sequence - 1 == self.get_inherited_sequence() && header.is_upgraded()) {
             self.backlog.push_first_message(sequence, size, header.clock);
         } else {
             self.backlog.push_message(sequence, size, header.clock, self.get_shortest_period(header) / 16);

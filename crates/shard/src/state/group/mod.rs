@@ -4,7 +4,6 @@ mod admins;
 pub(crate) mod backlog;
 mod compaction;
 mod expiry;
-mod fork_sequences;
 mod gaps;
 mod idleness;
 mod keys;
@@ -13,6 +12,7 @@ mod predecessor;
 mod purges;
 mod range_counts;
 mod recipient;
+mod skips;
 #[cfg(test)]
 mod tests;
 
@@ -177,8 +177,9 @@ pub(crate) struct Group {
     first_sequence: Sequence,
     #[cbor(n(11), default)]
     keys: keys::KeySpans,
-    #[cbor(n(12), with = "as_positional", default)]
-    fork_sequences: fork_sequences::ForkSequences,
+    /// In ascending order. See [`skips`].
+    #[cbor(n(13), with = "as_positional", default)]
+    skipped_ranges: Box<[SequenceRange]>,
     /// The messages that have no row yet. They are newer than those that have one. The first is retained.
     #[cbor(skip)]
     unstored: VecDeque<StoredMessage>,
@@ -200,6 +201,7 @@ impl Group {
     pub fn is_valid(&self) -> bool {
         self.last_sequence < MAX_COUNTER
             && self.backlog.get_spans_after(self.last_sequence).is_empty()
+            && self.are_skipped_ranges_valid()
             && self.iter_recipients().all(Recipient::is_valid)
             && self.iter_members().all(|member| member.get_open_interval().is_some())
             && self.iter_former_members().all(|former| former.get_open_interval().is_none())
@@ -402,10 +404,10 @@ impl Group {
     /// that does not exist. A trim must follow.
     pub(super) fn acknowledge_position(&mut self, peer: PeerId, position: Position, clock: ClockMillis) {
         let last_sequence = self.last_sequence;
-        let Some(recipient) = self.find_recipient_mut(peer).filter(|next| !next.intervals.is_empty()) else { return };
-        if position.sequence > last_sequence {
+        if position.sequence > last_sequence || self.find_skipped_range(position.sequence).is_some() {
             return;
         }
+        let Some(recipient) = self.find_recipient_mut(peer).filter(|next| !next.intervals.is_empty()) else { return };
         let position = position.min(get_head_position(&recipient.intervals, last_sequence)).max(recipient.acknowledged);
         (recipient.acknowledged, recipient.progress_clock) = (position, clock);
         recipient.trim_gap_details();

@@ -35,7 +35,7 @@ impl Group {
             && (kept_through == 0 || !self.has_inexact_hold())
             && self.iter_held_ranges().all(|(first, last)| {
                 let range = (first.max(kept_through + 1), last.min(self.last_sequence));
-                range.0 > range.1 || self.backlog.find_last_missing(range).is_none()
+                range.0 > range.1 || self.find_last_missing(range).is_none()
             })
     }
 

@@ -32,6 +32,7 @@ pub(crate) struct Recipient {
     pub progress_clock: ClockMillis,
     /// Empty once the peer has left and acknowledged everything. `acknowledged` is then the position of its leave.
     pub intervals: Intervals,
+    #[serde(deserialize_with = "super::gaps::deserialize_details")]
     pub gap_details: Option<Box<GapDetails>>,
     #[serde(skip)]
     pub index_hint: IndexHint,

@@ -79,7 +79,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
         // The filter of folded notices takes 32 KiB of each later header.
         27 if index > ENTRY_COUNT - 20 => return Entry::FoldNotices(peers),
         28 if index > ENTRY_COUNT - 40 => return Entry::UnfoldNotice(peer),
-        29 if index > UPGRADE_INDEX => return Entry::RecordForkPoint(index, random),
+        29 if index > UPGRADE_INDEX => return Entry::AddSpanBoundary(index, random),
         30 if index > UPGRADE_INDEX => {
             return Entry::RecordIdleness { group, peer, incarnation: index / 40, idle_millis: 9000 + index };
         }

@@ -1,0 +1,130 @@
+//! Follows a shard across a skip of its sequences.
+//!
+//! A shard whose log may have been rolled back continues above every sequence and event ID of a lost history, so a
+//! position of that history is below all new events. It lies in a *skipped range* of its group, and stands for the
+//! position before that range. See `journal/sequence-skips.md`.
+
+use super::acks::refuse_sequence;
+use super::membership::{CursorState, Membership};
+use super::table::Key;
+use super::{Inbox, Notice};
+use listcast_directory::Context;
+use listcast_group::delivery::GroupStatus;
+use listcast_group::{GroupName, Position, Sequence, SubscriberId};
+use listcast_wire::DirectoryVersion;
+
+/// The ID of the controllers' generation and the version of the last accepted loss. A restore changes one of them.
+pub(super) type RecoveryId = (Option<u64>, DirectoryVersion);
+
+impl Membership {
+    /// Returns the skipped range that includes `sequence`.
+    #[inline]
+    pub fn find_skipped_range(&self, sequence: Sequence) -> Option<(Sequence, Sequence)> {
+        self.get_skipped_ranges().iter().copied().find(|&(first, last)| (first..=last).contains(&sequence))
+    }
+
+    /// Returns the sequence that the application's position `sequence` stands for. A position within a skipped range is
+    /// that of an undone message, so the rest of the range becomes a gap. The range's end is the position of that gap.
+    #[inline]
+    pub fn resolve_sequence(&mut self, sequence: Sequence) -> Sequence {
+        let Some((first, _)) = self.find_skipped_range(sequence) else { return sequence };
+        self.update_rare_fields(|fields| fields.undone_sequence = fields.undone_sequence.max(sequence));
+        first.saturating_sub(1)
+    }
+
+    /// Drops what this process knows of a lost history. The intervals and skipped ranges must be those of `status`,
+    /// which is the first one after a skip.
+    pub(super) fn discard_undone_state(&mut self, status: &GroupStatus) {
+        if self.head <= status.index_floor {
+            self.head = self.head.min(status.last_sequence);
+        }
+        self.announced_sequence = self.announced_sequence.min(self.head);
+        let (position, acknowledged) = (self.acknowledged, self.resolve_position(self.acknowledged));
+        // The ack of an undone join covers no message, but its sequence may now be within the gap of an accepted loss.
+        let is_event_lost = position.event_id > acknowledged.event_id
+            && self.find_skipped_range(position.sequence.saturating_add(1)).is_none();
+        self.acknowledged = if is_event_lost { Position::default() } else { acknowledged };
+        self.saved = Position::default();
+        if self.cursor_state != CursorState::Unverified {
+            self.delivered = self.resolve_position(self.delivered);
+        }
+    }
+
+    fn resolve_position(&mut self, Position { sequence, event_id }: Position) -> Position {
+        let sequence = self.resolve_sequence(sequence).min(self.head);
+        Position::default().advance(self.get_intervals(), sequence, event_id)
+    }
+
+    /// Returns whether a restore is now known to have undone the join of this membership.
+    fn take_undone_join(&mut self) -> bool {
+        if !self.has_status() || self.is_outdated() {
+            return false;
+        }
+        let (fields, intervals) = (self.get_rare_fields(), self.get_intervals());
+        let is_start_undone = fields.unchecked_start.is_some_and(|start| {
+            intervals.iter().all(|interval| interval.get_leave_position().is_some_and(|leave| leave <= start))
+        });
+        // Without an interval, no gap can follow the undone messages that the application has read.
+        let has_unreported_messages = intervals.is_empty() && fields.has_undone_position();
+        self.update_rare_fields(|fields| {
+            fields.unchecked_start = None;
+            fields.undone_sequence *= u64::from(!has_unreported_messages);
+        });
+        is_start_undone || has_unreported_messages
+    }
+}
+
+impl Inbox {
+    /// Must follow each change of the directory. After what may be a restore, every membership gets a new status,
+    /// because a shard tells nothing to a peer whose join it has lost.
+    pub fn follow_recoveries(&mut self, context: &Context) {
+        let recovery_id = (context.directory.last_generation_id(), context.directory.get_loss_version());
+        if self.recovery_id.replace(recovery_id).is_none_or(|previous_id| previous_id == recovery_id) {
+            return;
+        }
+        for key in Vec::from_iter(self.table.entries.iter().map(|(key, _)| key)) {
+            let start = self.table.entries[key].find_start_position();
+            self.table.entries[key]
+                .update_rare_fields(|fields| fields.unchecked_start = fields.unchecked_start.or(start));
+            self.require_current_status(key);
+        }
+    }
+
+    /// Raises `long_absence` if the group's new status lacks a membership that the application has had.
+    pub(super) fn check_join(&mut self, context: &Context, key: Key) {
+        if self.table.entries[key].take_undone_join() {
+            self.absence.raise_notice(context.now);
+        }
+    }
+
+    /// Takes the last sequences that the shared subscriber `worker` has read. It drops the events up to them as repeats,
+    /// so they are checked like cursors.
+    pub fn add_read_positions(&mut self, worker: SubscriberId, positions: Vec<(GroupName, Sequence)>) {
+        for (group, sequence) in positions.into_iter().filter(|&(_, sequence)| sequence > 0) {
+            let key = self.table.find_or_insert_key(&group);
+            let membership = &mut self.table.entries[key];
+            if membership.has_status()
+                && !membership.is_outdated()
+                && membership.resolve_sequence(sequence) <= membership.head
+            {
+                continue;
+            }
+            membership
+                .update_rare_fields(|fields| fields.read_position = fields.read_position.max(Some((sequence, worker))));
+            self.require_current_status(key);
+        }
+    }
+
+    /// Ends the shared subscriber whose read position is beyond the group's current status.
+    pub(super) fn verify_read_position(&mut self, key: Key) {
+        let membership = &mut self.table.entries[key];
+        let Some((sequence, subscriber)) = membership.get_rare_fields().read_position else { return };
+        if membership.has_status() && !membership.is_outdated() {
+            membership.update_rare_fields(|fields| fields.read_position = None);
+            if membership.resolve_sequence(sequence) > membership.get_sequence_bound() {
+                let error = refuse_sequence("cursor", &membership.name, sequence, membership.get_sequence_bound());
+                self.notices.push_back(Notice::SubscriptionFailed { subscriber, error });
+            }
+        }
+    }
+}

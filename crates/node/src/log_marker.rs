@@ -1,0 +1,183 @@
+//! Proves that the shards' storage was not rolled back since an earlier process.
+//!
+//! The *marker* is a file outside the data directory that names the last synced frame of the log. It outlasts a process,
+//! but no image of the data directory has it. Without a matching marker nothing is lost: the shards only skip sequences.
+//! See `journal/sequence-skips.md`.
+
+use crate::NodeError;
+use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
+use crate::directory_file::{read_record, write_records};
+use crate::secret::generate_random_bytes;
+use listcast_peer::Peer;
+use listcast_storage::FileStorage;
+use listcast_wire::{Incarnation, PeerId, Time, decode, encode};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Seek};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, SystemTime};
+
+/// Has the random ID of the current chain of processes, in the data directory.
+const CHAIN_FILE: &str = "chain.id";
+/// An older marker proves nothing, because the volume may have served on another host since, and have been rolled back.
+const MAX_AGE: Duration = Duration::from_secs(3600);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(300);
+/// Markers of this age are deleted, because their nodes may never start again.
+const DELETION_AGE: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Serialize, Deserialize)]
+struct Marker {
+    /// An image of the whole machine has the marker too, but starts with another boot ID.
+    boot_id: String,
+    /// Changes at each start without a proof. Within a chain, frame numbers only grow.
+    chain_id: [u8; 16],
+    /// See [`listcast_peer::Continuity::first_incarnation`].
+    first_incarnation: Option<Incarnation>,
+    frame_count: u64,
+}
+
+/// What the files show before the storage is opened, which may rewrite them.
+pub(crate) struct MarkerEvidence {
+    path: PathBuf,
+    chain_path: PathBuf,
+    /// Whether no process with markers has used this data or this identity, and the data cannot be an old image.
+    is_first_chain_trusted: bool,
+}
+
+impl MarkerEvidence {
+    pub(crate) fn collect(runtime_directory: &Path, data_directory: &DataDirectory, peer_id: PeerId) -> Self {
+        let user_directory = runtime_directory.join(format!("listcast-{}", rustix::process::geteuid().as_raw()));
+        let (path, chain_path) = (user_directory.join(peer_id.to_string()), data_directory.path.join(CHAIN_FILE));
+        // Earlier releases wrote no marker. Their last write stands in for it, whose time most restores keep.
+        let is_origin_trusted = || match data_directory.has_shard_store() {
+            true => has_recent_write(&data_directory.path),
+            false => data_directory.path.join(CONTROLLER_STORE).exists(),
+        };
+        let is_first_chain_trusted = !path.exists() && !chain_path.exists() && is_origin_trusted();
+        Self { path, chain_path, is_first_chain_trusted }
+    }
+
+    /// Returns the marker of the previous process, if it describes a storage with `frame_count` frames.
+    fn read_matching_marker(&self, mut file: &File, boot_id: &str, frame_count: u64) -> Option<Marker> {
+        let marker: Marker = decode(&read_record(&mut file).ok()?).ok()?;
+        let is_matching = get_age(&self.path)? < MAX_AGE
+            && marker.boot_id == boot_id
+            && fs::read(&self.chain_path).ok()? == marker.chain_id
+            && marker.frame_count <= frame_count;
+        is_matching.then_some(marker)
+    }
+}
+
+fn get_age(path: &Path) -> Option<Duration> {
+    let time = path.metadata().and_then(|metadata| metadata.modified()).ok()?;
+    // The clock may have been stepped back.
+    Some(time.elapsed().unwrap_or_else(|error| error.duration()))
+}
+
+/// Returns whether a store in `data_directory` was written within [`MAX_AGE`], and since this machine has booted.
+fn has_recent_write(data_directory: &Path) -> bool {
+    let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Monotonic)).unwrap_or_default();
+    let stores =
+        [SHARD_STORE, CONTROLLER_STORE].into_iter().filter_map(|name| data_directory.join(name).read_dir().ok());
+    stores.flatten().flatten().filter_map(|entry| get_age(&entry.path())).any(|age| age < MAX_AGE.min(uptime))
+}
+
+/// Opens the marker at `path`, in a directory that no other user can change, and deletes the abandoned ones there.
+fn open_marker_file(path: &Path) -> io::Result<File> {
+    let directory = path.parent().expect("the path of a marker has its user's directory");
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    let metadata = directory.symlink_metadata()?;
+    if !metadata.is_dir() || metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
+        return Err(io::Error::other("another user can change its directory"));
+    }
+    let paths = directory.read_dir()?.flatten().map(|entry| entry.path());
+    paths.filter(|path| get_age(path) > Some(DELETION_AGE)).for_each(|path| drop(fs::remove_file(path)));
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+struct MarkerFile {
+    path: PathBuf,
+    /// `None` after a failure.
+    file: Option<File>,
+    marker: Marker,
+}
+
+impl MarkerFile {
+    fn write_marker(&mut self) {
+        let Some(file) = &mut self.file else { return };
+        if let Err(error) = file.rewind().and_then(|()| write_records(file, [encode(&self.marker)])) {
+            // An out-of-date marker would vouch for an old image.
+            drop(fs::remove_file(&self.path));
+            self.file = None;
+            log_unusable_marker(&self.path, &error);
+        }
+    }
+}
+
+fn log_unusable_marker(path: &Path, error: &io::Error) {
+    tracing::warn!(?path, %error, "cannot use --runtime-dir, so sequences may skip after a restart of most storage nodes");
+}
+
+/// Keeps the marker of one peer instance up to date.
+pub(crate) struct LogMarker {
+    file: Arc<Mutex<MarkerFile>>,
+    /// That of the marker.
+    pub(crate) first_incarnation: Option<Incarnation>,
+    refresh_time: Time,
+}
+
+impl LogMarker {
+    /// Checks the previous marker against `storage`, which must be unused, and replaces it before each later sync is reported.
+    pub(crate) fn start(evidence: MarkerEvidence, storage: &FileStorage) -> Result<Self, NodeError> {
+        let frame_count = storage.get_opened_frame_count();
+        let opened = fs::read_to_string("/proc/sys/kernel/random/boot_id")
+            .and_then(|boot_id| Ok((boot_id, open_marker_file(&evidence.path)?)));
+        let (boot_id, file) = opened.inspect_err(|error| log_unusable_marker(&evidence.path, error)).ok().unzip();
+        let boot_id = boot_id.unwrap_or_default();
+        let marker = match file.as_ref().and_then(|file| evidence.read_matching_marker(file, &boot_id, frame_count)) {
+            Some(previous) => Marker { frame_count, ..previous },
+            None => {
+                let (chain_id, first_incarnation) =
+                    (generate_random_bytes()?, evidence.is_first_chain_trusted.then_some(0));
+                // It needs no sync, because a power loss ends the chain anyway.
+                fs::write(&evidence.chain_path, chain_id)
+                    .unwrap_or_else(|error| log_unusable_marker(&evidence.chain_path, &error));
+                Marker { boot_id, chain_id, first_incarnation, frame_count }
+            }
+        };
+        let first_incarnation = marker.first_incarnation;
+        let mut marker_file = MarkerFile { path: evidence.path, file, marker };
+        marker_file.write_marker();
+        let file = Arc::new(Mutex::new(marker_file));
+        let observed_file = file.clone();
+        storage.observe_frames(move |frame_count| {
+            update_marker(&observed_file, |marker| marker.frame_count = frame_count);
+        });
+        Ok(Self { file, first_incarnation, refresh_time: Time::default() })
+    }
+
+    /// Names the first admitted process of a new chain, and keeps an idle node's marker from expiring. Returns when it
+    /// must be called again.
+    #[inline]
+    pub(crate) fn refresh_if_due(&mut self, peer: &Peer, now: Time) -> Time {
+        let first_incarnation = self.first_incarnation.or_else(|| peer.get_incarnation());
+        if now >= self.refresh_time || first_incarnation != self.first_incarnation {
+            (self.first_incarnation, self.refresh_time) = (first_incarnation, now + REFRESH_INTERVAL);
+            update_marker(&self.file, |marker| marker.first_incarnation = first_incarnation);
+        }
+        self.refresh_time
+    }
+}
+
+fn update_marker(file: &Mutex<MarkerFile>, update: impl FnOnce(&mut Marker)) {
+    let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
+    update(&mut file.marker);
+    file.write_marker();
+}
+
+/// Returns the Unix time.
+pub(crate) fn read_wall_clock(_: Time) -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

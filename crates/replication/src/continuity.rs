@@ -1,0 +1,85 @@
+//! Decides whether a recovered log may have been rolled back, and to which index it then skips.
+//!
+//! Disks that start from images are a valid quorum, so a recovery cannot refuse them. It only keeps the log from giving
+//! out an index, and with it a sequence, that a lost history has used. See `journal/sequence-skips.md`.
+
+use listcast_directory::{Assignment, Context, is_same_era};
+use listcast_wire::{Endpoint, Incarnation, Time};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// What a driver knows beyond its disk. The default is that of a disk which is never rolled back.
+#[derive(Clone)]
+pub struct Continuity {
+    /// The disk has all that this peer's processes have synced from this incarnation on. 0 includes the creation of the
+    /// cluster. `None` vouches for no earlier process.
+    pub first_incarnation: Option<Incarnation>,
+    /// Returns the Unix time at a time of the process.
+    pub read_wall_clock: Arc<dyn Fn(Time) -> Duration + Send + Sync>,
+}
+
+impl Default for Continuity {
+    fn default() -> Self {
+        Self { first_incarnation: Some(0), read_wall_clock: Arc::new(|_| Duration::ZERO) }
+    }
+}
+
+impl Continuity {
+    pub(crate) fn create_report(&self, context: &Context) -> ContinuityReport {
+        ContinuityReport {
+            first_incarnation: self.first_incarnation.unwrap_or(Incarnation::MAX),
+            wall_time: (self.read_wall_clock)(context.now),
+        }
+    }
+}
+
+/// A replica's [`Continuity`] when it describes its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ContinuityReport {
+    first_incarnation: Incarnation,
+    wall_time: Duration,
+}
+
+/// Returns the index to which the primary of `assignment` must skip a log that ends at `last_index`, unless `reports`
+/// prove that no higher index has committed. They are those of the members with an intact log or, before the first
+/// activation, of any replica.
+pub(crate) fn find_skip_index(
+    context: &Context,
+    assignment: &Assignment,
+    reports: &[(Endpoint, ContinuityReport)],
+    last_index: u64,
+) -> Option<u64> {
+    if is_floor_unused(context, assignment) || is_log_current(context, assignment, reports) {
+        return None;
+    }
+    // A minority of wrong clocks must not decide: a low floor may be below the lost history, and a high one above the next.
+    let mut wall_times = Vec::from_iter(reports.iter().map(|(_, report)| report.wall_time));
+    wall_times.sort_unstable();
+    let wall_time = wall_times.get(wall_times.len() / 2).copied().unwrap_or_default();
+    Some(assignment.choose_skip_index(wall_time, last_index))
+}
+
+/// Returns whether the log skips to the floor of an accepted loss, under which it has certainly not served before.
+fn is_floor_unused(context: &Context, assignment: &Assignment) -> bool {
+    let start_index = assignment.active.as_ref().map_or(0, |active| active.start.index);
+    start_index < assignment.get_index_floor(context.directory)
+        && context
+            .directory
+            .last_generation()
+            .is_none_or(|(version, _)| version <= context.directory.get_loss_version())
+}
+
+fn is_log_current(context: &Context, assignment: &Assignment, reports: &[(Endpoint, ContinuityReport)]) -> bool {
+    let Some(active) = &assignment.active else { return true };
+    let is_proven = |(holder, report): &&(Endpoint, ContinuityReport)| {
+        let mut members = active.members.iter().filter(|member| member.index == holder.index);
+        members.any(|member| member == holder || report.first_incarnation <= member.incarnation)
+    };
+    let (proven_count, member_count) = (reports.iter().filter(is_proven).count(), active.members.len());
+    let read_quorum = member_count.saturating_sub(context.directory.settings().get_write_quorum(member_count)) + 1;
+    // The controllers may have been rolled back together with the unproven members. If those are a majority, they may
+    // have served in a later configuration, of which the proven ones know nothing.
+    let may_be_superseded = !is_same_era(active.start.epoch, assignment.epoch) && proven_count < reports.len();
+    proven_count >= read_quorum && !(may_be_superseded && 2 * proven_count < member_count)
+}
