@@ -1,13 +1,16 @@
 //! Duplicate detection: the verdicts of the calls that their senders may still repeat.
 
+mod request_digest;
 mod version_2;
+
+pub(crate) use request_digest::RequestDigest;
 
 use super::entry::{CallEntry, ClockMillis, Verdict};
 use super::hash_ordered_map::{HashOrderedMap, HashPrefix};
 use bytes::Bytes;
 use listcast_group::protocol::Call;
 use listcast_group::{
-    GroupName, MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT, Operation, Refusal, RefusalReason, SessionId, SessionTag,
+    GroupName, MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT, Refusal, RefusalReason, SessionId, SessionTag,
 };
 use listcast_wire::{DecodeError, Incarnation, PeerId, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -15,7 +18,6 @@ use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::ops::Range;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The results that one window keeps. Past it, the floor rises, and a repetition of the oldest call ends as unknown.
 const MAX_WINDOW_CALL_COUNT: usize = MAX_SESSION_CALL_COUNT;
@@ -26,27 +28,6 @@ const MAX_CALLER_CALL_COUNT: usize = 1 << 21;
 const MAX_ENCODED_BYTES: usize = 78;
 /// The first byte of a caller's record. One of format version 2 starts with an incarnation, which is never 0.
 const RECORD_MARKER: u8 = 0;
-
-/// Tells a retry from another operation that reuses its session counter. The default, which is the digest of a call that
-/// release 0.1.0 logged, matches every operation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RequestDigest([u8; 4]);
-
-impl RequestDigest {
-    pub fn new(operation: &Operation) -> Self {
-        let hash = match operation.as_send() {
-            Some(send) => {
-                let options = (send.idempotency_key, send.key, send.expected_sequence);
-                xxh3_64_with_seed(
-                    send.payload,
-                    if options == (None, None, None) { 0 } else { xxh3_64(&encode(&options)) },
-                )
-            }
-            None => xxh3_64_with_seed(&encode(operation), 1),
-        };
-        Self((hash as u32).max(1).to_le_bytes())
-    }
-}
 
 /// Stands for a group's name, with 96 bits of two unrelated hashes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -388,6 +369,7 @@ impl CallHistory {
 mod tests {
     use super::*;
     use RefusalReason::{CounterReused, SessionExpired, Superseded};
+    use listcast_group::Operation;
 
     const PEER: PeerId = PeerId([7; 16]);
 

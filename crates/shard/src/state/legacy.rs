@@ -3,9 +3,6 @@
 //! Each is decoded by position and encoded again as format version 4 would have, so this module knows no field of today's
 //! types. Version 2 has the first fields of version 3, and its values do not say so: they fail to decode as version 3.
 
-#[cfg(test)]
-mod golden;
-
 use bytes::Bytes;
 use listcast_wire::{
     DecodeError, PeerId, as_positional, as_tagged, decode, decode_tagged, encode_tagged, take_decoded,

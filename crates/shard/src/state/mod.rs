@@ -10,6 +10,8 @@ pub(crate) mod call_history;
 pub(crate) mod entry;
 pub(crate) mod entry_parts;
 mod generations;
+#[cfg(test)]
+mod golden;
 pub(crate) mod group;
 pub(crate) mod hash_ordered_map;
 mod legacy;

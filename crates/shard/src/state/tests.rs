@@ -18,7 +18,11 @@ fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
     prop::collection::vec((0..24u8, 0..4u8, 0..3u8), 0..200)
 }
 
-fn read_archived(state: &ShardState, storage: &mut dyn Storage, peer: PeerId) -> Vec<(Locator, ArchivedRecipient)> {
+pub(super) fn read_archived(
+    state: &ShardState,
+    storage: &mut dyn Storage,
+    peer: PeerId,
+) -> Vec<(Locator, ArchivedRecipient)> {
     let read_row = |locator| {
         storage.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
         rows::decode_archive_row(locator, &storage.poll_read()?.1.rows.pop()?.value)
@@ -74,7 +78,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
     })
 }
 
-fn encode_records(state: &ShardState) -> BTreeMap<Bytes, Bytes> {
+pub(super) fn encode_records(state: &ShardState) -> BTreeMap<Bytes, Bytes> {
     let pages = std::iter::successors(Some(state.list_record_keys(0)), |page| Some(state.list_record_keys(page.1?)));
     pages.flat_map(|(keys, _)| keys).map(|key| (key.clone(), state.encode_record(&key))).collect()
 }

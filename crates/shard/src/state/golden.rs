@@ -3,10 +3,10 @@
 //! A golden file is a log with checkpoints. One replica may load a checkpoint while another replays the entries before
 //! it, so both must give the same state.
 
-use crate::state::archive::{ArchivedRecipient, Locator};
-use crate::state::call_history::RequestDigest;
-use crate::state::entry::{CallEntry, EarlierKeys, Effect, Entry, GroupProgress};
-use crate::state::{ShardState, rows};
+use super::call_history::RequestDigest;
+use super::entry::{CallEntry, EarlierKeys, Effect, Entry, GroupProgress};
+use super::tests::{encode_records, read_archived};
+use super::{ShardState, rows};
 use bytes::Bytes;
 use listcast_directory::ShardId;
 use listcast_golden::{Line, read_files};
@@ -25,21 +25,6 @@ const CHECKPOINT_INTERVAL: u64 = 60;
 /// The entries before it follow the rules of format version 2.
 const UPGRADE_INDEX: u64 = 30;
 const PEERS: [PeerId; 4] = [PeerId([1; 16]), PeerId([2; 16]), PeerId([3; 16]), PeerId([4; 16])];
-
-fn read_archived(state: &ShardState, storage: &mut dyn Storage, peer: PeerId) -> Vec<(Locator, ArchivedRecipient)> {
-    let read_row = |locator| {
-        storage.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
-        rows::decode_archive_row(locator, &storage.poll_read()?.1.rows.pop()?.value)
-            .into_iter()
-            .find(|next| next.0 == locator)
-    };
-    state.archive.iter_peer_locators(peer).filter_map(read_row).collect()
-}
-
-fn encode_records(state: &ShardState) -> BTreeMap<Bytes, Bytes> {
-    let pages = std::iter::successors(Some(state.list_record_keys(0)), |page| Some(state.list_record_keys(page.1?)));
-    pages.flat_map(|(keys, _)| keys).map(|key| (key.clone(), state.encode_record(&key))).collect()
-}
 
 /// The entries need not make sense. Together they have every variant, and set every stored field.
 fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, random: u64) -> Entry {
