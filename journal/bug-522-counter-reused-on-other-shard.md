@@ -17,3 +17,6 @@ that is reused after its restart is still refused only within one shard. Each of
 Asking all shards would let a silent one block every retry. Recording each counter at the node would add an fsync to every send, and fail with an empty disk. Neither was built.
 A second model found no other way: the second shard and the restarted node have the same state in both cases, so a refusal needs either a durable write or another shard's answer before each such request.
 A file that is written without an fsync would cover only crashes of the process, and would add a system call to each send of a correct client.
+
+Two further options were examined, and not built. Counters in the handover record would cover only orderly restarts. A node that refuses new requests under a session from before its restart would not help either,
+because the second request can be marked as a retry.

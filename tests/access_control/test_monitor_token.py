@@ -2,12 +2,9 @@
 
 from collections.abc import Callable
 
-import pytest
-
 from harness import Cluster, Stream
 
 
-@pytest.mark.known_issue(625)
 def test_memberships_need_the_dashboard_token(start_cluster: Callable[..., Cluster]) -> None:
     sender, member, node = start_cluster(3).nodes
     sender.create_group("room", [member])

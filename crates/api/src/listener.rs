@@ -1,15 +1,17 @@
 //! Accepts HTTP connections, and limits those that have shown no token in number and in time.
 
-use crate::presence::{ClientPresence, ProbedSocket};
+use crate::presence::{ClientPresence, MAX_PROBE_COUNT, Presence, ProbedSocket};
 use crate::{limits::Limits, state::ApiState};
 use axum::{Extension, Router};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use listcast_auth::Role;
-use listcast_connection::ClientProbe;
-use listcast_group::{ErrorCode, OperationError};
+use listcast_connection::{ClientProbe, is_change};
+use listcast_group::{ErrorCode, OperationError, Request, Response};
+use listcast_node::Node;
 use listcast_unix_socket::UnixStream;
 use socket2::{SockRef, TcpKeepalive};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{collections::VecDeque, io, pin::pin, time::Duration};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
@@ -27,7 +29,12 @@ const GRACE_PERIOD: Duration = Duration::from_millis(250);
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(3)).with_retries(5);
+/// The kernel probes a client that has stopped reading at this interval instead of every two minutes, so that the loss of
+/// its machine is noticed as soon as any other.
 const MAX_PROBE_INTERVAL_MILLISECONDS: libc::c_int = 5000;
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// The time after which the kernel passes on a connection that has sent nothing.
+const ACCEPT_DELAY_SECONDS: libc::c_int = 7;
 
 pub(crate) type Socket = Either<TcpStream, UnixStream>;
 
@@ -57,16 +64,54 @@ impl HttpConnection {
         Ok(())
     }
 
-    /// Must precede a change, so that the probe shows a client that has gone before its request arrived.
-    pub async fn refresh_presence(&self, duration: Duration) -> Result<(), OperationError> {
-        let Some(state) = self.0.upgrade() else { return Ok(()) };
-        timeout(duration, state.presence.refresh_state()).await.map_err(|_| {
-            OperationError::refused(ErrorCode::Unavailable, "the client's machine did not answer within the timeout")
-        })
+    pub fn is_authenticated(&self) -> bool {
+        self.0.upgrade().is_some_and(|state| state.permit.get().is_some())
     }
 
-    pub fn create_probe(self) -> ClientProbe {
-        Arc::new(move || self.0.upgrade().is_none_or(|state| state.presence.is_gone()))
+    /// Returns when nobody can read the response any more.
+    pub async fn wait_for_reset(&self) {
+        if let Some(state) = self.0.upgrade() {
+            state.presence.wait_for_reset().await;
+        }
+    }
+
+    /// Submits `request`. A change starts only while the client is present, and a wait ends with the connection.
+    pub async fn submit_request(&self, node: &Node, request: Request) -> Result<Response, OperationError> {
+        if !is_change(&request) {
+            let state = self.0.clone();
+            return node.submit_for_client(request, Arc::new(move || state.strong_count() == 0)).await;
+        }
+        // The client may close its sending side between the probe and the start. The refusal then needs another probe.
+        for _ in 1..MAX_PROBE_COUNT {
+            let is_unknown = Arc::new(AtomicBool::new(false));
+            let result = self.submit_change(node, request.clone(), is_unknown.clone()).await;
+            if !is_unknown.load(Ordering::Relaxed) {
+                return result;
+            }
+        }
+        self.submit_change(node, request, Arc::default()).await
+    }
+
+    /// Sets `is_unknown` if the change is refused although the client may be present.
+    async fn submit_change(
+        &self,
+        node: &Node,
+        request: Request,
+        is_unknown: Arc<AtomicBool>,
+    ) -> Result<Response, OperationError> {
+        if let Some(state) = self.0.upgrade() {
+            timeout(request.timeout, state.presence.refresh_state()).await.map_err(|_| {
+                let message = "the client's machine did not answer within the timeout";
+                OperationError::refused(ErrorCode::Unavailable, message)
+            })?;
+        }
+        let state = self.0.clone();
+        let is_client_gone: ClientProbe = Arc::new(move || {
+            let presence = state.upgrade().map_or(Presence::Gone, |state| state.presence.check_presence());
+            is_unknown.store(presence == Presence::Unknown, Ordering::Relaxed);
+            presence != Presence::Present
+        });
+        node.submit_for_client(request, is_client_gone).await
     }
 }
 
@@ -78,6 +123,20 @@ struct NewConnection {
 }
 
 impl Listener {
+    /// Lets the kernel queue a burst of connections, and keep each TCP connection until its first bytes arrive. A client
+    /// that opens thousands before it writes to any would otherwise exceed the limit of those without a token.
+    pub fn configure_queue(&self) -> io::Result<()> {
+        let socket = match self {
+            Self::Unix(listener) => SockRef::from(listener),
+            Self::Tcp(listener) => {
+                set_tcp_option(listener, libc::TCP_DEFER_ACCEPT, ACCEPT_DELAY_SECONDS)?;
+                SockRef::from(listener)
+            }
+        };
+        // The kernel lowers this to `net.core.somaxconn`.
+        socket.listen(libc::c_int::MAX)
+    }
+
     /// Serves connections until it is cancelled.
     pub async fn serve_connections(self, state: Arc<ApiState>, router: Router) {
         let limit = state.limits.max_unauthenticated_count;
@@ -135,7 +194,8 @@ impl Listener {
                 stream.set_nodelay(true)?;
                 // Keepalives end the subscription of an idle client whose machine has vanished.
                 SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-                limit_probe_interval(&stream);
+                // A kernel before 6.15 refuses the option.
+                drop(set_tcp_option(&stream, TCP_RTO_MAX_MS, MAX_PROBE_INTERVAL_MILLISECONDS));
                 Ok((stream.as_fd().try_clone_to_owned()?, Either::Left(stream)))
             }
         }
@@ -147,7 +207,7 @@ async fn serve_connection(socket: Socket, router: Router, state: Arc<ConnectionS
     let _guard = resolved.drop_guard_ref();
     let service = TowerToHyperService::new(Extension(HttpConnection(Arc::downgrade(&state))).layer(router));
     let mut builder = hyper::server::conn::http1::Builder::new();
-    builder.max_buf_size(MAX_BUFFER_BYTES);
+    builder.max_buf_size(MAX_BUFFER_BYTES).half_close(true);
     let socket = ProbedSocket { socket, presence: state.presence.clone() };
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service).with_upgrades());
     tokio::select! {
@@ -161,12 +221,10 @@ async fn serve_connection(socket: Socket, router: Router, state: Arc<ConnectionS
     drop(timeout(GRACE_PERIOD, connection).await);
 }
 
-/// Makes the kernel probe a client that has stopped reading every few seconds instead of every two minutes, so that the
-/// loss of its machine is noticed as soon as any other. A kernel before 6.15 refuses the option.
-#[allow(unsafe_code, reason = "socket2 does not have TCP_RTO_MAX_MS")]
-fn limit_probe_interval(stream: &TcpStream) {
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let (value, length) = (std::ptr::from_ref(&MAX_PROBE_INTERVAL_MILLISECONDS), size_of::<libc::c_int>());
-    // SAFETY: `value` points to a constant of `length` bytes.
-    unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value.cast(), length as _) };
+#[allow(unsafe_code, reason = "socket2 has neither TCP_RTO_MAX_MS nor TCP_DEFER_ACCEPT")]
+fn set_tcp_option(socket: &impl AsRawFd, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let (value, length) = (std::ptr::from_ref(&value), size_of::<libc::c_int>());
+    // SAFETY: `value` points to a variable of `length` bytes that outlives the call.
+    let status = unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, name, value.cast(), length as _) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -3,10 +3,14 @@
 //!
 //! HTTP has no ping, but every response starts with the same bytes. They are written early: the client's machine
 //! acknowledges them, or answers with a reset if the socket is closed.
+//!
+//! That also tells a client that has closed only its sending side from one that has gone. Its later close sends nothing,
+//! so only a recent acknowledgment counts.
 
 use crate::listener::Socket;
 use listcast_connection::MAX_INPUT_GAP;
-use listcast_node::{count_unacknowledged_bytes, had_slow_handshake, poll_socket_state};
+use listcast_node::{count_unacknowledged_bytes, had_slow_handshake, measure_input_ages};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use std::io::{self, IoSlice};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,9 +19,31 @@ use std::{os::fd::OwnedFd, pin::Pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, sleep};
 
+const RESPONSE_PREFIX: &[u8] = b"HTTP/1.";
 /// Each byte is a segment, because Linux delays the acknowledgment of a single small one by 40 ms.
-const RESPONSE_PREFIX: &[u8] = b"HT";
+const PROBE_BYTES: usize = 2;
+/// The probes that fit [`RESPONSE_PREFIX`]. They leave one byte to [`ClientPresence::wait_for_reset`].
+pub(crate) const MAX_PROBE_COUNT: usize = (RESPONSE_PREFIX.len() - 1) / PROBE_BYTES;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const RESET_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Presence {
+    Present,
+    /// The input has ended, and the client's machine has not acknowledged a probe recently.
+    Unknown,
+    Gone,
+}
+
+/// What is known of the end of the client's input.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum InputEnd {
+    /// It has followed the request at once, and no probe was written since.
+    Unprobed,
+    Probed,
+    /// The client has waited first, so it has given up. A TCP proxy forwards a close like this, and answers probes.
+    Late,
+}
 
 pub(crate) struct ClientPresence {
     /// A duplicate, because the HTTP server owns the socket.
@@ -33,6 +59,7 @@ struct OutputState {
     is_unflushed: bool,
     /// How much of [`RESPONSE_PREFIX`] has been written ahead of the server.
     early_byte_count: usize,
+    input_end: Option<InputEnd>,
 }
 
 impl OutputState {
@@ -44,32 +71,79 @@ impl OutputState {
 impl ClientPresence {
     pub fn new(socket: OwnedFd) -> Self {
         let write_time = (!had_slow_handshake(&socket)).then(Instant::now);
-        Self { socket, output: Mutex::new(OutputState { write_time, is_unflushed: false, early_byte_count: 0 }) }
+        let output = OutputState { write_time, is_unflushed: false, early_byte_count: 0, input_end: None };
+        Self { socket, output: Mutex::new(output) }
     }
 
-    pub fn is_gone(&self) -> bool {
-        poll_socket_state(&self.socket).has_ended
+    pub fn check_presence(&self) -> Presence {
+        let flags = self.poll_flags();
+        if flags.intersects(PollFlags::HUP | PollFlags::ERR) {
+            return Presence::Gone;
+        }
+        // A Unix socket reports a full close by itself.
+        let ages = flags.contains(PollFlags::RDHUP).then(|| measure_input_ages(&self.socket)).flatten();
+        let Some((data_age, ack_age)) = ages else { return Presence::Present };
+        let input_end = if data_age >= ack_age + MAX_INPUT_GAP { InputEnd::Late } else { InputEnd::Unprobed };
+        match (*self.lock_output().input_end.get_or_insert(input_end), count_unacknowledged_bytes(&self.socket)) {
+            (InputEnd::Late, _) => Presence::Gone,
+            (_, None) => Presence::Present,
+            (InputEnd::Probed, Some(0)) if ack_age < MAX_INPUT_GAP => Presence::Present,
+            (InputEnd::Probed | InputEnd::Unprobed, Some(_)) => Presence::Unknown,
+        }
     }
 
-    /// Returns once [`Self::is_gone`] shows a close that has preceded this call.
+    /// Returns once [`Self::check_presence`] shows a close that has preceded this call.
     pub async fn refresh_state(&self) {
-        let is_recent = self.lock_output().is_recent();
-        if is_recent || count_unacknowledged_bytes(&self.socket).is_none() {
-            return;
+        let mut has_gap = !self.lock_output().is_recent();
+        while (self.check_presence() == Presence::Unknown || has_gap) && self.run_probe().await {
+            has_gap = false;
+        }
+    }
+
+    /// Returns when the client has closed its socket, and not only its sending side.
+    pub async fn wait_for_reset(&self) {
+        let mut has_written = false;
+        loop {
+            sleep(RESET_POLL_INTERVAL).await;
+            let flags = self.poll_flags();
+            if flags.intersects(PollFlags::HUP | PollFlags::ERR) {
+                return;
+            }
+            if flags.contains(PollFlags::RDHUP) && !has_written {
+                let byte_count = self.lock_output().early_byte_count + 1;
+                has_written = self.write_prefix(byte_count);
+            }
+        }
+    }
+
+    /// Waits for the answer to a probe. Returns false if the socket needs none, or [`RESPONSE_PREFIX`] is used up.
+    async fn run_probe(&self) -> bool {
+        let (byte_count, input_end) = {
+            let output = self.lock_output();
+            (output.early_byte_count + PROBE_BYTES, output.input_end)
+        };
+        if byte_count >= RESPONSE_PREFIX.len() || count_unacknowledged_bytes(&self.socket).is_none() {
+            return false;
         }
         let start_time = Instant::now();
-        while !(self.is_gone()
-            || (self.write_prefix() && count_unacknowledged_bytes(&self.socket).is_none_or(|count| count == 0)))
+        while !(self.check_presence() == Presence::Gone
+            || (self.write_prefix(byte_count)
+                && count_unacknowledged_bytes(&self.socket).is_none_or(|count| count == 0)))
         {
             sleep(MIN_POLL_INTERVAL.max(start_time.elapsed() / 8)).await;
         }
-        self.lock_output().write_time = Some(Instant::now());
+        let mut output = self.lock_output();
+        output.write_time = Some(Instant::now());
+        if input_end == Some(InputEnd::Unprobed) {
+            output.input_end = Some(InputEnd::Probed);
+        }
+        true
     }
 
-    /// Returns whether all of [`RESPONSE_PREFIX`] is written.
-    fn write_prefix(&self) -> bool {
+    /// Returns whether `byte_count` bytes of [`RESPONSE_PREFIX`] are written, or all of it.
+    fn write_prefix(&self, byte_count: usize) -> bool {
         let mut output = self.lock_output();
-        while let Some(&byte) = RESPONSE_PREFIX.get(output.early_byte_count) {
+        for &byte in RESPONSE_PREFIX.iter().take(byte_count).skip(output.early_byte_count) {
             if output.is_unflushed || SockRef::from(&self.socket).send_with_flags(&[byte], libc::MSG_NOSIGNAL).is_err()
             {
                 return false;
@@ -77,6 +151,13 @@ impl ClientPresence {
             output.early_byte_count += 1;
         }
         true
+    }
+
+    fn poll_flags(&self) -> PollFlags {
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
+        rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))
+            .expect("the descriptor and the timeout are valid");
+        descriptors[0].revents()
     }
 
     fn lock_output(&self) -> MutexGuard<'_, OutputState> {

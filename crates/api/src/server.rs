@@ -46,6 +46,9 @@ impl ApiServer {
     }
 
     fn serve_listener(&self, listener: Listener) {
+        if let Err(error) = listener.configure_queue() {
+            tracing::warn!(%error, "cannot configure the queue of API connections; a burst may lose some");
+        }
         let connections = listener.serve_connections(self.state.clone(), self.router.clone());
         self.state.tasks.spawn(self.state.stopped.clone().run_until_cancelled_owned(connections));
     }

@@ -294,19 +294,14 @@ fn get_required_role(command: &Command) -> Role {
         | Command::History
         | Command::Heartbeat { .. }
         | Command::Status
-        | Command::Cluster
-        | Command::Trace(_) => Role::Monitor,
-        Command::Request(request) | Command::RequestWithDeadline { request, .. }
-            if matches!(
-                request.operation,
-                Operation::Describe
-                    | Operation::DescribeBacklog
-                    | Operation::ListMembers { .. }
-                    | Operation::ListGroups(_)
-            ) =>
-        {
-            Role::Monitor
-        }
+        | Command::Cluster => Role::Monitor,
+        Command::Trace(_) => Role::Dashboard,
+        Command::Request(request) | Command::RequestWithDeadline { request, .. } => match &request.operation {
+            Operation::ListMembers { .. } => Role::Dashboard,
+            Operation::ListGroups(query) if query.member.is_some() => Role::Dashboard,
+            Operation::Describe | Operation::DescribeBacklog | Operation::ListGroups(_) => Role::Monitor,
+            _ => Role::Application,
+        },
         _ => Role::Application,
     }
 }

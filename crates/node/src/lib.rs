@@ -83,6 +83,7 @@ pub use rotation::SecretFingerprints;
 pub use secret::{load_api_token, load_tokens, read_api_token};
 pub use seed_check::find_seed_in_cluster;
 pub use stream::{
-    ConnectionHooks, QueryFuture, UpgradedConnection, count_unacknowledged_bytes, had_slow_handshake, poll_socket_state,
+    ConnectionHooks, QueryFuture, UpgradedConnection, count_unacknowledged_bytes, had_slow_handshake,
+    measure_input_ages,
 };
 pub use subscription::Subscription;

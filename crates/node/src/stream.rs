@@ -140,7 +140,7 @@ impl Stream for SocketStream {
 }
 
 /// Returns the state of a stream socket without waiting or reading.
-pub fn poll_socket_state(socket: impl AsFd) -> StreamState {
+fn poll_socket_state(socket: impl AsFd) -> StreamState {
     let mut descriptors = [PollFd::new(&socket, PollFlags::IN | PollFlags::RDHUP)];
     rustix::io::retry_on_intr(|| rustix::event::poll(&mut descriptors, Some(&Timespec::default())))
         .expect("the descriptor and the timeout are valid");
@@ -169,6 +169,12 @@ pub fn had_slow_handshake(socket: &OwnedFd) -> bool {
         let age = Duration::from_micros(info.tcpi_rtt.into()) + Duration::from_millis(info.tcpi_last_data_sent.into());
         info.tcpi_total_retrans > 0 || age >= MAX_INPUT_GAP
     })
+}
+
+/// Returns how long ago a TCP socket has received its last data, and its last acknowledgment or end of the stream.
+pub fn measure_input_ages(socket: &OwnedFd) -> Option<(Duration, Duration)> {
+    let (info, _) = read_tcp_info(socket)?;
+    Some([info.tcpi_last_data_recv, info.tcpi_last_ack_recv].map(|age| Duration::from_millis(age.into())).into())
 }
 
 /// The kernel's `tcp_info` up to `tcpi_snd_wnd`, which not every C library declares.

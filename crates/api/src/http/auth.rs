@@ -3,13 +3,32 @@
 use super::{ApiError, SharedState, dashboard::is_dashboard_path};
 use crate::listener::HttpConnection;
 use axum::{
-    extract::Request,
+    extract::{Extension, Request},
     http::header::{AUTHORIZATION, CONNECTION},
+    http::{HeaderValue, StatusCode},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use listcast_auth::{CHALLENGE_HEADER, Grant, PROOF_HEADER, Role};
 use std::time::Instant;
+
+/// Ends a request whose client has gone, and lets no client keep a connection that the listener would close later.
+pub(super) async fn manage_connection(
+    Extension(connection): Extension<HttpConnection>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let mut response = tokio::select! {
+        biased;
+        response = next.run(request) => response,
+        () = connection.wait_for_reset() => return StatusCode::SERVICE_UNAVAILABLE.into_response(),
+    };
+    // A proxy would otherwise reuse it for a request with a token, just as its timeout ends.
+    if !connection.is_authenticated() && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}
 
 pub(super) async fn authenticate_request(state: SharedState, mut request: Request, next: Next) -> Response {
     let path = request.uri().path();
@@ -25,7 +44,7 @@ pub(super) async fn authenticate_request(state: SharedState, mut request: Reques
             let connection =
                 request.extensions().get::<HttpConnection>().filter(|_| request.uri().path() != "/v1/stream");
             let response = match connection.map(|connection| connection.mark_authenticated(&state.limits, role)) {
-                Some(Err(error)) => ([(CONNECTION, "close")], ApiError::from(error)).into_response(),
+                Some(Err(error)) => ApiError::from(error).into_response(),
                 _ => next.run(request).await,
             };
             (proof.map(|proof| [(PROOF_HEADER, proof)]), response).into_response()

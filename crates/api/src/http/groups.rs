@@ -10,7 +10,6 @@ use axum::{
     body::Body,
     http::{HeaderMap, Uri},
 };
-use listcast_connection::is_change;
 use listcast_frames::{
     json::{
         DEFAULT_PAGE_MEMBERS, EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberPageBody,
@@ -226,13 +225,7 @@ pub(super) async fn submit_operation(state: &ApiState, target: GroupTarget, oper
     let timer = RequestTimer::start(&operation);
     let request =
         Request { timeout: target.timeout, is_operator: target.is_operator, ..Request::new(target.group, operation) };
-    let submission = async {
-        if is_change(&request) {
-            target.connection.refresh_presence(request.timeout).await?;
-        }
-        state.node.submit_for_client(request, target.connection.create_probe()).await
-    };
-    let result = submission.await;
+    let result = target.connection.submit_request(&state.node, request).await;
     state.metrics.record_result(&timer, &result);
     Ok(Json(result?.into()))
 }

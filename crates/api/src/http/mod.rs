@@ -77,6 +77,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .layer(middleware::from_fn_with_state(state.clone(), auth::authenticate_request))
+        .layer(middleware::from_fn(auth::manage_connection))
         .with_state(state)
 }
 

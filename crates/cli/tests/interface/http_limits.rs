@@ -82,8 +82,7 @@ async fn send_whose_client_has_gone_does_not_follow_a_later_one() {
         let mut stream = start_request(&cluster, "POST /v1/groups/room/messages", &token, 1).await;
         stream.write_all(b"x").await.unwrap();
         // A process that another test is starting holds a copy of the descriptor, so closing it may not end the connection.
-        stream.shutdown().await.unwrap();
-        drop(stream);
+        stream.into_std().unwrap().shutdown(std::net::Shutdown::Both).unwrap();
         socket.write_frame(json!({"op": "send", "group": "room", "payload": ""})).await;
         cluster.resume_node(0).unwrap();
         let sequence = socket.read_frame().await["sequence"].take();

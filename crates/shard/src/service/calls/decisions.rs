@@ -3,7 +3,7 @@
 use super::require;
 use super::waiting::StoredRow;
 use crate::service::Server;
-use crate::state::entry::{Effect, Entry};
+use crate::state::entry::{Effect, Entry, Verdict};
 use crate::state::group::{Admins, Group, KeyOrigin, Lifecycle, Recipient};
 use crate::state::rows::hash_message;
 use listcast_group::RefusalReason::*;
@@ -64,9 +64,10 @@ impl Server<'_> {
         }
     }
 
-    fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
-        let earlier_sends = if let StoredRow::KeyedSend(earlier) = row { earlier } else { Vec::new() };
-        for &(earlier, row_index) in &earlier_sends {
+    /// Returns the verdict of a send that an earlier one under its idempotency key decides.
+    pub(super) fn find_key_verdict(&mut self, caller: PeerId, call: &Call, row: &StoredRow) -> Option<Verdict> {
+        let (Some(send), StoredRow::KeyedSend(earlier_sends)) = (call.operation.as_send(), row) else { return None };
+        for &(earlier, row_index) in earlier_sends {
             let skip = self
                 .state
                 .groups
@@ -79,7 +80,7 @@ impl Server<'_> {
             let find_origin = |group: &Group| group.find_key_origin((earlier, row_index), &self.state.header);
             let reason = match (self.state.groups.get(&call.group).map_or(KeyOrigin::LastGroup, find_origin), is_equal)
             {
-                (KeyOrigin::LastGroup, true) => return Ok((earlier.sequence, None)),
+                (KeyOrigin::LastGroup, true) => return Some(Ok(earlier.sequence)),
                 (KeyOrigin::LastGroup | KeyOrigin::Unknown, false) => IdempotencyConflict,
                 // A retry must not be saved again, and a new send must not be acknowledged unless it is saved.
                 (KeyOrigin::Predecessor, true) => PredecessorKey,
@@ -90,8 +91,16 @@ impl Server<'_> {
                 let (group, send) = (call.group.clone(), (earlier, row_index));
                 self.append_lazy_entry(Entry::RenewKey { group, sender: caller, idempotency_key: key.into(), send });
             }
-            return Err(Refusal { reason, value: earlier.sequence });
+            return Some(Err(Refusal { reason, value: earlier.sequence }));
         }
+        None
+    }
+
+    fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
+        if let Some(verdict) = self.find_key_verdict(caller, call, &row) {
+            return Ok((verdict?, None));
+        }
+        let earlier_sends = if let StoredRow::KeyedSend(earlier) = row { earlier } else { Vec::new() };
         let group = self.state.find_live_group(&call.group).ok_or(GroupNotFound)?;
         require(is_admin(group, caller, call) || group.find_member(caller).is_some(), NotMember)?;
         require(group.is_compact == send.key.is_some(), if group.is_compact { KeyRequired } else { NotCompact })?;

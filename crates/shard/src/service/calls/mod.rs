@@ -89,6 +89,22 @@ impl Server<'_> {
         match self.classify_call(received) {
             CallStatus::Abandoned => {}
             CallStatus::OutOfOrder => self.request_repetition(received.from, received.call.group.clone()),
+            // The session knows only that this attempt must not take effect. An earlier one may have saved the key.
+            CallStatus::Retry(Err(refusal))
+                if matches!(refusal.reason, RefusalReason::Superseded | RefusalReason::SessionExpired)
+                    && received.call.operation.as_send().is_some_and(|send| send.idempotency_key.is_some()) =>
+            {
+                let Some(row) = self.poll_prerequisites(received) else { return false };
+                match row.map(|row| self.find_key_verdict(received.caller, &received.call, &row)) {
+                    Ok(Some(Ok(sequence))) => {
+                        // A new record of an expired session would let its other retries take effect.
+                        received.call.session = None;
+                        self.log_call(received, Ok(sequence), None);
+                    }
+                    Ok(_) => self.log_call(received, Err(refusal), None),
+                    Err(waiting::RowUnavailable) => self.request_repetition(received.from, received.call.group.clone()),
+                }
+            }
             CallStatus::Retry(verdict) => self.log_call(received, verdict, None),
             // A repeated read is evaluated again.
             CallStatus::Duplicate(_) if received.call.operation.is_read() && !self.poll_recipients(received) => {
@@ -101,12 +117,7 @@ impl Server<'_> {
                 self.answer_call(received, verdict, fan_out, Lane::Data);
             }
             CallStatus::New => {
-                let Some(row) = self.poll_recipients(received).then(|| self.poll_row(received)).flatten() else {
-                    return false;
-                };
-                if row.as_ref().is_ok_and(|row| !self.poll_key_origin(received, row)) {
-                    return false;
-                }
+                let Some(row) = self.poll_prerequisites(received) else { return false };
                 match row.map(|row| self.decide_call(received.caller, &received.call, row)) {
                     Ok(Ok((sequence, effect))) => self.log_call(received, Ok(sequence), effect),
                     Ok(Err(refusal)) => self.log_call(received, Err(refusal), None),
@@ -115,6 +126,15 @@ impl Server<'_> {
             }
         }
         true
+    }
+
+    /// Returns the row that the call's verdict depends on, once that and the recipients that it concerns are in memory.
+    fn poll_prerequisites(
+        &mut self,
+        received: &mut ReceivedCall,
+    ) -> Option<Result<waiting::StoredRow, waiting::RowUnavailable>> {
+        let row = self.poll_recipients(received).then(|| self.poll_row(received))??;
+        row.as_ref().ok().is_none_or(|row| self.poll_key_origin(received, row)).then_some(row)
     }
 
     /// Returns the answer to a repetition of `call`. That is the logged `verdict`, unless it would acknowledge a message
