@@ -14,4 +14,5 @@ ENV LISTCAST_DATA_DIR=/var/lib/listcast/data \
 VOLUME /var/lib/listcast
 EXPOSE 7400/udp 7400/tcp
 ENTRYPOINT ["listcast"]
-CMD ["node", "--api=0.0.0.0:7400"]
+# Unlike /dev/shm, /tmp outlasts a restart of the container.
+CMD ["node", "--api=0.0.0.0:7400", "--runtime-dir=/tmp"]

@@ -18,15 +18,13 @@ def test_consumer_applies_each_deposit_after_a_restore_and_records_the_gap(tmp_p
         script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
         command = sys.executable, script, member.data_directory, "deposits", database_path
         sender.run_command("group", "create", "deposits", "--member", member.peer_id)
-        restart_nodes(cluster.nodes, save_image)
+        restart_nodes([*cluster.nodes, member], save_image)
         sender.run_command("send", "deposits", "--timeout=50s", DEPOSIT)
         with start_process(*command) as consumer:
             assert read_lines(consumer, 1) == ["applied 1"]
-        member.stop()
-        restart_nodes(cluster.nodes, restore_image)
+        restart_nodes([*cluster.nodes, member], restore_image)
         sender.run_command("send", "deposits", "--timeout=50s", DEPOSIT)
         sequence = sender.get_json("/v1/groups/deposits")["last_sequence"]
-        member.start()
         with start_process(*command) as consumer:
             assert read_lines(consumer, 1) == [f"applied {sequence}"]
         with closing(sqlite3.connect(database_path)) as database:

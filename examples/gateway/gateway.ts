@@ -207,7 +207,7 @@ async function catchUp(browser: Browser): Promise<void> {
     if (browser.response.writableNeedDrain) await once(browser.response, "drain");
     const [previousGapCount, previousSequence] = [roomGapCount, lastRoomSequence];
     const page = await client.readMessages(ROOM, { after: browser.cursor });
-    skipSequences(browser, page.messages[0]?.sequence ?? page.firstAvailableSequence);
+    skipSequences(browser, page.firstAvailableSequence);
     if (browser.isNew) browser.response.write(`id: ${browser.cursor}\n\n`);
     browser.isNew = false;
     for (const message of page.messages) writeMessage(browser, message);
@@ -217,7 +217,7 @@ async function catchUp(browser: Browser): Promise<void> {
   }
 }
 
-/** Moves `browser` to just before `nextSequence`. The history also omits the sequences that a forced recovery has lost. */
+/** Moves `browser` to just before `nextSequence`. Only a page can tell a missing message from an unused sequence. */
 function skipSequences(browser: Browser, nextSequence: number): void {
   const missedCount = nextSequence - 1 - browser.cursor;
   if (missedCount <= 0) return;
@@ -226,7 +226,6 @@ function skipSequences(browser: Browser, nextSequence: number): void {
 }
 
 function writeMessage(browser: Browser, { sequence, payload }: MessageInfo): void {
-  skipSequences(browser, sequence);
   browser.cursor = sequence;
   writeEvent(browser, `id: ${sequence}`, new TextDecoder().decode(payload));
 }

@@ -10,7 +10,6 @@ of a second group, the takeover record.
 import argparse
 import asyncio
 import hashlib
-import itertools
 import secrets
 import sys
 from collections.abc import Awaitable, Callable, Iterator
@@ -151,11 +150,14 @@ async def become_host(client: listcast.Client, match: str, is_standby: bool) -> 
 
 async def send_ticks(client: listcast.Client, match: str, seen_sequence: int) -> None:
     run_id = secrets.token_hex(8)
-    for sequence in itertools.count(seen_sequence + 1):
+    while True:
+        sequence = seen_sequence + 1
         # Without the key, the retry of a saved tick would conflict with that tick.
         key, payload = f"{run_id}-{sequence:016x}", f"tick {sequence}"
-        await retry_operation(partial(client.send, match, payload, idempotency_key=key, expected_sequence=sequence))
-        print(f"sent tick {sequence}", flush=True)
+        send_tick = partial(client.send, match, payload, idempotency_key=key, expected_sequence=sequence)
+        # The result is above `sequence` if the match has skipped sequences.
+        seen_sequence = await retry_operation(send_tick)
+        print(f"sent tick {seen_sequence}", flush=True)
         await asyncio.sleep(TICK_INTERVAL)
 
 

@@ -60,9 +60,7 @@ def apply_message(database: sqlite3.Connection, message: listcast.Message) -> bo
 def record_gap(database: sqlite3.Connection, gap: listcast.Gap) -> bool:
     """Returns False if a previous process has handled `gap` or its deposits."""
     with database:
-        has_advanced = database.execute(ADVANCE_CURSOR, (gap.group, gap.last_sequence)).rowcount == 1
-        # A restore can give the sequences below the cursor to other deposits.
-        if not has_advanced and gap.reason != "lost":
+        if database.execute(ADVANCE_CURSOR, (gap.group, gap.last_sequence)).rowcount == 0:
             return False
         row = gap.group, gap.first_sequence, gap.last_sequence, gap.reason
         return database.execute(ADD_GAP, row).rowcount == 1

@@ -15,7 +15,8 @@ from unittest import mock
 
 import listcast
 import pytest
-from listcast._inbox import Inbox
+from listcast._clock import CLOCK_ID
+from listcast._inbox import START_COMMAND_ID, Inbox
 from websockets.asyncio.server import serve
 from websockets.exceptions import ConnectionClosedError
 from websockets.utils import accept_key
@@ -40,7 +41,7 @@ class ScriptedNode:
         self.connection = connection
         try:
             async for text in connection:
-                if (command := json.loads(text))["op"] not in ("clock", "history"):
+                if (command := json.loads(text)).get("id") not in (CLOCK_ID, START_COMMAND_ID):
                     self.commands.put_nowait(command)
         except ConnectionClosedError:
             pass

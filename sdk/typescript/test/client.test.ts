@@ -7,6 +7,8 @@ import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
 import { Client, type ClientOptions } from "listcast";
 import { type WebSocket, WebSocketServer } from "ws";
+import { CLOCK_ID } from "../src/clock.js";
+import { START_COMMAND_ID } from "../src/inbox.js";
 
 class ScriptedNode {
   peerId = "a".repeat(32);
@@ -28,7 +30,7 @@ class ScriptedNode {
     this.server.on("connection", (socket) => {
       this.socket = socket;
       socket.on("message", (data) => {
-        if (!["clock", "history"].includes(JSON.parse(data.toString()).op))
+        if (![CLOCK_ID, START_COMMAND_ID].includes(JSON.parse(data.toString()).id))
           this.server.emit("command", data.toString());
       });
     });

@@ -15,5 +15,6 @@ mod reconciler;
 mod repair;
 mod reviews;
 mod scans;
+mod skips;
 mod storage;
 mod upgrades;
