@@ -58,7 +58,9 @@ def test_host_continues_its_ticks_and_standby_takes_over(node):
         return int(read_lines(process, 1)[0].removeprefix("sent tick "))
 
     script, standby_node = REPOSITORY / "examples/host-migration/host.py", node.cluster.add_member()
-    node.run_command("group", "create", "match", f"--member=self,{standby_node.peer_id}", "--admin", standby_node.peer_id)
+    node.run_command(
+        "group", "create", "match", f"--member=self,{standby_node.peer_id}", "--admin", standby_node.peer_id
+    )
     with start_process(sys.executable, script, node.data_directory, "match") as host:
         assert read_tick(host) == 1
         reboot_storage_node(node)
@@ -96,7 +98,7 @@ def test_exactly_once_recipe_applies_each_effect_once(node, tmp_path):
         sequences = []
         for _ in range(3):
             with start_process(sys.executable, "-c", source, node.data_directory, database_path, "takeover"):
-                sequences += [send_text(node, "room", "effect") for _ in range(5)]
+                sequences.extend(send_text(node, "room", "effect") for _ in range(5))
                 wait_until(lambda: (sequences[-1],) in database.execute("SELECT sequence FROM effects"), "the effect")
             reboot_storage_node(node)
         with start_process(sys.executable, "-c", source, node.data_directory, database_path, "takeover"):

@@ -181,3 +181,32 @@ fn update_marker(file: &Mutex<MarkerFile>, update: impl FnOnce(&mut Marker)) {
 pub(crate) fn read_wall_clock(_: Time) -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn marker_matches_only_its_boot_its_chain_and_no_earlier_frame_until_it_expires() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (path, chain_path) = (directory.path().join("user/marker"), directory.path().join(CHAIN_FILE));
+        fs::write(&chain_path, [1; 16])?;
+        let marker = Marker { boot_id: "boot".into(), chain_id: [1; 16], first_incarnation: Some(3), frame_count: 7 };
+        MarkerFile { path: path.clone(), file: Some(open_marker_file(&path)?), marker }.write_marker();
+        let evidence = MarkerEvidence { path, chain_path, is_first_chain_trusted: false };
+        let is_matching = |boot_id, frame_count| {
+            evidence.read_matching_marker(&open_marker_file(&evidence.path).unwrap(), boot_id, frame_count).is_some()
+        };
+        assert_eq!([6, 7, 8].map(|frame_count| is_matching("boot", frame_count)), [false, true, true]);
+        assert!(!is_matching("other", 7));
+        fs::write(&evidence.chain_path, [2; 16])?;
+        assert!(!is_matching("boot", 7));
+        fs::write(&evidence.chain_path, [1; 16])?;
+        open_marker_file(&evidence.path)?.set_modified(SystemTime::now() - MAX_AGE)?;
+        assert!(!is_matching("boot", 7));
+        open_marker_file(&evidence.path)?.set_modified(SystemTime::now() - DELETION_AGE * 2)?;
+        open_marker_file(&evidence.path.with_file_name("other"))?;
+        assert!(!evidence.path.exists());
+        Ok(())
+    }
+}

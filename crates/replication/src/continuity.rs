@@ -42,8 +42,7 @@ pub(crate) struct ContinuityReport {
 }
 
 /// Returns the index to which the primary of `assignment` must skip a log that ends at `last_index`, unless `reports`
-/// prove that no higher index has committed. They are those of the members with an intact log or, before the first
-/// activation, of any replica.
+/// prove that no higher index has committed. They are those of the members with an intact log.
 pub(crate) fn find_skip_index(
     context: &Context,
     assignment: &Assignment,
@@ -82,4 +81,53 @@ fn is_log_current(context: &Context, assignment: &Assignment, reports: &[(Endpoi
     // have served in a later configuration, of which the proven ones know nothing.
     let may_be_superseded = !is_same_era(active.start.epoch, assignment.epoch) && proven_count < reports.len();
     proven_count >= read_quorum && !(may_be_superseded && 2 * proven_count < member_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_directory::{ClusterSettings, Configuration, Directory, NetworkConditions, ShardId};
+    use listcast_wire::{PeerId, PeerIndex};
+
+    const MEMBER_INCARNATION: Incarnation = 10;
+    const WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+    /// Returns the skip of a 5/4 shard whose members have all restarted, and sent `reports`.
+    fn find_skip(is_new_era: bool, reports: &[(Incarnation, Duration)]) -> Option<u64> {
+        let directory = Directory::new([1; 16], ClusterSettings::default());
+        let create_endpoint = |index, incarnation| Endpoint { index: PeerIndex(index), incarnation };
+        let members = Vec::from_iter((0..5).map(|index| create_endpoint(index, MEMBER_INCARNATION)));
+        let mut active = Configuration { members, ..Configuration::default() };
+        active.start.epoch = (300 << 32) | 1;
+        let epoch = (301 << 32) | if is_new_era { 2 } else { 1 };
+        let assignment = Assignment { epoch, active: Some(active), ..Assignment::new(ShardId::ROOT) };
+        let (local, local_id, network) = (Endpoint::default(), PeerId([0; 16]), &NetworkConditions::UNMEASURED);
+        let context = Context { now: Time(0), directory: &directory, local, local_id, network };
+        let reports = (0..).zip(reports).map(|(index, &(first_incarnation, wall_time))| {
+            (create_endpoint(index, 20), ContinuityReport { first_incarnation, wall_time })
+        });
+        find_skip_index(&context, &assignment, &Vec::from_iter(reports), 100)
+    }
+
+    #[test]
+    fn log_skips_without_a_proven_read_quorum_and_in_a_new_era_without_a_proven_majority() {
+        let cases = [(false, 1, 4, true), (false, 2, 3, false), (true, 2, 3, true), (true, 3, 2, false)];
+        for (is_new_era, proven_count, unproven_count, is_skip_expected) in cases {
+            let first_incarnations =
+                [vec![MEMBER_INCARNATION; proven_count], vec![MEMBER_INCARNATION + 1; unproven_count]];
+            let reports = Vec::from_iter(first_incarnations.concat().into_iter().map(|first| (first, WALL_TIME)));
+            assert_eq!(find_skip(is_new_era, &reports).is_some(), is_skip_expected, "{is_new_era}, {proven_count}");
+        }
+    }
+
+    #[test]
+    fn minority_of_wrong_clocks_does_not_change_the_skip() {
+        let find_index = |times: [Duration; 5]| find_skip(true, &times.map(|time| (Incarnation::MAX, time))).unwrap();
+        let expected_index = find_index([WALL_TIME; 5]);
+        for wrong_time in [Duration::ZERO, WALL_TIME - Duration::from_secs(60), WALL_TIME * 2] {
+            assert_eq!(find_index([wrong_time, WALL_TIME, wrong_time, WALL_TIME, WALL_TIME]), expected_index);
+        }
+        assert!(find_index([WALL_TIME + Duration::from_millis(1); 5]) > expected_index);
+        assert!(find_index([WALL_TIME * 100; 5]) < 1 << 53);
+    }
 }

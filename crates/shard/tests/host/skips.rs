@@ -48,7 +48,9 @@ impl Harness {
     }
 
     fn count_pending_receipts(&mut self, sequence: Sequence) -> Result<usize, ErrorCode> {
-        match self.call_group("room", Operation::GetReceipts { sequence, after: None, limit: 9, wait: Duration::ZERO })? {
+        match self
+            .call_group("room", Operation::GetReceipts { sequence, after: None, limit: 9, wait: Duration::ZERO })?
+        {
             Response::Receipts(receipts) => Ok(receipts.pending.len()),
             response => panic!("{response:?}"),
         }

@@ -140,6 +140,25 @@ fn create_summary(member_count: u32, last_sequence: Sequence) -> Response {
 }
 
 #[test]
+fn skip_is_accepted_only_upward_below_2_to_the_53_and_after_the_loss_of_a_marker() {
+    let create_history = |has_lost_marker: bool, sequences: &[Sequence]| {
+        let mut builder = Builder::new();
+        builder.history.marker_loss_time = has_lost_marker.then_some(Time(0));
+        for (message, &sequence) in (7..).zip(sequences) {
+            builder.save_message(message, sequence).deliver_message(&[0, 1], message, sequence);
+        }
+        builder
+    };
+    let floor = 1 << 48;
+    create_history(true, &[1, floor + 1, floor + 2]).assert_valid();
+    create_history(false, &[1, floor + 1, floor + 2]).assert_broken(Promise::SkipOnlyIfUnproven);
+    create_history(true, &[1, (1 << 53) + 1]).assert_broken(Promise::OneSequence);
+    for sequences in [[1, floor + 1, floor + 1], [1, floor + 1, floor + 3], [1, floor + 1, 2]] {
+        assert!(check_history(&create_history(true, &sequences).history, &[0, 1, 2]).is_err(), "{sequences:?}");
+    }
+}
+
+#[test]
 fn late_completion_is_rejected() {
     let mut builder = Builder::new();
     let index = builder.start_call(0, create_send(7));
