@@ -10,8 +10,6 @@ export function formatGroupPath(name) {
 
 /** Keeps the URL short. */
 const PEER_PAGE_LENGTH = 250;
-/** A summary lists at most this many peers that are owed messages. */
-const MAX_BACKLOG_HOLDER_COUNT = 16;
 
 /** Returns those of `peerIds` that the directory does not have as down or removed. */
 async function fetchLivePeerIds(peerIds) {
@@ -27,7 +25,7 @@ export async function fetchGroup(name) {
   // The summary is read last, so that no cursor is beyond its last sequence.
   const page = await fetchJson(`${formatGroupPath(name)}/members`);
   const [summary, livePeerIds] = await Promise.all([
-    fetchJson(formatGroupPath(name)),
+    fetchJson(`${formatGroupPath(name)}/backlog`),
     fetchLivePeerIds(page.members.map((member) => member.peer_id)),
   ]);
   return { name, page, summary, livePeerIds };
@@ -41,27 +39,17 @@ export async function fetchDeletedGroup(name) {
 /** The peers that hold the backlog come from the summary, because they may be on no first page, or have left. */
 export function describeMembers({ name, page, summary, livePeerIds }) {
   const peers = new Map();
-  const holders = summary.backlog_holders;
-  // A member that is not among the holders is owed no more than the last of them.
-  const maxLag = holders.length < MAX_BACKLOG_HOLDER_COUNT ? 0 : holders.at(-1).owed_message_count;
-  for (const { peer_id, cursor } of page.members) {
-    const isLive = livePeerIds.has(peer_id);
-    // An absent member is never listed as a holder.
-    const maxOwedCount = !isLive && summary.absent_member_count ? summary.retained_message_count : maxLag;
-    const lag = Math.min(maxOwedCount, summary.last_sequence - cursor);
-    peers.set(peer_id, { cursor: formatInteger(cursor), lag, isBound: lag > 0, note: isLive ? "" : " down" });
+  for (const { peer_id, cursor, owed_message_count } of page.members) {
+    const note = livePeerIds.has(peer_id) ? "" : " down";
+    peers.set(peer_id, { cursor: formatInteger(cursor), lag: owed_message_count, note });
   }
-  for (const { peer_id, owed_message_count, is_member, is_live } of holders) {
+  for (const { peer_id, owed_message_count, is_member, is_live } of summary.backlog_holders) {
     const note = (is_member ? "" : " left") + (is_live ? "" : " down");
-    peers.set(peer_id, { cursor: peers.get(peer_id)?.cursor ?? "–", lag: owed_message_count, isBound: false, note });
+    peers.set(peer_id, { cursor: peers.get(peer_id)?.cursor ?? "–", lag: owed_message_count, note });
   }
   const rows = [...peers]
-    .sort(([, first], [, second]) => second.lag - first.lag || first.isBound - second.isBound)
-    .map(([peerId, { cursor, lag, isBound, note }]) => [
-      [createPeerId(peerId), note],
-      cursor,
-      (isBound ? "≤ " : "") + formatInteger(lag),
-    ]);
+    .sort(([, first], [, second]) => second.lag - first.lag)
+    .map(([peerId, { cursor, lag, note }]) => [[createPeerId(peerId), note], cursor, formatInteger(lag)]);
   const listed = page.next_after ? ` (the first ${page.members.length} and those with most lag are listed)` : "";
   const facts = [
     `Members: ${formatInteger(summary.member_count)}${listed}.`,

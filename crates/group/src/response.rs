@@ -87,9 +87,10 @@ pub struct GroupInfo {
     pub history_ms: u64,
     /// Whether each send has a key, and replaces that key's earlier value.
     pub is_compact: bool,
-    /// The members that are offline and have missed messages. They are not in `backlog_holders`.
+    /// The members that are offline and have missed messages.
     pub absent_member_count: u32,
-    /// The current and former members that are owed the most messages, at most 16.
+    /// The current and former members that are owed the most messages, at most 16. Only
+    /// [`Operation::DescribeBacklog`](crate::Operation::DescribeBacklog) is sure to consider those that are down.
     pub backlog_holders: Vec<BacklogHolder>,
 }
 
@@ -115,6 +116,8 @@ pub struct MemberInfo {
     pub first_sequence: Sequence,
     /// The highest sequence that it has acknowledged, as far as its shard has heard.
     pub cursor: Sequence,
+    /// The number of retained messages that it has yet to acknowledge.
+    pub owed_message_count: u64,
 }
 
 /// One page of a group's members.

@@ -129,6 +129,8 @@ export interface MemberInfo {
   readonly firstSequence: number;
   /** The highest sequence that the member has acknowledged, as far as its shard has heard. */
   readonly cursor: number;
+  /** The number of retained messages that the member has yet to acknowledge. */
+  readonly owedMessageCount: number;
 }
 
 /** One page of a group's members, in peer ID order. */

@@ -76,7 +76,7 @@ pub struct GroupBody {
     pub history_ms: u64,
     /// Whether each send has a key, and replaces that key's earlier value.
     pub compact: bool,
-    /// The members that are offline and have missed messages. They are not in `backlog_holders`.
+    /// The members that are offline and have missed messages.
     pub absent_member_count: u32,
     /// The current and former members that are owed the most messages, at most 16.
     pub backlog_holders: Vec<BacklogHolderBody>,
@@ -108,6 +108,8 @@ pub struct MemberBody {
     pub first_sequence: u64,
     /// The highest sequence that it has acknowledged, as far as its shard has heard.
     pub cursor: u64,
+    /// The number of retained messages that it has yet to acknowledge.
+    pub owed_message_count: u64,
 }
 
 /// One page of a group's members.
@@ -155,7 +157,8 @@ impl From<OperationError> for ErrorBody {
 
 impl From<MemberInfo> for MemberBody {
     fn from(member: MemberInfo) -> Self {
-        Self { peer_id: member.peer_id, first_sequence: member.first_sequence, cursor: member.cursor }
+        let MemberInfo { peer_id, first_sequence, cursor, owed_message_count } = member;
+        Self { peer_id, first_sequence, cursor, owed_message_count }
     }
 }
 

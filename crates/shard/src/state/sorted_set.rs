@@ -123,6 +123,13 @@ impl<T: Keyed> SortedSet<T> {
     }
 }
 
+impl<T: Keyed> SortedSet<T> {
+    /// Returns `None` unless the keys of `items` ascend.
+    pub fn try_from_sorted(items: Vec<T>) -> Option<Self> {
+        items.is_sorted_by(|first, second| first.get_key() < second.get_key()).then(|| Self::from_sorted(items))
+    }
+}
+
 impl<T: Keyed + Serialize> Serialize for SortedSet<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut sequence = serializer.serialize_seq(Some(self.length))?;
@@ -133,9 +140,8 @@ impl<T: Keyed + Serialize> Serialize for SortedSet<T> {
 
 impl<'de, T: Keyed + Deserialize<'de>> Deserialize<'de> for SortedSet<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let items = Vec::<T>::deserialize(deserializer)?;
-        let is_sorted = items.is_sorted_by(|first, second| first.get_key() < second.get_key());
-        is_sorted.then(|| Self::from_sorted(items)).ok_or_else(|| de::Error::custom("the keys do not ascend"))
+        Self::try_from_sorted(Vec::deserialize(deserializer)?)
+            .ok_or_else(|| de::Error::custom("the keys do not ascend"))
     }
 }
 

@@ -5,6 +5,7 @@ mod calls;
 mod disk_pressure;
 mod harness;
 mod keys;
+mod lag;
 mod lifetime;
 mod memberships;
 mod operations;

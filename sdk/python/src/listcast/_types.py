@@ -91,6 +91,7 @@ class MemberInfo(Struct, frozen=True):
     peer_id: str
     first_sequence: int
     cursor: int
+    owed_message_count: int
 
 
 class MemberPage(Struct, frozen=True):

@@ -35,13 +35,15 @@ pub async fn print_members(target: GroupArguments, output: Output) -> anyhow::Re
     let client = target.connect().await?;
     let mut lines = Vec::new();
     for member in list_all_members(&client, &target.group).await?.into_iter().map(MemberBody::from) {
-        let MemberBody { peer_id, first_sequence, cursor } = member;
-        let text = format_args!("{peer_id}  first sequence {first_sequence}  cursor {cursor}");
+        let MemberBody { peer_id, first_sequence, cursor, owed_message_count } = member;
+        let text =
+            format_args!("{peer_id}  first sequence {first_sequence}  cursor {cursor}  lag {owed_message_count}");
         output.write_result(&mut lines, &member, text)?;
     }
     io::stdout().write_all(&lines)?;
     // Former members are comments, so that the output stays a valid member file.
-    for holder in client.describe_group(&target.group).await?.backlog_holders.iter().filter(|holder| !holder.is_member)
+    for holder in
+        client.describe_backlog(&target.group).await?.backlog_holders.iter().filter(|holder| !holder.is_member)
     {
         output.print_progress(format_args!("# {}", format_holder(holder)))?;
     }

@@ -172,7 +172,9 @@ async fn show_group(target: GroupArguments, output: Output) -> anyhow::Result<()
         *message += &format!("; a deleted group of that name retains {} messages", info.retained_message_count);
         info.backlog_holders.iter().for_each(|holder| *message += &format!(". The {}", members::format_holder(holder)));
     }
-    print_response(&target.group, result?, output)
+    result?;
+    // Unlike the plain summary, this one also names the holders that the shard keeps only on its disk.
+    print_response(&target.group, client.submit(target.group.clone(), Operation::DescribeBacklog).await?, output)
 }
 
 fn print_response(group: &GroupName, response: Response, output: Output) -> anyhow::Result<()> {
@@ -209,20 +211,11 @@ fn format_summary(group: &GroupName, info: &GroupInfo) -> String {
         ("admins", info.admins.iter().map(PeerId::to_string).collect::<Vec<_>>().join(", ")),
     ];
     let holders = info.backlog_holders.iter().map(|holder| ("backlog holder", members::format_holder(holder)));
-    let hints = [
-        (
-            info.backlog_holders.iter().any(|holder| holder.is_live),
-            "`listcast trace` lists the members without a subscriber",
-        ),
-        (
-            info.absent_member_count > 0,
-            "absent members are down and may hold a backlog too; see `listcast group members`",
-        ),
-    ];
-    let hints = hints.into_iter().filter(|(is_relevant, _)| *is_relevant).map(|(_, text)| ("hint", text.into()));
+    let has_live_holder = info.backlog_holders.iter().any(|holder| holder.is_live);
+    let hint = has_live_holder.then(|| ("hint", "`listcast trace` lists the members without a subscriber".into()));
     rows.into_iter()
         .chain(holders)
-        .chain(hints)
+        .chain(hint)
         .map(|(label, value)| format!("{label:<19}{value}"))
         .collect::<Vec<_>>()
         .join("\n")

@@ -43,15 +43,17 @@ impl Server<'_> {
 
     fn summarize_group(&self, group: &Group) -> Response {
         let (sizes, settings) = (group.get_sizes(), group.get_settings());
-        let count_owed = |recipient: &Recipient| {
-            recipient.iter_owed_ranges(0, group.last_sequence).map(|range| group.count_sends(range)).sum::<u64>()
+        let count_owed = group.create_lag_counter();
+        let is_absent = |member: &&Recipient| {
+            (member.has_gap() || count_owed(member) > 0) && member.find_live_endpoint(self.context.directory).is_none()
         };
+        let absent_member_count = group.get_archived_member_count() + group.iter_members().filter(is_absent).count();
         let holders = group.iter_recipients().map(|recipient| (count_owed(recipient), recipient));
         let holders = (holders.filter(|(count, _)| *count > 0))
             .k_smallest_by_key(MAX_BACKLOG_HOLDER_COUNT, |(count, recipient)| (Reverse(*count), recipient.peer))
             .map(|(count, recipient)| BacklogHolder {
                 peer_id: recipient.peer,
-                owed_message_count: count.min(sizes.message_count),
+                owed_message_count: count,
                 is_member: recipient.get_open_interval().is_some(),
                 is_live: recipient.find_live_endpoint(self.context.directory).is_some(),
             });
@@ -66,7 +68,7 @@ impl Server<'_> {
             max_bytes: settings.max_bytes,
             history_ms: settings.history_ms,
             is_compact: group.is_compact,
-            absent_member_count: group.get_archived_member_count() as u32,
+            absent_member_count: absent_member_count as u32,
             backlog_holders: holders.collect(),
         }))
     }
@@ -77,9 +79,16 @@ impl Server<'_> {
         after: Option<PeerId>,
         limit: u32,
     ) -> Result<Response, Refusal> {
-        let members = self.find_existing_group(name)?.iter_members_after(after).filter_map(|member| {
+        let group = self.find_existing_group(name)?;
+        let count_owed = group.create_lag_counter();
+        let members = group.iter_members_after(after).filter_map(|member| {
             let first_sequence = member.get_open_interval()?.first_sequence;
-            Some(MemberInfo { peer_id: member.peer, first_sequence, cursor: member.acknowledged.sequence })
+            Some(MemberInfo {
+                peer_id: member.peer,
+                first_sequence,
+                cursor: member.acknowledged.sequence,
+                owed_message_count: count_owed(member),
+            })
         });
         let (members, has_more) = take_page(members, limit as usize);
         let next_after = members.last().filter(|_| has_more).map(|last| last.peer_id);

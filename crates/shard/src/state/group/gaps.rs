@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer};
 const MAX_PURGED_RANGE_COUNT: usize = 1024;
 
 /// The part of a [`Recipient`] that most lack. It is tagged, so a new field of a recipient belongs here.
-#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct GapDetails {
     /// The parts of the gap that purges have dropped, in order. The other parts have expired.
     #[n(0)]
@@ -24,6 +24,15 @@ pub(crate) struct GapDetails {
 }
 
 impl_serde_as_tagged!(GapDetails);
+
+impl GapDetails {
+    /// Makes the first purged range start at `new_first` if it starts at `old_first`.
+    pub(super) fn replace_purge_start(&mut self, old_first: Sequence, new_first: Sequence) {
+        if let Some(range) = self.purged_ranges.first_mut().filter(|range| range.0 == old_first) {
+            range.0 = new_first;
+        }
+    }
+}
 
 /// Drops details that have only removed fields, so that a loaded recipient equals a replayed one.
 pub(super) fn deserialize_details<'de, D: Deserializer<'de>>(

@@ -7,11 +7,13 @@ mod expiry;
 mod gaps;
 mod idleness;
 mod keys;
+mod lag;
 mod messages;
 mod predecessor;
 mod purges;
 mod range_counts;
 mod recipient;
+mod recipient_codec;
 mod skips;
 #[cfg(test)]
 mod tests;
@@ -62,7 +64,7 @@ pub(crate) enum Lifecycle {
 struct Extras {
     #[cbor(n(0), with = "as_positional")]
     settings: GroupSettings,
-    #[cbor(n(1), with = "as_positional")]
+    #[cbor(n(1), with = "recipient_codec")]
     former_members: SortedSet<Recipient>,
     /// The messages of the latest memberships that were acknowledged to their end, and when that happened.
     #[n(2)]
@@ -159,7 +161,7 @@ pub(crate) struct Group {
     #[n(4)]
     pub last_sequence: Sequence,
     /// The current members that are in memory.
-    #[cbor(n(5), with = "as_positional")]
+    #[cbor(n(5), with = "recipient_codec")]
     members: SortedSet<Recipient>,
     /// Includes every message that is owed or in the history, and after [`Group::trim_messages`] no other.
     #[cbor(n(6), with = "as_positional")]

@@ -41,6 +41,24 @@ fn interval_outlives_leave_until_messages_and_leave_are_acknowledged() {
 }
 
 #[test]
+fn purge_is_stored_once_per_group() {
+    let (mut group, peers) = (Group::default(), (1..=1000u128).map(|number| PeerId(number.to_be_bytes())));
+    for (join_index, peer) in (1..).zip(peers.clone()) {
+        group.add_member(peer, join_index, 0);
+        add_next_message(&mut group, None, "x");
+    }
+    let initial_bytes = encode_tagged(&group).len();
+    group.purge_messages(0, 2000, &Header { upgrade_index: Some(0), ..Header::default() });
+    let bytes = encode_tagged(&group);
+    // Each member stores the end of its gap, and the index of the shared details.
+    assert!(bytes.len() < initial_bytes + 3 * 1000, "{initial_bytes} bytes became {}", bytes.len());
+    let decoded: Group = decode_tagged(&bytes).unwrap();
+    for (first_sequence, peer) in (1..).zip(peers) {
+        assert_eq!(decoded.find_recipient(peer).unwrap().get_purged_ranges(), [(first_sequence, 1000)]);
+    }
+}
+
+#[test]
 fn position_beyond_the_last_message_has_no_effect() {
     let mut group = Group::default();
     group.add_member(PEER, 1, 0);
