@@ -1,6 +1,6 @@
 """Measures sends to other groups while connections to one node pipeline 4 KB sends to one group.
 
-Usage: PYTHONPATH=sdk/conformance .venv/bin/python bench/isolation.py LISTCAST_EXECUTABLE PARENT_DIRECTORY
+Usage: PYTHONPATH=tests .venv/bin/python bench/isolation.py LISTCAST_EXECUTABLE PARENT_DIRECTORY
 
 The control floods a second cluster, which shares only the machine's cores and disk with the measured one.
 """
@@ -19,8 +19,7 @@ from pathlib import Path
 from websockets.frames import Frame, Opcode
 from websockets.sync.client import connect
 
-from cluster import Cluster, Node
-from driver import encode_payload
+from harness import Cluster, Node, encode_payload, start_host_cluster
 
 PHASE_SECONDS = 4
 WARMUP_SECONDS = 0.5
@@ -88,8 +87,8 @@ def run_phase(label: str, cluster: Cluster, flooded_node: Node, connection_count
     path = f"/v1/groups/{FLOODED_GROUP}"
     first_sequence = flooded_node.get_json(path)["last_sequence"]
     with ProcessPoolExecutor(3) as executor:
-        flood = executor.submit(run_flood, flooded_node.addresses["api"], flooded_node.token, connection_count)
-        probes = [executor.submit(run_probe, node.addresses["api"], node.token) for node in cluster.nodes[:2]]
+        flood = executor.submit(run_flood, flooded_node.api_address, flooded_node.read_token(), connection_count)
+        probes = [executor.submit(run_probe, node.api_address, node.read_token()) for node in cluster.storage_nodes[:2]]
         flood.result()
         same_node, other_node = (probe.result() for probe in probes)
     # The flood's queued calls finish before the next phase.
@@ -100,10 +99,10 @@ def run_phase(label: str, cluster: Cluster, flooded_node: Node, connection_count
 
 def start_cluster(options: argparse.Namespace, exit_stack: ExitStack) -> Cluster:
     directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(dir=options.parent_directory)))
-    cluster = exit_stack.enter_context(Cluster(directory, executable=options.executable))
+    cluster = exit_stack.enter_context(start_host_cluster(directory, executable=options.executable))
     for group in [FLOODED_GROUP, *PROBE_GROUPS]:
-        cluster.nodes[0].call_route("PUT", f"/v1/groups/{group}", b"{}")
-        cluster.nodes[0].call_route("PUT", f"/v1/groups/{group}/admins/{cluster.nodes[1].peer_id}")
+        cluster.storage_nodes[0].call_route("PUT", f"/v1/groups/{group}", b"{}")
+        cluster.storage_nodes[0].call_route("PUT", f"/v1/groups/{group}/admins/{cluster.storage_nodes[1].peer_id}")
     return cluster
 
 
@@ -114,10 +113,10 @@ def main() -> None:
     options = parser.parse_args()
     with ExitStack() as exit_stack:
         cluster, control_cluster = (start_cluster(options, exit_stack) for _ in range(2))
-        run_phase("no flood", cluster, cluster.nodes[0], 0)
-        run_phase("control", cluster, control_cluster.nodes[0], 12)
-        run_phase("1 connection", cluster, cluster.nodes[0], 1)
-        run_phase("12 connections", cluster, cluster.nodes[0], 12)
+        run_phase("no flood", cluster, cluster.storage_nodes[0], 0)
+        run_phase("control", cluster, control_cluster.storage_nodes[0], 12)
+        run_phase("1 connection", cluster, cluster.storage_nodes[0], 1)
+        run_phase("12 connections", cluster, cluster.storage_nodes[0], 12)
 
 
 if __name__ == "__main__":

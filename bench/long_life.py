@@ -1,6 +1,6 @@
 """Measures, on real processes, what full disks, large backlogs and long absences cost. See journal/bounded-state.md.
 
-Usage: PYTHONPATH=sdk/conformance .venv/bin/python bench/long_life.py LISTCAST_EXECUTABLE PARENT_DIRECTORY SCENARIO...
+Usage: PYTHONPATH=tests .venv/bin/python bench/long_life.py LISTCAST_EXECUTABLE PARENT_DIRECTORY SCENARIO...
 
 `full-disk` mounts file systems in memory, so run it under `unshare --map-root-user --mount`.
 """
@@ -20,7 +20,7 @@ from pathlib import Path
 import listcast
 from soak import get_disk_bytes, get_mean_resident_bytes
 
-from cluster import Cluster, Node, wait_until
+from harness import Cluster, Node, wait_until
 
 MEBIBYTE = 1 << 20
 PAYLOAD = bytes(4000)
@@ -69,7 +69,7 @@ async def measure_send_millis(client: listcast.Client, group: str) -> float:
 
 def describe_restart(node: Node) -> str:
     resident_bytes = get_mean_resident_bytes([node])
-    node.stop()
+    node.kill_process()
     start_time = time.monotonic()
     node.start()
     return (
@@ -85,10 +85,10 @@ async def run_quota(cluster: Cluster, client: listcast.Client) -> None:
         await send_mebibytes(client, "large", 200)
     print(f"refused at {(await client.describe_group('large')).retained_bytes / MEBIBYTE:.0f} MiB")
     await run_calls(client.send(group, bytes(330)) for group in other_groups * 80)
-    copy_count = sum_counter(cluster.nodes, "shard_installed_copy_count")
+    copy_count = sum_counter(cluster.storage_nodes, "shard_installed_copy_count")
     await asyncio.sleep(90)
-    copy_count = sum_counter(cluster.nodes, "shard_installed_copy_count") - copy_count
-    full_count = len(cluster.nodes[0].get_json("/v1/cluster")["storage_full_peers"])
+    copy_count = sum_counter(cluster.storage_nodes, "shard_installed_copy_count") - copy_count
+    full_count = len(cluster.storage_nodes[0].get_json("/v1/cluster")["storage_full_peers"])
     print(f"no other send was refused; {copy_count} copies in 90 s; the status lists {full_count} full peers")
     await client.purge_group("large")
     print(f"the group accepts sends {await measure_recovery(client, 'large'):.1f} s after a purge")
@@ -97,8 +97,8 @@ async def run_quota(cluster: Cluster, client: listcast.Client) -> None:
 async def run_full_disk(cluster: Cluster, client: listcast.Client) -> None:
     await client.create_group("large", members=[client.peer_id])
     await send_mebibytes(client, "large", 100)
-    node = cluster.nodes[-1]
-    node.stop()
+    node = cluster.storage_nodes[-1]
+    node.kill_process()
     await run_calls(client.send("large", b"xx") for _ in range(10))
     node.start()
     cluster.wait_until_settled()
@@ -107,14 +107,14 @@ async def run_full_disk(cluster: Cluster, client: listcast.Client) -> None:
         await send_mebibytes(client, "large", 200)
     await asyncio.sleep(5)
     info = await client.describe_group("large")
-    for node in cluster.nodes:
+    for node in cluster.storage_nodes:
         with suppress(OSError), (node.data_directory / "filler").open("wb", buffering=0) as filler:
             while True:
                 filler.write(PAYLOAD)
     start_time = time.monotonic()
     await client.ack_durably("large", info.last_sequence)
     await measure_recovery(client, "large")
-    wait_until(lambda: sum_counter(cluster.nodes, "storage_full") == 0, "every disk to have room")
+    wait_until(lambda: sum_counter(cluster.storage_nodes, "storage_full") == 0, "every disk to have room")
     print(f"refused at {info.retained_bytes / MEBIBYTE:.0f} MiB; another program then filled the disks")
     print(f"all have room {time.monotonic() - start_time:.1f} s after the ack")
     await send_mebibytes(client, "large", 20)
@@ -124,13 +124,13 @@ async def run_backlog(cluster: Cluster, client: listcast.Client) -> None:
     groups = [f"group-{index}" for index in range(1000)]
     await run_calls(client.create_group(group, members=[client.peer_id]) for group in groups)
     await run_calls(client.send(group, PAYLOAD) for group in groups * 250)
-    node = cluster.nodes[-1]
-    node.stop()
+    node = cluster.storage_nodes[-1]
+    node.kill_process()
     subprocess.run(["rm", "-r", node.data_directory / "shards"], check=True)
     node.start()
     wait_until(lambda: sum_counter([node], "shard_received_copy_bytes") > 500e6, "half of the copy")
     first_bytes = sum_counter([node], "shard_received_copy_bytes")
-    node.stop()
+    node.kill_process()
     node.start()
     cluster.wait_until_settled()
     second_bytes = sum_counter([node], "shard_received_copy_bytes")
@@ -138,7 +138,7 @@ async def run_backlog(cluster: Cluster, client: listcast.Client) -> None:
     for live_count in (1000, 900, 750, 700, 500, 360, 100, 0):
         await run_calls(client.purge_group(group) for group in groups[live_count:])
         await asyncio.sleep(12)
-        print(f"{live_count} MB live: {get_disk_bytes(cluster.nodes[0]) / 1e6:.0f} MB of files")
+        print(f"{live_count} MB live: {get_disk_bytes(cluster.storage_nodes[0]) / 1e6:.0f} MB of files")
 
 
 async def run_roster(cluster: Cluster, client: listcast.Client) -> None:
@@ -150,7 +150,7 @@ async def run_roster(cluster: Cluster, client: listcast.Client) -> None:
         call for old, new in pairs for call in (client.join("roster", peer=new), client.leave("roster", peer=old))
     )
     print(f"after 2 million replacements: {await measure_send_millis(client, 'roster'):.2f} ms")
-    print(describe_restart(cluster.nodes[-1]))
+    print(describe_restart(cluster.storage_nodes[-1]))
 
 
 async def run_sessions(client: listcast.Client, group_count: int, member_count: int) -> None:
@@ -162,11 +162,12 @@ async def run_sessions(client: listcast.Client, group_count: int, member_count: 
 
 
 async def run_deleted_groups(cluster: Cluster, client: listcast.Client) -> None:
-    cluster.nodes[0].run_command("cluster", "settings", "--retention=30s")
+    cluster.storage_nodes[0].run_command("cluster", "settings", "--retention=30s")
     await run_sessions(client, 1_000_000, 1)
     await asyncio.sleep(45)
-    print(f"{sum_counter(cluster.nodes, 'shard_groups')} of a million groups are in memory")
-    print(f"{sum_counter(cluster.nodes, 'shard_archived_recipients')} archived: {describe_restart(cluster.nodes[0])}")
+    print(f"{sum_counter(cluster.storage_nodes, 'shard_groups')} of a million groups are in memory")
+    archived_count = sum_counter(cluster.storage_nodes, "shard_archived_recipients")
+    print(f"{archived_count} archived: {describe_restart(cluster.storage_nodes[0])}")
 
 
 async def run_deleted_names(_cluster: Cluster, client: listcast.Client) -> None:
@@ -183,7 +184,7 @@ async def run_admins(_cluster: Cluster, client: listcast.Client) -> None:
 
 
 async def run_dormant(cluster: Cluster, client: listcast.Client) -> None:
-    cluster.nodes[0].run_command("cluster", "settings", "--retention=1s")
+    cluster.storage_nodes[0].run_command("cluster", "settings", "--retention=1s")
     await client.create_group("empty")
     for round_number in range(4):
         for group in (f"dormant-{round_number}-{index}" for index in range(100)):
@@ -193,9 +194,9 @@ async def run_dormant(cluster: Cluster, client: listcast.Client) -> None:
         # These sends cause a checkpoint.
         await send_mebibytes(client, "empty", 100)
         retained_count, archived_count = (
-            sum_counter(cluster.nodes, f"shard_{name}") for name in ("retained_messages", "archived_recipients")
+            sum_counter(cluster.storage_nodes, f"shard_{name}") for name in ("retained_messages", "archived_recipients")
         )
-        print(f"{archived_count} dormant, {retained_count} retained: {describe_restart(cluster.nodes[0])}")
+        print(f"{archived_count} dormant, {retained_count} retained: {describe_restart(cluster.storage_nodes[0])}")
 
 
 # The scenario, its number of nodes, and their arguments.
@@ -215,21 +216,12 @@ SCENARIOS = {
 async def run_scenario(name: str, options: argparse.Namespace, exit_stack: ExitStack) -> None:
     scenario, node_count, node_arguments = SCENARIOS[name]
     directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(dir=options.parent_directory)))
-    cluster = Cluster(directory, min(node_count, 5), options.executable)
-    spare_nodes = [Node(cluster, f"node-{index}") for index in range(5, node_count)]
-    for node in cluster.nodes + spare_nodes:
-        node.node_arguments += node_arguments
-        if scenario is run_full_disk:
-            node.data_directory.mkdir()
-            subprocess.run(
-                ["mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs", node.data_directory], check=True
-            )
-            exit_stack.callback(subprocess.check_call, ["umount", str(node.data_directory)])
-    exit_stack.enter_context(cluster)
-    for node in spare_nodes:
-        cluster.nodes.append(node)
-        node.start()
-    async with await listcast.connect(data_directory=cluster.nodes[0].data_directory) as client:
+    init_arguments = [f"--replicas={min(node_count, 5)}"]
+    cluster = exit_stack.enter_context(Cluster(directory, init_arguments=init_arguments, executable=options.executable))
+    cluster.add_nodes(min(node_count, 5), 0, node_arguments, 200 if scenario is run_full_disk else None)
+    for _ in range(5, node_count):
+        cluster.add_node(arguments=node_arguments)
+    async with await listcast.connect(data_directory=cluster.storage_nodes[0].data_directory) as client:
         await scenario(cluster, client)
 
 

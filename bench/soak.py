@@ -1,6 +1,6 @@
 """Checks on real processes that memory, disk, restart time and latency stay flat over many retention periods.
 
-Usage: PYTHONPATH=sdk/conformance .venv/bin/python bench/soak.py target/release PARENT_DIRECTORY [--decommission]
+Usage: PYTHONPATH=tests .venv/bin/python bench/soak.py target/release PARENT_DIRECTORY [--decommission]
 
 It prints a JSON sample for each period, and then compares the means of the last two quarters. The exit code is 1 if
 one has grown by over 10%, an operation has failed, or a client has received other sequences than it has sent.
@@ -21,8 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from cluster import Cluster, Node
-from driver import DRIVER_COMMANDS, Driver, get_result
+from harness import DRIVER_COMMANDS, Cluster, Driver, Node, get_result, start_host_cluster
 
 MAX_GROWTH = 1.1
 MAX_BYTES_PER_DORMANT_MEMBERSHIP = 32
@@ -103,19 +102,20 @@ class ChurnLoad:
         self.replacement_count += REPLACEMENTS_PER_STEP
 
     def add_departed_peer(self) -> None:
-        peer_id, node = secrets.token_hex(16), Node(self.cluster, f"departed-{self.departure_count}", "--no-storage")
+        peer_id, node = secrets.token_hex(16), None
         self.departure_count += 1
         try:
             if self.departure_count % PROCESS_DEPARTURE_INTERVAL == 0:
-                node.start()
+                node = self.cluster.add_member()
                 peer_id = node.peer_id
             for call in [self.driver.start_call("join", group=group, peer=peer_id) for group in DEPARTURE_GROUPS]:
                 get_result(call)
         finally:
-            node.stop()
+            if node:
+                node.kill_process()
         self.departed_peers.append(peer_id)
         if self.should_decommission and len(self.departed_peers) > DECOMMISSION_DELAY_STEPS:
-            self.cluster.nodes[0].run_command("peer", "decommission", self.departed_peers.popleft())
+            self.cluster.storage_nodes[0].run_command("peer", "decommission", self.departed_peers.popleft())
 
 
 def repeat_step(step: Callable[[], None], interval_seconds: float, stop_event: threading.Event) -> None:
@@ -130,7 +130,7 @@ def get_resident_bytes(process_id: int) -> int:
 
 
 def get_mean_resident_bytes(nodes: list[Node]) -> float:
-    return statistics.fmean(get_resident_bytes(node.process.pid) for node in nodes if node.process)
+    return statistics.fmean(get_resident_bytes(node.process.pid) for node in nodes if node.is_running())
 
 
 def get_disk_bytes(node: Node) -> int:
@@ -143,14 +143,16 @@ def get_disk_bytes(node: Node) -> int:
 
 def sample_nodes(cluster: Cluster) -> Sample:
     """Also kills and restarts the last storage node. The others never restart, so that a leak accumulates."""
-    *stable_nodes, restarted_node = cluster.nodes
+    *stable_nodes, restarted_node = cluster.storage_nodes
     sample = {
         "storage_memory_bytes": get_mean_resident_bytes(stable_nodes),
-        "member_memory_bytes": get_mean_resident_bytes(cluster.members),
+        "member_memory_bytes": get_mean_resident_bytes(cluster.member_nodes),
         "disk_bytes": statistics.fmean(map(get_disk_bytes, stable_nodes)),
-        "member_disk_bytes": statistics.fmean(map(get_disk_bytes, cluster.members)),
+        "member_disk_bytes": statistics.fmean(
+            get_disk_bytes(node) for node in cluster.member_nodes if node.is_running()
+        ),
     }
-    restarted_node.stop()
+    restarted_node.kill_process()
     start_time = time.monotonic()
     restarted_node.start()
     return sample | {"restart_ms": 1000 * (time.monotonic() - start_time)}
@@ -172,8 +174,10 @@ def check_growth(samples: list[Sample]) -> bool:
 
 def run_soak(options: argparse.Namespace, exit_stack: ExitStack) -> list[Sample]:
     directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(dir=options.parent_directory)))
-    cluster = exit_stack.enter_context(Cluster(directory, executable=options.executable_directory / "listcast"))
-    cluster.nodes[0].run_command("cluster", "settings", f"--retention={options.retention_seconds}s")
+    cluster = exit_stack.enter_context(
+        start_host_cluster(directory, executable=options.executable_directory / "listcast")
+    )
+    cluster.storage_nodes[0].run_command("cluster", "settings", f"--retention={options.retention_seconds}s")
     commands = DRIVER_COMMANDS.copy()
     commands["rust"] = [options.executable_directory / "client-driver"]
     churn = ChurnLoad(connect_driver(exit_stack, commands["rust"], cluster.add_member()), cluster, options.decommission)
@@ -198,7 +202,7 @@ def run_soak(options: argparse.Namespace, exit_stack: ExitStack) -> list[Sample]
         for client in clients:
             sample |= client.take_sample()
         samples.append(sample | sample_nodes(cluster))
-        counters = cluster.nodes[0].get_json("/v1/status")["counters"]
+        counters = cluster.storage_nodes[0].get_json("/v1/status")["counters"]
         print(json.dumps(samples[-1] | {"counters": counters}), flush=True)
     return samples
 

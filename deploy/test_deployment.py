@@ -14,7 +14,7 @@ import openapi_spec_validator
 import pytest
 import yaml
 
-from cluster import HTTP_CLIENT, REPOSITORY, TIMEOUT, Cluster, get_executable, wait_until
+from harness import HTTP_CLIENT, REPOSITORY, TIMEOUT, get_executable, start_host_cluster, wait_until
 
 RESOURCES = {item["kind"]: item for item in yaml.safe_load_all((REPOSITORY / "deploy/kubernetes.yml").read_text())}
 [CONTAINER] = RESOURCES["StatefulSet"]["spec"]["template"]["spec"]["containers"]
@@ -22,8 +22,8 @@ RESOURCES = {item["kind"]: item for item in yaml.safe_load_all((REPOSITORY / "de
 
 @pytest.fixture(scope="module")
 def node(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("cluster"), node_count=1) as cluster:
-        yield cluster.nodes[0]
+    with start_host_cluster(tmp_path_factory.mktemp("cluster"), 1) as cluster:
+        yield cluster.storage_nodes[0]
 
 
 def test_openapi_description_is_valid(node):

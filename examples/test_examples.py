@@ -24,13 +24,13 @@ from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 
-from cluster import HTTP_CLIENT, REPOSITORY, TIMEOUT, Cluster, get_executable, wait_until
+from harness import HTTP_CLIENT, REPOSITORY, TIMEOUT, HttpError, get_executable, start_host_cluster, wait_until
 from test_restores import restart_nodes, restore_image, save_image
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    with Cluster(tmp_path, node_count=3) as cluster:
+    with start_host_cluster(tmp_path, 3) as cluster:
         yield cluster
 
 
@@ -65,7 +65,7 @@ def read_lines(process, count):
 def test_chat_delivers_the_messages_that_a_user_missed(cluster):
     def start_chat(index, user_name):
         script = REPOSITORY / "examples/chat/dist/chat.js"
-        return start_in_terminal("node", script, cluster.nodes[index].data_directory, "lobby", user_name)
+        return start_in_terminal("node", script, cluster.storage_nodes[index].data_directory, "lobby", user_name)
 
     with start_chat(0, "alice") as alice:
         assert read_lines(alice, 1) == ["* joined lobby"]
@@ -84,7 +84,7 @@ def test_chat_delivers_the_messages_that_a_user_missed(cluster):
             assert read_lines(bob, 2) == missed_lines
             bob.stdin.write("/leave\n")
             assert bob.wait() == 0
-    assert cluster.nodes[0].get_json("/v1/groups/lobby")["member_count"] == 1
+    assert cluster.storage_nodes[0].get_json("/v1/groups/lobby")["member_count"] == 1
 
 
 def test_game_session_ends_with_equal_boards():
@@ -100,11 +100,11 @@ def test_game_session_ends_with_equal_boards():
 
 
 def test_consumer_applies_each_deposit_once_through_sigkill(cluster, tmp_path):
-    generator, node, database_path = random.Random(1), cluster.nodes[1], tmp_path / "ledger.db"
+    generator, node, database_path = random.Random(1), cluster.storage_nodes[1], tmp_path / "ledger.db"
     script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
     deposits = []
 
-    run_command = cluster.nodes[0].run_command
+    run_command = cluster.storage_nodes[0].run_command
 
     def send_deposits(count):
         batch = [{"account": generator.choice("abc"), "amount": generator.randint(1, 1000)} for _ in range(count)]
@@ -130,7 +130,7 @@ def test_consumer_applies_each_deposit_once_through_sigkill(cluster, tmp_path):
             assert read_lines(consumer, line_count) == [f"applied {cursor + 1 + index}" for index in range(line_count)]
         cursor = check_database()
         if round_index == 4:
-            node.stop()
+            node.kill_process()
             node.start()
 
     send_deposits(1)
@@ -141,7 +141,7 @@ def test_consumer_applies_each_deposit_once_through_sigkill(cluster, tmp_path):
 
 
 def test_overlapping_consumers_apply_each_deposit_once(cluster, tmp_path):
-    node, database_path, deposit_count = cluster.nodes[0], tmp_path / "ledger.db", 1000
+    node, database_path, deposit_count = cluster.storage_nodes[0], tmp_path / "ledger.db", 1000
     script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
     command = sys.executable, script, node.data_directory, "deposits", database_path
 
@@ -199,8 +199,8 @@ def test_user_misses_and_repeats_nothing_across_gateways(cluster):
 
     alice, bob = Browser("alice"), Browser("bob")
     with (
-        start_gateway(cluster.nodes[0]) as first_gateway,
-        start_gateway(cluster.nodes[1]) as second_gateway,
+        start_gateway(cluster.storage_nodes[0]) as first_gateway,
+        start_gateway(cluster.storage_nodes[1]) as second_gateway,
         ThreadPoolExecutor() as executor,
     ):
         [first_url], [second_url] = read_lines(first_gateway, 1), read_lines(second_gateway, 1)
@@ -215,7 +215,10 @@ def test_user_misses_and_repeats_nothing_across_gateways(cluster):
         posting.result()
         assert alice.messages == [f"bob: {number}" for number in range(450)]
 
-        with start_gateway(cluster.nodes[0]) as restarted_gateway, bob.connect(read_lines(restarted_gateway, 1)[0]):
+        with (
+            start_gateway(cluster.storage_nodes[0]) as restarted_gateway,
+            bob.connect(read_lines(restarted_gateway, 1)[0]),
+        ):
             bob.read_until(lambda: bob.online_users == ["bob"] and bob.messages == alice.messages)
             with alice.connect(second_url):
                 bob.read_until(lambda: bob.online_users == ["alice", "bob"])
@@ -223,8 +226,11 @@ def test_user_misses_and_repeats_nothing_across_gateways(cluster):
 
 
 def test_match_moves_to_the_standby_while_its_host_is_paused(cluster):
-    script, (host_node, standby_node, player_node) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
-    members = ",".join(node.peer_id for node in cluster.nodes)
+    script, (host_node, standby_node, player_node) = (
+        REPOSITORY / "examples/host-migration/host.py",
+        cluster.storage_nodes,
+    )
+    members = ",".join(node.peer_id for node in cluster.storage_nodes)
     host_node.run_command("group", "create", "match", "--member", members, "--admin", standby_node.peer_id)
     with start_process(sys.executable, script, host_node.data_directory, "match") as host:
         assert read_lines(host, 2) == ["sent tick 1", "sent tick 2"]
@@ -233,7 +239,7 @@ def test_match_moves_to_the_standby_while_its_host_is_paused(cluster):
             assert read_lines(standby, 2)[-1].startswith("sent tick")
             host.send_signal(signal.SIGCONT)
             assert host.stdout.readlines()[-1] == "another peer is the host\n"
-    with pytest.raises(urllib.error.HTTPError, match="403"):
+    with pytest.raises(HttpError, match="status 403"):
         host_node.call_route("DELETE", "/v1/groups/match")
     messages = player_node.get_json("/v1/groups/match/messages?limit=10000")["messages"]
     assert [base64.b64decode(message["payload"]) for message in messages] == [
@@ -244,7 +250,7 @@ def test_match_moves_to_the_standby_while_its_host_is_paused(cluster):
 
 
 def test_shared_workers_apply_each_deposit_once_through_sigkill(cluster, tmp_path):
-    generator, node, database_path = random.Random(2), cluster.nodes[0], tmp_path / "ledger.db"
+    generator, node, database_path = random.Random(2), cluster.storage_nodes[0], tmp_path / "ledger.db"
     groups, round_count, batch_size = [f"deposits-{index}" for index in range(6)], 8, 30
     script = REPOSITORY / "examples/sqlite-consumer/consumer.py"
     command = sys.executable, script, "--shared", node.data_directory, *groups, database_path
@@ -280,11 +286,11 @@ def start_gateway(node):
 
 
 def test_gateway_gives_an_existing_room_a_history_and_reports_a_gap(cluster):
-    node, alice = cluster.nodes[0], Browser("alice")
+    node, alice = cluster.storage_nodes[0], Browser("alice")
     node.run_command("group", "create", "room", "--open")
-    with start_gateway(cluster.nodes[1]) as gateway:
+    with start_gateway(cluster.storage_nodes[1]) as gateway:
         assert gateway.wait() == 1, "a gateway that cannot add the history has started"
-    node.run_command("group", "leave", "room", "--peer", cluster.nodes[1].peer_id)
+    node.run_command("group", "leave", "room", "--peer", cluster.storage_nodes[1].peer_id)
     with start_gateway(node) as gateway:
         [url] = read_lines(gateway, 1)
         node.run_command("send", "room", "--lines", input="1\n2\n")
@@ -301,7 +307,7 @@ def test_gateway_gives_an_existing_room_a_history_and_reports_a_gap(cluster):
 
 
 def test_gateway_reads_the_presence_list_again_after_a_rejoin(cluster):
-    admin, node, viewer = cluster.nodes[0], cluster.nodes[1], Browser("viewer")
+    admin, node, viewer = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("viewer")
     admin.run_command("group", "create", "room-presence", "--open", "--compact")
     admin.run_command("send", "room-presence", "--key", "other/1", "alice")
     with start_gateway(node) as gateway, viewer.connect(read_lines(gateway, 1)[0]):
@@ -320,7 +326,7 @@ def test_gateway_removes_a_user_who_left_during_an_outage_of_its_node(cluster):
         [url] = read_lines(gateway, 1)
         with alice.connect(url):
             alice.read_until(lambda: alice.online_users == ["alice"])
-            node.stop()
+            node.kill_process()
         # The second of these sends times out after the first removal has.
         for _ in range(2):
             with pytest.raises(OSError):
@@ -330,7 +336,7 @@ def test_gateway_removes_a_user_who_left_during_an_outage_of_its_node(cluster):
 
 
 def test_chat_leaves_the_membership_events_of_other_groups(cluster):
-    node = cluster.nodes[0]
+    node = cluster.storage_nodes[0]
     node.run_command("group", "create", "orders", "--member", "self")
     node.run_command("group", "leave", "orders")
     script = REPOSITORY / "examples/chat/dist/chat.js"
@@ -344,7 +350,7 @@ def test_chat_leaves_the_membership_events_of_other_groups(cluster):
 
 
 def test_consumer_applies_the_deposits_of_a_deleted_group(cluster, tmp_path):
-    node, script = cluster.nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    node, script = cluster.storage_nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
     node.run_command("group", "create", "january", "--member", "self")
     node.run_command("send", "january", "--lines", input='{"account": "a", "amount": 1}\n' * 2)
     node.run_command("group", "delete", "january")
@@ -353,7 +359,7 @@ def test_consumer_applies_the_deposits_of_a_deleted_group(cluster, tmp_path):
 
 
 def test_host_reads_every_tick_before_it_sends_one(cluster):
-    node, script = cluster.nodes[0], REPOSITORY / "examples/host-migration/host.py"
+    node, script = cluster.storage_nodes[0], REPOSITORY / "examples/host-migration/host.py"
     node.run_command("group", "create", "match", "--member", "self")
     node.run_command("send", "match", "--lines", input="tick\n" * 50)
     with start_process(sys.executable, script, node.data_directory, "match") as host:
@@ -362,7 +368,7 @@ def test_host_reads_every_tick_before_it_sends_one(cluster):
 
 
 def test_gateway_removes_a_user_who_left_while_it_was_no_member(cluster):
-    admin, node, alice = cluster.nodes[0], cluster.nodes[1], Browser("alice")
+    admin, node, alice = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("alice")
     admin.run_command("group", "create", "room-presence", "--open", "--compact")
     with start_gateway(node) as gateway:
         [url] = read_lines(gateway, 1)
@@ -377,7 +383,7 @@ def test_gateway_removes_a_user_who_left_while_it_was_no_member(cluster):
 
 
 def test_gateway_repairs_its_presence_keys_after_a_rejoin(cluster):
-    admin, node, alice = cluster.nodes[0], cluster.nodes[1], Browser("alice")
+    admin, node, alice = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("alice")
     admin.run_command("group", "create", "room-presence", "--open", "--compact")
 
     def read_keys():
@@ -394,7 +400,7 @@ def test_gateway_repairs_its_presence_keys_after_a_rejoin(cluster):
 
 
 def test_gateway_writes_the_messages_between_two_memberships(cluster):
-    admin, node, alice = cluster.nodes[0], cluster.nodes[1], Browser("alice")
+    admin, node, alice = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("alice")
     admin.run_command("group", "create", "room", "--open", "--history", "1h")
     with start_gateway(node) as gateway, alice.connect(read_lines(gateway, 1)[0]):
         admin.run_command("send", "room", "1")
@@ -406,7 +412,7 @@ def test_gateway_writes_the_messages_between_two_memberships(cluster):
 
 
 def test_gateway_reports_each_gap_once_to_a_browser_without_messages(cluster):
-    admin, node, alice = cluster.nodes[0], cluster.nodes[1], Browser("alice")
+    admin, node, alice = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("alice")
     admin.run_command("group", "create", "room", "--open", "--history", "1h")
     with start_gateway(node) as gateway:
         [url] = read_lines(gateway, 1)
@@ -424,7 +430,10 @@ def test_gateway_reports_each_gap_once_to_a_browser_without_messages(cluster):
 
 
 def test_standby_takes_over_after_a_change_of_the_admins(cluster):
-    script, (host_node, standby_node, player_node) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
+    script, (host_node, standby_node, player_node) = (
+        REPOSITORY / "examples/host-migration/host.py",
+        cluster.storage_nodes,
+    )
     members = f"self,{standby_node.peer_id}"
     host_node.run_command("group", "create", "match", "--member", members, "--admin", standby_node.peer_id)
     with start_process(sys.executable, script, host_node.data_directory, "match") as host:
@@ -440,9 +449,9 @@ def test_standby_takes_over_after_a_change_of_the_admins(cluster):
 
 
 def test_consumer_records_a_lost_gap_and_applies_later_deposits(cluster, tmp_path):
-    node, script = cluster.nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    node, script = cluster.storage_nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
     node.run_command("group", "create", "deposits", "--member", "self")
-    node.run_command("cluster", "recover", "--accept-data-loss")
+    node.force_recovery()
     node.run_command("send", "deposits", '{"account": "a", "amount": 1}')
     sequence = node.get_json("/v1/groups/deposits")["last_sequence"]
     with start_process(sys.executable, script, node.data_directory, "deposits", tmp_path / "ledger.db") as consumer:
@@ -453,7 +462,7 @@ def test_consumer_records_a_lost_gap_and_applies_later_deposits(cluster, tmp_pat
 
 
 def test_standby_takes_over_a_match_that_reuses_a_name(cluster):
-    script, node = REPOSITORY / "examples/host-migration/host.py", cluster.nodes[0]
+    script, node = REPOSITORY / "examples/host-migration/host.py", cluster.storage_nodes[0]
     node.run_command("group", "create", "match", "--member", "self")
     node.run_command("send", "match", "tick 1")
     node.call_route("DELETE", "/v1/groups/match")
@@ -463,17 +472,17 @@ def test_standby_takes_over_a_match_that_reuses_a_name(cluster):
 
 
 def test_gateway_finishes_a_catch_up_and_reports_a_gap_after_a_restore(cluster):
-    node, alice, bob = cluster.nodes[0], Browser("alice"), Browser("bob")
+    node, alice, bob = cluster.storage_nodes[0], Browser("alice"), Browser("bob")
     with start_gateway(node) as gateway, alice.connect(url := read_lines(gateway, 1)[0]):
         node.run_command("send", "room", "saved")
-        restart_nodes(cluster.nodes, save_image)
+        restart_nodes(cluster.storage_nodes, save_image)
         node.run_command("send", "room", "--lines", "--timeout", "60s", input="undone\n" * 2)
         alice.read_until(lambda: len(alice.messages) == 3)
-        restart_nodes(cluster.nodes, restore_image)
+        restart_nodes(cluster.storage_nodes, restore_image)
         node.run_command("send", "room", "reused", "--timeout", "60s")
         with bob.connect(url):
             bob.read_until(lambda: bob.messages == ["saved", "reused"])
-            node.run_command("cluster", "recover", "--accept-data-loss")
+            node.force_recovery()
             assert node.get_metric('request_duration_seconds_count{operation="read"}') < 100
         node.run_command("send", "room", "recovered")
         alice.read_until(lambda: "recovered" in alice.messages)
@@ -482,7 +491,7 @@ def test_gateway_finishes_a_catch_up_and_reports_a_gap_after_a_restore(cluster):
 
 @pytest.mark.parametrize("is_node_replaced", [True, False])
 def test_consumer_with_a_cursor_joins_on_a_new_node_or_in_a_recreated_group(cluster, tmp_path, is_node_replaced):
-    node, database_path = cluster.nodes[0], tmp_path / "ledger.db"
+    node, database_path = cluster.storage_nodes[0], tmp_path / "ledger.db"
     command = sys.executable, REPOSITORY / "examples/sqlite-consumer/consumer.py"
     deposit = '{"account": "a", "amount": 1}'
     node.run_command("group", "create", "deposits", "--open", "--member", "self")
@@ -490,13 +499,13 @@ def test_consumer_with_a_cursor_joins_on_a_new_node_or_in_a_recreated_group(clus
     with start_process(*command, node.data_directory, "deposits", database_path) as consumer:
         assert read_lines(consumer, 1) == ["applied 1"]
     if is_node_replaced:
-        node = cluster.nodes[1]
+        node = cluster.storage_nodes[1]
     else:
         node.run_command("group", "delete", "deposits")
         node.run_command("group", "create", "deposits", "--open")
-    cluster.nodes[0].run_command("send", "deposits", deposit)
+    cluster.storage_nodes[0].run_command("send", "deposits", deposit)
     with start_process(*command, node.data_directory, "deposits", database_path) as consumer:
-        wait_until(lambda: node.peer_id in node.call_route("GET", "/v1/groups/deposits/members"), "the join")
+        wait_until(lambda: node.peer_id in node.get_cursors("deposits"), "the join")
         node.run_command("send", "deposits", deposit)
         assert read_lines(consumer, 1) == ["applied 3"]
     with closing(sqlite3.connect(database_path)) as database:
@@ -504,7 +513,7 @@ def test_consumer_with_a_cursor_joins_on_a_new_node_or_in_a_recreated_group(clus
 
 
 def test_chat_acknowledges_no_message_that_it_cannot_print(cluster):
-    node = cluster.nodes[0]
+    node = cluster.storage_nodes[0]
     command = "node", REPOSITORY / "examples/chat/dist/chat.js", node.data_directory, "lobby", "ada"
     node.run_command("group", "create", "lobby", "--member", "self")
     node.run_command("send", "lobby", "hello")
@@ -516,7 +525,7 @@ def test_chat_acknowledges_no_message_that_it_cannot_print(cluster):
 
 @pytest.mark.parametrize("is_socket", [False, True])
 def test_chat_acknowledges_no_line_that_may_be_unread_in_a_pipe(cluster, tmp_path, is_socket: bool) -> None:
-    node, output_path = cluster.nodes[0], tmp_path / "output"
+    node, output_path = cluster.storage_nodes[0], tmp_path / "output"
     command = "node", REPOSITORY / "examples/chat/dist/chat.js", node.data_directory, "lobby", "ada"
     node.run_command("group", "create", "lobby", "--member", "self")
     node.run_command("send", "lobby", "hello")
@@ -559,7 +568,7 @@ runpy.run_path(sys.argv.pop(1), run_name="__main__")
 
 
 def test_standby_takes_over_although_each_operation_times_out(cluster):
-    script, (host_node, node, _) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
+    script, (host_node, node, _) = REPOSITORY / "examples/host-migration/host.py", cluster.storage_nodes
     host_node.run_command("group", "create", "match", "--member", f"self,{node.peer_id}", "--admin", node.peer_id)
     arguments = script, node.data_directory, "match", "--standby"
     with start_process(sys.executable, "-c", FAULT_INJECTOR, *arguments) as standby:
@@ -590,7 +599,7 @@ runpy.run_path(sys.argv.pop(1), run_name="__main__")
 
 @pytest.mark.parametrize("error_code", ["unavailable", "storage_full"])
 def test_consumer_applies_deposits_while_it_retries_a_join(cluster, tmp_path, error_code):
-    node, script = cluster.nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
+    node, script = cluster.storage_nodes[0], REPOSITORY / "examples/sqlite-consumer/consumer.py"
     node.run_command("group", "create", "january", "--member", "self")
     node.run_command("group", "create", "february", "--open")
     node.run_command("send", "january", '{"account": "a", "amount": 1}')
@@ -604,8 +613,8 @@ def test_consumer_applies_deposits_while_it_retries_a_join(cluster, tmp_path, er
 def test_standby_removes_the_host_after_a_crash_during_its_takeover(
     cluster, tick_count: int, restart_options: list[str]
 ) -> None:
-    script, (host_node, node, player_node) = REPOSITORY / "examples/host-migration/host.py", cluster.nodes
-    members = ",".join(node.peer_id for node in cluster.nodes)
+    script, (host_node, node, player_node) = REPOSITORY / "examples/host-migration/host.py", cluster.storage_nodes
+    members = ",".join(node.peer_id for node in cluster.storage_nodes)
     host_node.run_command("group", "create", "match", "--member", members, "--admin", node.peer_id)
     host_node.run_command("send", "match", "--lines", input="tick\n" * tick_count)
     arguments = script, node.data_directory, "match"

@@ -11,7 +11,7 @@ import listcast
 import pytest
 from test_examples import start_process
 
-from cluster import REPOSITORY, TIMEOUT, Cluster, wait_until
+from harness import REPOSITORY, TIMEOUT, start_host_cluster, wait_until
 
 WORKER_SOURCE = """
 async def prepare_effect(message):
@@ -30,8 +30,8 @@ asyncio.run(run_worker(*sys.argv[1:]))
 
 @pytest.fixture
 def node(tmp_path):
-    with Cluster(tmp_path, node_count=1) as cluster:
-        yield cluster.nodes[0]
+    with start_host_cluster(tmp_path, 1) as cluster:
+        yield cluster.storage_nodes[0]
 
 
 def read_recipe(page, heading):

@@ -11,7 +11,7 @@ import pytest
 from test_examples import Browser, read_lines, start_gateway, start_in_terminal, start_process
 from test_recipes import WORKER_SOURCE, read_recipe
 
-from cluster import REPOSITORY, TIMEOUT, Cluster, wait_until
+from harness import REPOSITORY, TIMEOUT, start_host_cluster, wait_until
 
 MIN_SKIPPED_SEQUENCE = 10**14
 
@@ -20,13 +20,13 @@ MIN_SKIPPED_SEQUENCE = 10**14
 def node(tmp_path, monkeypatch):
     """A member of a cluster with one storage node."""
     monkeypatch.setenv("LISTCAST_RUNTIME_DIR", str(tmp_path / "run"))
-    with Cluster(tmp_path, node_count=1) as cluster:
+    with start_host_cluster(tmp_path, 1) as cluster:
         yield cluster.add_member()
 
 
 def reboot_storage_node(node):
-    (storage_node,) = node.cluster.nodes
-    storage_node.stop()
+    (storage_node,) = node.cluster.storage_nodes
+    storage_node.kill_process()
     shutil.rmtree(node.cluster.directory / "run")
     storage_node.start()
 

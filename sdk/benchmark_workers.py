@@ -1,4 +1,7 @@
-"""Times CPU-bound Python workers that share a subscription, against a release build of the node."""
+"""Times CPU-bound Python workers that share a subscription, against a release build of the node.
+
+Usage: PYTHONPATH=tests .venv/bin/python sdk/benchmark_workers.py
+"""
 
 import asyncio
 import multiprocessing
@@ -8,7 +11,8 @@ from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 
 import listcast
-from conformance.cluster import Cluster, get_executable, wait_until
+
+from harness import get_executable, start_host_cluster, wait_until
 
 GROUP_COUNT = 40
 MESSAGES_PER_GROUP = 300
@@ -40,9 +44,9 @@ async def send_messages(data_directory: Path) -> None:
 def measure_rate(worker_count: int) -> float:
     with (
         tempfile.TemporaryDirectory() as directory,
-        Cluster(Path(directory), node_count=1, executable=get_executable("listcast", "release")) as cluster,
+        start_host_cluster(Path(directory), 1, executable=get_executable("listcast", "release")) as cluster,
     ):
-        node, processed_count = cluster.nodes[0], multiprocessing.Value("i")
+        node, processed_count = cluster.storage_nodes[0], multiprocessing.Value("i")
         for _ in range(worker_count):
             multiprocessing.Process(target=run_worker, args=[node.data_directory, processed_count], daemon=True).start()
         wait_until(lambda: node.get_metric("stream_subscribers") == worker_count, "the workers to subscribe")
@@ -51,7 +55,7 @@ def measure_rate(worker_count: int) -> float:
         wait_until(
             lambda: processed_count.value == GROUP_COUNT * MESSAGES_PER_GROUP, "each message to be processed once"
         )
-        rate = processed_count.value / (time.monotonic() - start)
+        rate: float = processed_count.value / (time.monotonic() - start)
         for worker in multiprocessing.active_children():
             worker.kill()
         return rate

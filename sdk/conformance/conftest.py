@@ -4,9 +4,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from cluster import Cluster
-from driver import DRIVER_COMMANDS, Driver, get_result
-from proxy import Proxy
+from harness import DRIVER_COMMANDS, Driver, Proxy, get_result, start_host_cluster
 
 GROUP_INDEXES = itertools.count()
 
@@ -19,7 +17,7 @@ class Environment:
         self.driver_command = driver_command
         self.group = f"group-{next(GROUP_INDEXES)}"
         self.node = cluster.add_member()
-        exit_stack.callback(self.node.stop, signal.SIGTERM)
+        exit_stack.callback(self.node.stop_process, signal.SIGTERM)
         self.proxy = Proxy(self.node)
         exit_stack.callback(self.proxy.close)
         self._exit_stack = exit_stack
@@ -31,7 +29,7 @@ class Environment:
 
     def connect_client(self, **limits):
         client = self.start_driver()
-        connection = client.start_connect(address=self.proxy.address, token=self.node.token, **limits)
+        connection = client.start_connect(address=self.proxy.address, token=self.node.read_token(), **limits)
         assert get_result(connection) == self.node.peer_id
         return client
 
@@ -51,7 +49,7 @@ class Environment:
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+    with start_host_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
 
 

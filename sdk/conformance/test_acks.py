@@ -6,10 +6,8 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from cluster import TIMEOUT, Cluster, wait_until
 from conftest import Environment
-from driver import DRIVER_COMMANDS, get_error, get_result
-from proxy import Proxy
+from harness import DRIVER_COMMANDS, TIMEOUT, Proxy, get_error, get_result, start_host_cluster, wait_until
 from test_consumers import start_consumer
 from test_restores import has_masked_text
 from test_scenarios import receive_sequences, send_messages
@@ -309,8 +307,8 @@ def test_shared_group_moves_after_the_ack_of_its_joined_or_of_a_later_message(en
 def test_orderly_stop_of_the_node_saves_the_acks_of_shared_workers(environment):
     first, _second = start_workers(environment)
     ack_messages(first, 1, 2, 3)
-    environment.node.stop(signal.SIGTERM)
-    members = environment.cluster.nodes[0].get_json(f"/v1/groups/{environment.group}/members")["members"]
+    environment.node.stop_process(signal.SIGTERM)
+    members = environment.cluster.storage_nodes[0].get_json(f"/v1/groups/{environment.group}/members")["members"]
     assert members[0]["cursor"] == 3
 
 
@@ -406,17 +404,17 @@ def test_closing_worker_keeps_only_the_groups_of_its_running_handlers(environmen
 
 def test_acks_that_no_shard_could_save_outlast_an_orderly_restart_without_their_worker(tmp_path):
     """All clients run at once, because each node waits 7 s for its shard."""
-    with Cluster(tmp_path, node_count=1) as cluster, ExitStack() as exit_stack:
+    with start_host_cluster(tmp_path, 1) as cluster, ExitStack() as exit_stack:
         environments = [Environment(cluster, command, exit_stack) for command in DRIVER_COMMANDS.values()]
         workers = [start_workers(environment) for environment in environments]
-        cluster.nodes[0].stop(signal.SIGTERM)
+        cluster.storage_nodes[0].stop_process(signal.SIGTERM)
         for environment, (first, _) in zip(environments, workers, strict=True):
             ack_messages(first, 1, 2, 3)
             environment.node.process.send_signal(signal.SIGTERM)
         for environment, (first, _) in zip(environments, workers, strict=True):
             environment.node.process.wait(TIMEOUT)
             first.kill()
-        cluster.nodes[0].start()
+        cluster.storage_nodes[0].start()
         for environment, (_, second) in zip(environments, workers, strict=True):
             environment.node.start()
             send_messages(second, environment.group, 1)
@@ -425,19 +423,19 @@ def test_acks_that_no_shard_could_save_outlast_an_orderly_restart_without_their_
 
 def test_close_saves_the_other_acks_after_the_node_has_refused_a_durable_ack(tmp_path):
     """All clients run at once, because each waits for two timeouts."""
-    with Cluster(tmp_path, node_count=1) as cluster, ExitStack() as exit_stack:
+    with start_host_cluster(tmp_path, 1) as cluster, ExitStack() as exit_stack:
         environments = [Environment(cluster, command, exit_stack) for command in DRIVER_COMMANDS.values()]
         clients = {environment.group: environment.connect_member(timeout_ms=5000) for environment in environments}
         for group, client in clients.items():
             send_messages(client, group, 2)
             client.call("subscribe")
             assert receive_sequences(client, 1) == [1]
-        cluster.nodes[0].pause_process()
+        cluster.storage_nodes[0].pause_process()
         # A node holds back the calls for a shard that has left one unanswered, and refuses them at their timeout.
         for op, fields in [("join", {}), ("ack_durably", {"sequence": 2})]:
             for call in [client.start_call(op, group=group, **fields) for group, client in clients.items()]:
                 assert get_error(call)[1] == "unavailable"
-        cluster.nodes[0].process.send_signal(signal.SIGCONT)
+        cluster.storage_nodes[0].process.send_signal(signal.SIGCONT)
         for environment, (group, client) in zip(environments, clients.items(), strict=True):
             environment.node.get_json(f"/v1/groups/{group}?timeout_ms=50000")
             client.call("ack", group=group, sequence=1)
@@ -456,7 +454,7 @@ def test_unanswered_ack_requests_do_not_hold_back_later_ones(environment):
 
 
 def test_close_does_not_wait_for_an_unsaved_ack_of_another_client(tmp_path):
-    with Cluster(tmp_path, node_count=1) as cluster, ExitStack() as exit_stack:
+    with start_host_cluster(tmp_path, 1) as cluster, ExitStack() as exit_stack:
         environments = [Environment(cluster, command, exit_stack) for command in DRIVER_COMMANDS.values()]
         pairs = [(environment.connect_member(), environment.connect_client()) for environment in environments]
         for environment, (client, other_client) in zip(environments, pairs, strict=True):
@@ -469,13 +467,13 @@ def test_close_does_not_wait_for_an_unsaved_ack_of_another_client(tmp_path):
             other_client.call("create", group=other_group, members=[environment.node.peer_id], open=False)
             send_messages(other_client, other_group, 1)
             assert receive_sequences(other_client, 1) == [1]
-        cluster.nodes[0].pause_process()
+        cluster.storage_nodes[0].pause_process()
         for client, other_client in pairs:
             ack_messages(other_client, 1)
             # The ack precedes this request.
             other_client.call("status")
             client.call("close")
-        cluster.nodes[0].process.send_signal(signal.SIGCONT)
+        cluster.storage_nodes[0].process.send_signal(signal.SIGCONT)
 
 
 def test_closed_subscription_that_was_taken_over_does_not_subscribe_again(environment):
@@ -503,11 +501,11 @@ def test_subscriber_that_has_missed_a_takeover_does_not_end_its_successor(enviro
         first.call("unsubscribe")
     disconnect_clients(environment, first)
     with closing(Proxy(environment.node)) as successor_proxy:
-        get_result(successor.start_connect(address=successor_proxy.address, token=environment.node.token))
+        get_result(successor.start_connect(address=successor_proxy.address, token=environment.node.read_token()))
         successor.call("subscribe", takeover=takeover)
         assert receive_sequences(successor, 1) == [1]
         successor_proxy.is_accepting = False
-        environment.node.stop()
+        environment.node.kill_process()
         environment.node.start()
         environment.proxy.is_accepting = True
         wait_until(lambda: environment.node.get_metric("stream_subscribers") == 1, "the first subscriber's return")
@@ -524,7 +522,7 @@ def test_ack_of_a_left_behind_a_running_handler_outlasts_a_restart(environment):
     first.call("unsubscribe")
     # This result follows that of the flush of the acks.
     first.call("show", group=environment.group)
-    environment.node.stop()
+    environment.node.kill_process()
     environment.node.start()
     ack_messages(first, 1, 2, 3)
     first.call("close")
@@ -540,7 +538,7 @@ def test_gap_after_a_reconnect_omits_the_messages_of_running_handlers(environmen
     disconnect_clients(environment, first)
     environment.node.run_command("send", environment.group, "unread")
     environment.node.run_command("group", "purge", environment.group)
-    environment.node.stop()
+    environment.node.kill_process()
     environment.node.start()
     environment.proxy.is_accepting = True
     [gap] = first.call("receive", count=1)

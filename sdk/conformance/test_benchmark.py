@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from cluster import REPOSITORY, get_executable
+from harness import REPOSITORY, get_executable
 
 
 def test_small_inputs_pass_every_check() -> None:

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from conftest import Environment
-from driver import DRIVER_COMMANDS, get_error, get_result
+from harness import DRIVER_COMMANDS, get_error, get_result
 
 SUSPEND_SECONDS, SEND_TIMEOUT_MS = 11, 10_000
 # chrony slews a clock by up to one twelfth. These rates are those of two clocks that it slews in opposite directions.

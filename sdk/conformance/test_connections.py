@@ -4,13 +4,11 @@ import http.server
 import json
 import shutil
 import threading
-from contextlib import ExitStack
 
 import pytest
 from websockets.utils import accept_key
 
-from cluster import Cluster, wait_until
-from driver import get_error, get_result
+from harness import Cluster, get_error, get_result, start_host_cluster, wait_until
 from test_scenarios import receive_sequences, send_messages
 
 
@@ -27,7 +25,7 @@ def start_subscriber(environment):
 
 def test_token_is_never_sent(environment):
     environment.connect_member()
-    assert environment.node.token.encode() not in environment.proxy.request_bytes
+    assert environment.node.read_token().encode() not in environment.proxy.request_bytes
 
 
 def test_other_server_on_the_port_of_a_stopped_node_is_not_trusted(environment, tmp_path):
@@ -54,19 +52,19 @@ def test_other_server_on_the_port_of_a_stopped_node_is_not_trusted(environment, 
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         address = f"127.0.0.1:{server.server_port}"
         (tmp_path / "addresses.json").write_text(json.dumps({"listen": address, "api": address}))
-        (tmp_path / "api.token").write_text(f"\ufeff{environment.node.token}\r\n", "utf-8")
+        (tmp_path / "api.token").write_text(f"\ufeff{environment.node.read_token()}\r\n", "utf-8")
         connection = environment.start_driver().start_connect(data_directory=str(tmp_path))
         wait_until(lambda: connection.done() or len(received_texts) > 2, "the client to reject the server")
         shutil.copy(environment.node.data_directory / "addresses.json", tmp_path)
         assert get_result(connection) == environment.node.peer_id
         server.shutdown()
-    assert environment.node.token not in "".join(received_texts)
+    assert environment.node.read_token() not in "".join(received_texts)
 
 
 def test_connection_state_follows_the_node(environment):
     client = environment.connect_member()
     assert client.call("connection_state") == "connected"
-    environment.node.stop()
+    environment.node.kill_process()
     wait_for_state(client, "connecting")
     environment.node.start()
     wait_for_state(client, "connected")
@@ -85,7 +83,7 @@ def test_replaced_identity_is_a_permanent_failure(environment):
 def assert_permanent_failure(environment, replaced_file_name, expected_code):
     client = start_subscriber(environment)
     next_event = client.start_call("receive", count=1)
-    environment.node.stop()
+    environment.node.kill_process()
     (environment.node.data_directory / replaced_file_name).unlink()
     environment.node.start()
     assert get_error(next_event) == ("refused", expected_code)
@@ -98,12 +96,12 @@ def test_cursors_and_acks_do_not_reach_another_cluster(environment):
     send_messages(client, group, 2)
     assert receive_sequences(client, 2) == [1, 2]
     client.call("ack", group=group, sequence=2)
-    directory = node.data_directory.with_suffix(".cluster")
-    with Cluster(directory, node_count=1) as new_cluster:
-        (directory / "member-0").mkdir()
+    with start_host_cluster(node.disk / "other-cluster", 1) as new_cluster:
+        new_node = new_cluster.create_node(is_storage=False)
+        new_node.data_directory.mkdir()
         for name in ("identity.key", "api.token"):
-            shutil.copy(node.data_directory / name, directory / "member-0")
-        new_node = new_cluster.add_member()
+            shutil.copy(node.data_directory / name, new_node.data_directory)
+        new_node.start()
         new_node.run_command("group", "create", group, "--member", "self")
         new_node.run_command("send", group, "--lines", input="1\n2\n3\n")
         environment.proxy.node = new_node
@@ -118,10 +116,6 @@ def test_cursors_and_acks_do_not_reach_another_cluster(environment):
 @pytest.mark.parametrize("has_new_joiner", [False, True])
 def test_cursors_and_acks_do_not_reach_the_founders_initial_image(environment, tmp_path, has_new_joiner):
     group, proxy = environment.group, environment.proxy
-    founder, joiner, new_joiner = nodes = Cluster(tmp_path, node_count=3).nodes
-    founder.run_command("init", f"--secret-file={tmp_path / 'secret'}", "--replicas=1")
-    shutil.copy(environment.node.data_directory / "api.token", founder.data_directory)
-    shutil.copytree(founder.data_directory, tmp_path / "image")
 
     def add_second_voter(node):
         def count_voters():
@@ -130,26 +124,26 @@ def test_cursors_and_acks_do_not_reach_the_founders_initial_image(environment, t
         node.start()
         wait_until(lambda: count_voters() == 2, "the second voter")
 
-    with ExitStack() as exit_stack:
-        for node in nodes:
-            exit_stack.callback(node.stop)
+    with Cluster(tmp_path, init_arguments=["--replicas=1"]) as cluster:
+        founder, joiner, new_joiner = (cluster.create_node() for _ in range(3))
+        shutil.copy(environment.node.data_directory / "api.token", founder.data_directory)
+        founder.save_image()
         founder.start()
         environment.node = proxy.node = founder
         client = start_subscriber(environment)
         # The second voter and a restart do not make it another cluster.
         add_second_voter(joiner)
-        founder.stop()
+        founder.kill_process()
         founder.start()
         send_messages(client, group, 2)
         assert receive_sequences(client, 2) == [1, 2]
 
         # The client reconnects only after the image has assigned the same sequences again.
         proxy.is_accepting = False
-        joiner.stop()
-        founder.stop()
+        joiner.kill_process()
+        founder.kill_process()
         client.call("ack", group=group, sequence=2)
-        shutil.rmtree(founder.data_directory)
-        shutil.copytree(tmp_path / "image", founder.data_directory)
+        founder.restore_image()
         founder.start()
         if has_new_joiner:
             add_second_voter(new_joiner)

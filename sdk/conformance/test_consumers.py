@@ -4,8 +4,7 @@ import signal
 
 import pytest
 
-from cluster import wait_until
-from driver import get_error, get_result
+from harness import get_error, get_result, wait_until
 from test_scenarios import receive_sequences, send_messages
 
 
@@ -69,7 +68,7 @@ def test_ack_beyond_the_last_sequence_is_an_error_and_has_no_effect(environment)
     client.call("ack", group=group, sequence=10)
     assert get_error(client.start_call("ack_durably", group=group, sequence=10)) == ("refused", "invalid_request")
     send_messages(client, group, 9)
-    environment.node.stop()
+    environment.node.kill_process()
     environment.node.start()
     client.call("show", group=group)
     assert receive_sequences(client, 2) == [4, 5]
@@ -82,7 +81,7 @@ def test_close_saves_an_ack_right_after_connecting(environment):
     client = environment.connect_client()
     client.start_call("ack", group=environment.group, sequence=2)
     client.call("close")
-    environment.node.stop()
+    environment.node.kill_process()
     environment.node.start()
     assert environment.get_cursor() == 2
 
@@ -91,7 +90,7 @@ def test_close_saves_an_ack_right_after_connecting(environment):
 def test_close_saves_the_acks_through_a_restart_of_the_node(environment, signal_number):
     client = start_consumer(environment, 3)
     client.call("ack", group=environment.group, sequence=2)
-    environment.node.stop(signal_number)
+    environment.node.stop_process(signal_number)
     closing = client.start_call("close")
     environment.node.start()
     get_result(closing)

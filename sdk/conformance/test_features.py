@@ -1,7 +1,6 @@
 """Settings, history, compact groups, conditional changes, receipts and lists, through every client."""
 
-from cluster import wait_until
-from driver import encode_payload, get_error, get_result
+from harness import encode_payload, get_error, get_result, wait_until
 from test_scenarios import receive_sequences, send_messages
 
 
@@ -69,7 +68,7 @@ def test_conditional_changes_have_one_winner(environment):
     assert (get_result(winner), get_error(loser)) == (1, ("refused", "sequence_conflict"))
     assert loser.result()["error"]["last_sequence"] == 1
 
-    old_admin, new_admin = environment.node.peer_id, environment.cluster.nodes[0].peer_id
+    old_admin, new_admin = environment.node.peer_id, environment.cluster.storage_nodes[0].peer_id
     conflict = client.start_call("replace_admins", group=group, admins=[new_admin], expected_admins=[new_admin])
     assert get_error(conflict) == ("refused", "admins_conflict")
     client.call("replace_admins", group=group, admins=[new_admin], expected_admins=[old_admin])

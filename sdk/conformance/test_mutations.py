@@ -7,8 +7,7 @@ import pytest
 import test_connections as connections
 import test_consumers as consumers
 import test_scenarios as scenarios
-from cluster import REPOSITORY
-from driver import DRIVER_COMMANDS
+from harness import DRIVER_COMMANDS, REPOSITORY
 
 # Each bug has the scenario that detects it, the expected failure, and a (file, old text, new text) edit per language.
 MUTATIONS = {

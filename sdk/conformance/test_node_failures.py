@@ -5,8 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from cluster import Cluster, wait_until
-from driver import DRIVER_COMMANDS, Driver, encode_payload, get_result
+from harness import DRIVER_COMMANDS, Driver, encode_payload, get_result, start_host_cluster, wait_until
 
 GROUP = "room"
 BATCH_SIZE = 20
@@ -54,8 +53,12 @@ def wait_for_progress(participants, workers):
 
 
 def test_node_failures_show_only_as_delays(tmp_path):
-    with Cluster(tmp_path) as cluster, ThreadPoolExecutor(len(DRIVER_COMMANDS)) as executor, ExitStack() as exit_stack:
-        participants = [Participant(*pair) for pair in zip(DRIVER_COMMANDS, cluster.nodes, strict=False)]
+    with (
+        start_host_cluster(tmp_path) as cluster,
+        ThreadPoolExecutor(len(DRIVER_COMMANDS)) as executor,
+        ExitStack() as exit_stack,
+    ):
+        participants = [Participant(*pair) for pair in zip(DRIVER_COMMANDS, cluster.storage_nodes, strict=False)]
         for participant in participants:
             exit_stack.callback(participant.client.kill)
             get_result(participant.client.start_connect(data_directory=str(participant.node.data_directory)))
@@ -68,11 +71,11 @@ def test_node_failures_show_only_as_delays(tmp_path):
         stop_event = threading.Event()
         workers = [executor.submit(participant.exchange_messages, stop_event) for participant in participants]
         # One of the killed nodes is the group's primary, and another one leads the controllers.
-        faults = [(node, signal.SIGKILL) for node in cluster.nodes]
+        faults = [(node, signal.SIGKILL) for node in cluster.storage_nodes]
         faults += [(participant.node, signal.SIGTERM) for participant in participants]
         for node, signal_number in faults:
             wait_for_progress(participants, workers)
-            node.stop(signal_number)
+            node.stop_process(signal_number)
             wait_for_progress([participant for participant in participants if participant.node is not node], workers)
             node.start()
             cluster.wait_until_settled()
@@ -84,7 +87,7 @@ def test_node_failures_show_only_as_delays(tmp_path):
         messages = [message for participant in participants for message in participant.sent_messages]
         messages.sort(key=lambda message: message["sequence"])
         assert [message["sequence"] for message in messages] == list(range(1, len(messages) + 1))
-        assert cluster.nodes[0].get_json(f"/v1/groups/{GROUP}")["last_sequence"] == len(messages)
+        assert cluster.storage_nodes[0].get_json(f"/v1/groups/{GROUP}")["last_sequence"] == len(messages)
         for participant in participants:
             sequences = [message["sequence"] for message in participant.sent_messages]
             assert sequences == sorted(sequences), f"the sends of {participant.language} are not in call order"

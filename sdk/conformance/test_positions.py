@@ -2,8 +2,7 @@
 
 import pytest
 
-from cluster import TIMEOUT, wait_until
-from driver import get_result
+from harness import TIMEOUT, get_result, wait_until
 from test_consumers import receive_types, start_consumer
 from test_scenarios import send_messages
 
@@ -31,7 +30,7 @@ def test_unread_membership_events_arrive_once(environment, fault):
         client = environment.connect_client()
         client.call("subscribe", takeover=True)
     elif fault == "restart":
-        node.stop()
+        node.kill_process()
         node.start()
     else:
         environment.proxy.disconnect()
@@ -46,7 +45,7 @@ def test_membership_events_that_were_read_do_not_reach_the_next_client(environme
     client.call("subscribe")
     assert receive_types(client, 2) == ["joined", "left"]
     client.call("close")
-    environment.node.stop()
+    environment.node.kill_process()
     environment.node.start()
     client = environment.connect_client()
     client.call("subscribe")

@@ -5,21 +5,20 @@ import signal
 
 import pytest
 
-from cluster import Cluster, wait_until
-from driver import get_result
+from harness import get_result, start_host_cluster, wait_until
 
 IS_SHARED = pytest.mark.parametrize("is_shared", [False, True])
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    with Cluster(tmp_path, 3) as cluster:
+    with start_host_cluster(tmp_path, 3) as cluster:
         yield cluster
 
 
 def restart_nodes(nodes, change_directory=lambda _path: None):
     for node in nodes:
-        node.stop()
+        node.kill_process()
     for node in nodes:
         change_directory(node.data_directory)
         node.start_process()
@@ -63,7 +62,7 @@ def start_reader(environment, is_shared):
     """Returns a client that has read the messages 1 to 5. The images of all nodes, its own too, have only the first."""
     client = environment.connect_member()
     send_messages(environment, 1)
-    restart_nodes([*environment.cluster.nodes, environment.node], save_image)
+    restart_nodes([*environment.cluster.storage_nodes, environment.node], save_image)
     client.call("subscribe", shared=is_shared)
     send_messages(environment, 4)
     assert describe_sequences(receive_events(client, 5)) == ["joined", 1, 2, 3, 4, 5]
@@ -73,7 +72,7 @@ def start_reader(environment, is_shared):
 def restore_cluster(environment):
     """Leaves the client disconnected."""
     environment.proxy.is_accepting = False
-    restart_nodes([*environment.cluster.nodes, environment.node], restore_image)
+    restart_nodes([*environment.cluster.storage_nodes, environment.node], restore_image)
 
 
 def assert_gap_and_messages(client, sequences, first_missed=6):
@@ -90,7 +89,7 @@ def test_reader_of_undone_messages_gets_every_send_although_another_subscriber_w
     restore_cluster(environment)
     sequences = send_messages(environment, 5)
     other_client = environment.start_driver()
-    get_result(other_client.start_connect(address=environment.node.addresses["api"], token=environment.node.token))
+    get_result(other_client.start_connect(address=environment.node.api_address, token=environment.node.read_token()))
     other_client.call("subscribe")
     assert describe_sequences(receive_events(other_client, sequences[-1])) == ["joined", 1, *sequences]
     other_client.call("close")
@@ -110,7 +109,7 @@ def test_acks_of_undone_messages_and_of_their_gap_cover_no_later_message(environ
     sequences = send_messages(environment, 2)
     environment.proxy.is_accepting = True
     assert_gap_and_messages(client, sequences)
-    environment.node.stop(signal.SIGKILL)
+    environment.node.stop_process(signal.SIGKILL)
     environment.node.start()
     for index in [*range(7), 8]:
         client.call("ack_message", index=index)
@@ -168,7 +167,7 @@ def test_late_ack_of_a_released_group_skips_no_message(environment, is_flushed: 
     client = start_reader(environment, True)
     client.call("ack", group=environment.group, sequence=5)
     # A node that stops in order asks for all groups.
-    environment.node.stop(signal.SIGTERM)
+    environment.node.stop_process(signal.SIGTERM)
     if is_flushed:
         environment.node.start()
         client.call("unsubscribe")
@@ -189,7 +188,7 @@ def test_late_ack_of_a_released_group_skips_no_message(environment, is_flushed: 
 
 
 def test_undone_leave_and_join_give_no_acknowledged_gap(environment) -> None:
-    client, group, nodes = environment.connect_member(), environment.group, environment.cluster.nodes
+    client, group, nodes = environment.connect_member(), environment.group, environment.cluster.storage_nodes
     restart_nodes(nodes, save_image)
     client.call("subscribe")
     send_messages(environment, 5)
@@ -201,13 +200,13 @@ def test_undone_leave_and_join_give_no_acknowledged_gap(environment) -> None:
     client.call("ack_durably", group=group, sequence=5)
     wait_until(lambda: environment.get_cursor() == 7, "the ack of the join")
     for node in nodes:
-        node.stop()
+        node.kill_process()
     restore_image(nodes[0].data_directory)
     shutil.rmtree(nodes[1].data_directory)
     for node in nodes[:2]:
         node.start_process()
     wait_until((nodes[0].data_directory / "addresses.json").exists, "the API of the restored node")
-    nodes[0].run_command("cluster", "recover", "--accept-data-loss")
+    nodes[0].force_recovery()
     (gap,) = client.call("receive", count=1)
     assert gap["reason"] == "lost"
 
@@ -258,12 +257,12 @@ def test_membership_events_after_a_restore_arrive_although_the_lost_history_had_
 @IS_SHARED
 def test_restarts_of_the_cluster_give_no_gap_and_lose_no_ack(environment, is_shared):
     client = start_reader(environment, is_shared)
-    restart_nodes(environment.cluster.nodes)
+    restart_nodes(environment.cluster.storage_nodes)
     environment.node.wait_until_ready()
     send_messages(environment, 2)
     assert describe_sequences(receive_events(client, 7)) == [6, 7]
     environment.proxy.is_accepting = False
-    restart_nodes([*environment.cluster.nodes, environment.node])
+    restart_nodes([*environment.cluster.storage_nodes, environment.node])
     send_messages(environment, 2)
     client.call("ack", group=environment.group, sequence=7)
     environment.proxy.is_accepting = True

@@ -1,7 +1,6 @@
 """The behavior that every client must have. Each test runs once per client."""
 
-from cluster import wait_until
-from driver import encode_payload, get_error, get_result
+from harness import encode_payload, get_error, get_result, wait_until
 
 
 def send_messages(client, group, count):
@@ -19,7 +18,7 @@ def receive_sequences(client, count):
 
 def test_group_operations_return_their_results(environment):
     client, group, peer_id = environment.connect_member(), environment.group, environment.node.peer_id
-    other_peer_id = environment.cluster.nodes[0].peer_id
+    other_peer_id = environment.cluster.storage_nodes[0].peer_id
     assert client.call("status")["peer_id"] == peer_id
     assert send_messages(client, group, 2) == [1, 2]
     assert client.call("join", group=group, peer=other_peer_id) == 3
@@ -66,7 +65,7 @@ def test_invalid_operations_are_refused(environment):
 def test_connection_errors_name_their_cause(environment):
     connection = environment.start_driver().start_connect(address=f"http://{environment.proxy.address}/", token="wrong")
     assert get_error(connection) == ("refused", "unauthorized")
-    connection = environment.start_driver().start_connect(address="127.0.0.1", token=environment.node.token)
+    connection = environment.start_driver().start_connect(address="127.0.0.1", token=environment.node.read_token())
     assert get_error(connection) == ("refused", "invalid_request")
 
 
@@ -142,7 +141,7 @@ def test_sends_with_lost_results_take_effect_once(environment):
     environment.proxy.is_forwarding_responses = False
     futures = [client.start_send(group, str(index)) for index in range(50)]
     wait_until(lambda: environment.get_last_sequence() == 50, "the sends to take effect")
-    environment.node.stop()
+    environment.node.kill_process()
     futures += [client.start_send(group, str(index)) for index in range(50, 100)]
     environment.proxy.disconnect()
     environment.node.start()
@@ -185,7 +184,7 @@ def test_ack_is_repeated_after_a_node_crash(environment):
     assert receive_sequences(client, 3) == [1, 2, 3]
     client.call("ack", group=group, sequence=2)
     client.call("status")
-    node.stop()
+    node.kill_process()
     node.start()
     path = f"/v1/groups/{group}/members"
     wait_until(lambda: node.get_json(path)["members"][0]["cursor"] == 2, "the shard to store the ack")

@@ -6,9 +6,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from cluster import Cluster, wait_until
 from conftest import Environment
-from driver import DRIVER_COMMANDS, get_error, get_result
+from harness import DRIVER_COMMANDS, get_error, get_result, start_host_cluster, wait_until
 from test_consumers import start_consumer
 from test_scenarios import send_messages
 
@@ -78,7 +77,7 @@ def test_read_continues_through_an_orderly_restart(environment):
     send_messages(client, group, 1)
     wait = client.start_call("receipts", group=group, sequence=1, wait_ms=60_000)
     client.call("show", group=group)
-    environment.node.stop(signal.SIGTERM)
+    environment.node.stop_process(signal.SIGTERM)
     environment.node.start()
     client.call("ack_durably", group=group, sequence=1)
     assert get_result(wait)["acknowledged_count"] == 1
@@ -86,18 +85,18 @@ def test_read_continues_through_an_orderly_restart(environment):
 
 def test_ack_durably_continues_through_an_orderly_restart(tmp_path):
     """All clients run at once. The shard is paused, so that each ack is unanswered when its node stops."""
-    with Cluster(tmp_path, node_count=1) as cluster, ExitStack() as exit_stack:
+    with start_host_cluster(tmp_path, 1) as cluster, ExitStack() as exit_stack:
         environments = [Environment(cluster, command, exit_stack) for command in DRIVER_COMMANDS.values()]
         clients = [start_consumer(environment, 1) for environment in environments]
-        cluster.nodes[0].process.send_signal(signal.SIGSTOP)
+        cluster.storage_nodes[0].process.send_signal(signal.SIGSTOP)
         acks = []
         for environment, client in zip(environments, clients, strict=True):
             acks.append(client.start_call("ack_durably", group=environment.group, sequence=1))
             client.call("status")
             environment.node.process.send_signal(signal.SIGTERM)
         for environment in environments:
-            environment.node.stop(signal.SIGTERM)
-        cluster.nodes[0].process.send_signal(signal.SIGCONT)
+            environment.node.stop_process(signal.SIGTERM)
+        cluster.storage_nodes[0].process.send_signal(signal.SIGCONT)
         for environment in environments:
             environment.node.start()
         assert [get_result(ack) for ack in acks] == [None] * len(acks)

@@ -1,12 +1,12 @@
 """Runs real `listcast node` processes for tests and benchmarks. docs/testing.md shows how to write a test."""
 
-from .cluster import Cluster
+from .cluster import Cluster, start_host_cluster
 from .disks import build_shim, fill_disk, resize_disk, set_disk_fault
 from .driver import DRIVER_COMMANDS, Driver, connect_client, connect_driver, get_error, get_result
 from .executables import RELEASE_EXECUTABLE, REPOSITORY, get_executable
 from .messages import encode_payload, find_delivery_error, generate_peer_id, get_messages, summarize_events
 from .namespaces import run_shell
-from .networks import Bridge, HostLoopback, NameServer, PrivateLoopback, Router
+from .networks import HTTP_CLIENT, Bridge, HostLoopback, NameServer, PrivateLoopback, Router
 from .node import HttpError, Node
 from .packet_filter import drop_packets, heal_network, partition_nodes
 from .polling import TIMEOUT, SetupError, poll_until, print_line, require, wait_until
@@ -15,6 +15,7 @@ from .stream import Stream, Subscription
 
 __all__ = [
     "DRIVER_COMMANDS",
+    "HTTP_CLIENT",
     "RELEASE_EXECUTABLE",
     "REPOSITORY",
     "TIMEOUT",
@@ -51,6 +52,7 @@ __all__ = [
     "resize_disk",
     "run_shell",
     "set_disk_fault",
+    "start_host_cluster",
     "summarize_events",
     "wait_until",
 ]

@@ -1,11 +1,12 @@
 """A cluster of real nodes, and the operator's procedures that involve several of them."""
 
+import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -220,3 +221,11 @@ class Cluster:
     def _mount_tmpfs(self, path: Path, size_mib: int) -> None:
         run_shell(f"mount -t tmpfs -o size={size_mib}m tmpfs {path}")
         self._mount_points.append(path)
+
+
+@contextlib.contextmanager
+def start_host_cluster(directory: Path, storage_count: int = 5, executable: Path | None = None) -> Iterator[Cluster]:
+    """Starts a cluster that needs no root, and has a replica of each shard on each of its storage nodes."""
+    with Cluster(directory, init_arguments=[f"--replicas={storage_count}"], executable=executable) as cluster:
+        cluster.add_nodes(storage_count)
+        yield cluster

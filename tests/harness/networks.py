@@ -5,6 +5,7 @@ import socket
 import struct
 import subprocess
 import threading
+import urllib.request
 from pathlib import Path
 from typing import Protocol
 
@@ -12,6 +13,8 @@ from .namespaces import enter_network_namespace, require_private_network, run_sh
 from .node import Node
 
 PORT = 7400
+# It ignores the proxy variables of the environment.
+HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class Network(Protocol):

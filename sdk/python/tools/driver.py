@@ -1,4 +1,4 @@
-"""Exposes the client to the conformance suite. The protocol is described in sdk/conformance/driver.py."""
+"""Exposes the client to the conformance suite. The protocol is described in tests/harness/driver.py."""
 
 import asyncio
 import base64

@@ -1,4 +1,4 @@
-/** Exposes the client to the conformance suite. The protocol is described in sdk/conformance/driver.py. */
+/** Exposes the client to the conformance suite. The protocol is described in tests/harness/driver.py. */
 
 import { createInterface } from "node:readline";
 import { Client, type GroupEvent, OperationError, type Subscription } from "listcast";

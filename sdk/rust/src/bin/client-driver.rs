@@ -1,4 +1,4 @@
-//! Exposes the client to the conformance suite. The protocol is described in sdk/conformance/driver.py.
+//! Exposes the client to the conformance suite. The protocol is described in tests/harness/driver.py.
 
 use anyhow::{Context, bail};
 use base64::{Engine, engine::general_purpose::STANDARD};

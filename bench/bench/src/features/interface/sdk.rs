@@ -1,4 +1,4 @@
-//! The Python and TypeScript clients, through their drivers of the conformance suite (sdk/conformance/driver.py).
+//! The Python and TypeScript clients, through their drivers of the conformance suite (tests/harness/driver.py).
 //!
 //! A driver times each `batch` itself, so the figures exclude the pipe to it.
 
