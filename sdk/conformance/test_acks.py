@@ -9,7 +9,6 @@ import pytest
 from conftest import Environment
 from harness import DRIVER_COMMANDS, TIMEOUT, Proxy, get_error, get_result, start_host_cluster, wait_until
 from test_consumers import start_consumer
-from test_restores import has_masked_text
 from test_scenarios import receive_sequences, send_messages
 
 
@@ -441,6 +440,15 @@ def test_close_saves_the_other_acks_after_the_node_has_refused_a_durable_ack(tmp
             client.call("ack", group=group, sequence=1)
             client.call("close")
             assert environment.get_cursor() == 1
+
+
+def has_masked_text(frames: bytes, text: bytes) -> bool:
+    """Returns whether a WebSocket frame contains `text`. The XOR of bytes at a distance of 4 cancels the mask."""
+
+    def cancel_mask(data: bytes) -> bytes:
+        return bytes(first ^ second for first, second in zip(data, data[4:], strict=False))
+
+    return cancel_mask(text) in cancel_mask(frames)
 
 
 def test_unanswered_ack_requests_do_not_hold_back_later_ones(environment):
