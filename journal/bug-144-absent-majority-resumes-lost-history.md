@@ -39,3 +39,7 @@ The sides stay apart if every recovered node has a new address, or if the absent
 
 **Test.** `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` in crates/cluster. `resumed_lost_history_finds_the_recovered_cluster_after_a_partition` and
 `resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery` in testing/sim/tests/scripted/histories.rs.
+
+## Replaced
+
+[Successor clusters](successor-clusters.md) replace both fixes and their tests. The sides no longer meet, so neither loses its sends.

@@ -16,5 +16,6 @@ which forbids the notice for a peer that can have lost no membership. A narrower
 
 **Cost.** A needless notice after a restore, if the client had missed the confirmation of a regular leave.
 
-**Test.** `named_position_of_an_undone_join_gives_long_absence_if_the_fork_point_follows_the_skip` in crates/member.
-tests/known_bugs/recoveries/new_client_of_restored_member_gets_no_notice.py shows the rest, and is expected to fail.
+**Final fix.** Every peer that existed before an accepted loss gets the notice: see [successor clusters](successor-clusters.md). The checker was wrong to forbid it.
+
+**Test.** tests/notices/test_undone_joins.py.

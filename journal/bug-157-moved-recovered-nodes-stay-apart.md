@@ -1,4 +1,4 @@
-# Bug 157: A lost history keeps serving if the recovered nodes have moved (open)
+# Bug 157: A lost history keeps serving if the recovered nodes have moved
 
 **Found by.** A model that fixed [bug 144](bug-144-absent-majority-resumes-lost-history.md), of which this is a remainder.
 
@@ -14,4 +14,6 @@ That caused [bug 169](bug-169-moved-rehearsal-replaces-cluster.md), which is wor
 and the operator rehearses a recovery with the fifth disk. Disks, commands and messages are equal, and so they are with a backup in place of that disk.
 Whatever ends the old history in the first run ends the healthy cluster in the second. Making it only refuse sends would let a rehearsal cause an outage, so that was not built.
 
-**Test.** tests/known_bugs/recoveries/moved_recovered_nodes_stay_apart.py, which is expected to fail.
+**Fix.** The operator decides: see [successor clusters](successor-clusters.md). Nodes that get the new secret save nothing, and join once they reach the successor.
+
+**Test.** tests/durability/test_diverged_clusters.py.

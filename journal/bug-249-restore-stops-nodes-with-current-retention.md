@@ -1,4 +1,4 @@
-# Bug 249: Restored nodes exited if the retention had changed since the backup (partly fixed)
+# Bug 249: Restored nodes exited if the retention had changed since the backup
 
 **Found by.** A model that tested backup and restore.
 
@@ -16,4 +16,7 @@
 **No fix exists for the rest.** After the rollback of a snapshot, the disks and files equal those of a stopped cluster whose configuration was edited, which must be an error.
 The same holds for a copy that drops file times, and on a file system without creation times. So the manual includes the configuration in the backup.
 
-**Test.** `retention_that_a_restore_has_undone_is_no_edit` and `copied_record_accepts_another_retention_only_at_the_first_start` in crates/cli. tests/known_bugs/restore/restore_without_running_peer_stops_nodes.py is expected to fail.
+**Final fix.** A restore starts a [successor cluster](successor-clusters.md), whose nodes are admitted only after `cluster recover`. The first fix then always applies, and the second was deleted.
+Nodes that start from snapshots without that procedure still report the difference as an edit.
+
+**Test.** `retention_that_a_restore_has_undone_is_no_edit` in crates/cli, and tests/availability/test_forced_recovery.py.

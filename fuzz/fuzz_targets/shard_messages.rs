@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             1 => _ = decode(bytes).map(|message| host.handle_member_message(&context, from, PeerId([1; 16]), message)),
             2 => host.handle_directive(
                 &context,
-                ShardDirective { assignments: vec![create_assignment()], generation: None },
+                ShardDirective { assignments: vec![create_assignment()], ..Default::default() },
             ),
             3 => {
                 storage = MemoryStorage::open_automatic(disk.capture_image(CrashOutcome::KEEP_ALL));
@@ -48,7 +48,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             if let ShardOutput::ToController(ShardReport::Activate { configuration, .. }) = output {
                 let active = Some(configuration);
                 let assignment = Assignment { revision: 2, active, activation_count: 1, ..create_assignment() };
-                host.handle_directive(&context, ShardDirective { assignments: vec![assignment], generation: None });
+                host.handle_directive(&context, ShardDirective { assignments: vec![assignment], ..Default::default() });
             }
         }
         host.statistics();

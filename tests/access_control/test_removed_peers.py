@@ -2,12 +2,9 @@
 
 import time
 
-import pytest
-
 from harness import get_messages, wait_until
 
 
-@pytest.mark.known_issue(258)
 def test_forced_recovery_of_shard_returns_no_removed_peer(start_cluster):
     """A replica crashes, and two peers are then removed. The shard is recovered from the crashed replica."""
 

@@ -3,8 +3,6 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import build_shim, poll_until, set_disk_fault, wait_until
 
 GROUPS = [f"group-{index}" for index in range(24)]
@@ -63,7 +61,6 @@ def test_cluster_starts_although_disk_of_new_leader_blocks(start_cluster):
             assert is_serving, cluster.get_status()
 
 
-@pytest.mark.known_issue(384)
 def test_forced_recovery_succeeds_or_names_controller_whose_writes_fail(start_cluster):
     """Two of five hosts are lost, and the writes of a third fail."""
     cluster = start_cluster(5, 1, environment=build_shim(), is_in_memory=True)

@@ -5,8 +5,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import require
 
 GROUPS = [f"room-{index}" for index in range(40)]
@@ -45,6 +43,7 @@ def test_forced_recovery_succeeds_under_churn(start_cluster):
     cluster.kill_nodes(cluster.storage_nodes[2:])
     time.sleep(6)
     require(count_failed_sends(sender) > 0, "no shard needs a recovery")
+    sender.create_successor_secret()
     with ThreadPoolExecutor() as executor:
         executor.submit(run_churn, cluster.member_nodes, stop_event)
         try:
@@ -58,7 +57,6 @@ def test_forced_recovery_succeeds_under_churn(start_cluster):
             stop_event.set()
 
 
-@pytest.mark.known_issue(249)
 def test_restored_nodes_run_although_retention_has_changed_since_backup(start_cluster):
     """No other peer runs, and the restore drops the file times."""
     cluster = start_cluster(3)
@@ -72,9 +70,11 @@ def test_restored_nodes_run_although_retention_has_changed_since_backup(start_cl
     cluster.restart_nodes(cluster.nodes)
     cluster.wait_until_settled()
     cluster.stop_nodes(cluster.nodes)
+    cluster.nodes[0].create_successor_secret()
     for node in cluster.nodes:
         node.restore_image()
         (node.data_directory / "settings.json").touch()
         node.start_process()
+    cluster.nodes[0].run_command("cluster", "recover", "--accept-data-loss")
     time.sleep(8)
     assert [node.process.poll() for node in cluster.nodes] == [None] * 3

@@ -1,10 +1,16 @@
 """A forced recovery runs while other nodes of the same cluster can still serve."""
 
+import shutil
 import time
 
-import pytest
-
 from harness import get_messages, heal_network, partition_nodes, poll_until, print_line, require
+
+
+def separate_secret(nodes):
+    """Gives `nodes` their own copy of the secret file from their next start on, so that only they get a successor's."""
+    secret_file = shutil.copy(nodes[0].secret_file, nodes[0].cluster.directory / "separate-secret")
+    for node in nodes:
+        node.secret_file = secret_file
 
 
 def test_restore_rehearsal_on_former_seeds_undoes_no_send(start_cluster):
@@ -25,6 +31,7 @@ def test_restore_rehearsal_on_former_seeds_undoes_no_send(start_cluster):
         require(node.process.wait(40) == 0, f"the drained {node} exited with {node.process.returncode}")
     saved = member.save_messages(groups, 50)
     partition_nodes(retired_nodes, [*new_nodes, member])
+    separate_secret(retired_nodes)
     for node in retired_nodes:
         node.restore_image()
         node.start_process([seed.address for seed in retired_nodes])
@@ -36,59 +43,80 @@ def test_restore_rehearsal_on_former_seeds_undoes_no_send(start_cluster):
     member.assert_delivery(saved, 8)
 
 
-@pytest.mark.known_issue(144)
-def test_sends_of_abandoned_majority_are_not_lost(start_cluster):
-    """The nodes that a forced recovery has given up start while the recovered ones are down."""
-    cluster = start_cluster(5)
-    member, *absent_nodes = cluster.storage_nodes
-    member.create_group("room", cluster.storage_nodes)
-    cluster.wait_until_settled()
-    cluster.kill_nodes(absent_nodes)
-    seeds = [node.address for node in cluster.nodes]
-    replacement = cluster.create_node()
-    for node in cluster.nodes:
-        node.seeds = seeds
-    replacement.start_process()
-    member.force_recovery()
-    cluster.kill_nodes([member, replacement])
-    for node in absent_nodes:
-        node.start_process()
-    saved, deadline = set(), time.monotonic() + 20
-    while len(saved) < 5 and time.monotonic() < deadline:
-        payload = f"message-{time.monotonic_ns()}".encode()
-        if absent_nodes[0].send_message("room", payload, timeout_ms=2000)[0] == 200:
-            saved.add(payload)
-        time.sleep(0.1)
-    for node in (member, replacement):
-        node.start_process()
-    member.wait_until_ready()
-    last = member.save_messages(["room"], 1, label="last")
-    received = get_messages(member.receive_through(last, 30))
-    require(received.keys() >= last.keys(), "the last message is not delivered")
-    assert saved - set(received.values()) == set()
+def test_rehearsal_with_copies_of_running_nodes_changes_nothing(start_cluster):
+    """The copies run on the cluster's network, with its nodes among their seeds. Both sides then restart."""
+    cluster = start_cluster(3, 1)
+    originals, (member,) = cluster.storage_nodes, cluster.member_nodes
+    member.create_group("room", [member])
+    saved = member.save_messages(["room"], 5, label="before")
+    cluster.back_up_nodes(originals)
+    saved |= member.save_messages(["room"], 5, label="after")
+    copies = [cluster.create_node() for _ in originals]
+    separate_secret(copies)
+    copies[0].create_successor_secret()
+    for original, copy in zip(originals, copies, strict=True):
+        shutil.copytree(original.image_directory, copy.data_directory)
+        copy.start_process()
+    copies[0].run_command("cluster", "recover", "--accept-data-loss")
+    assert copies[0].get_json("/v1/groups/room", "operator")["last_sequence"] > 10
+    saved |= member.save_messages(["room"], 5, label="during")
+    cluster.restart_nodes(cluster.nodes)
+    saved |= member.save_messages(["room"], 5, label="restarted")
+    events = member.receive_through(saved)
+    assert get_messages(events) == saved
+    assert [event for event in events if event["type"] in ("gap", "long_absence")] == []
 
 
-@pytest.mark.known_issue(157)
-def test_abandoned_nodes_rejoin_recovered_nodes_that_have_moved(start_cluster):
-    """The nodes that a forced recovery has given up save sends during a partition of 25 s."""
-    cluster = start_cluster(5)
+def recover_without_majority(cluster, survivor_address=None):
+    """Starts a successor on the first of five nodes and a new one. Returns those two, and the four that are stopped."""
     survivor, *absent_nodes = cluster.storage_nodes
     survivor.create_group("room", cluster.storage_nodes)
     cluster.wait_until_settled()
     cluster.kill_nodes(cluster.nodes)
-    survivor.address = "127.0.3.1:7400"
-    for node in absent_nodes:
-        node.seeds = [seed.address for seed in (survivor, *absent_nodes)]
+    survivor.address = survivor_address or survivor.address
     recovered_nodes = [survivor, cluster.create_node()]
+    separate_secret(recovered_nodes)
     for node in recovered_nodes:
-        node.start_process([seed.address for seed in recovered_nodes])
+        node.start_process()
     survivor.force_recovery()
-    recovered_version = survivor.get_json("/v1/status")["directory_version"]
+    return recovered_nodes, absent_nodes
+
+
+def test_sends_of_abandoned_majority_are_not_lost(start_cluster):
+    """The nodes that a forced recovery has given up start while the recovered ones are down."""
+    cluster = start_cluster(5)
+    recovered_nodes, absent_nodes = recover_without_majority(cluster)
+    recovered = recovered_nodes[0].save_messages(["room"], 5, label="recovered")
+    cluster.kill_nodes(recovered_nodes)
+    cluster.start_nodes(absent_nodes)
+    abandoned = absent_nodes[0].save_messages(["room"], 5, label="abandoned")
+    cluster.start_nodes(recovered_nodes)
+    time.sleep(20)
+    for node, saved in (recovered_nodes[0], recovered), (absent_nodes[0], abandoned):
+        saved |= node.save_messages(["room"], 1, label="last")
+        assert get_messages(node.receive_through(saved, 30)) == saved
+
+
+def test_abandoned_nodes_with_successor_secret_save_nothing_and_join_nodes_that_have_moved(start_cluster):
+    cluster = start_cluster(5)
+    recovered_nodes, absent_nodes = recover_without_majority(cluster, "127.0.3.1:7400")
+    recovered_version = recovered_nodes[0].get_json("/v1/status")["directory_version"]
     partition_nodes(absent_nodes, recovered_nodes)
     for node in absent_nodes:
+        node.secret_file = recovered_nodes[0].secret_file
         node.start_process()
     sender = absent_nodes[0]
-    require(poll_until(lambda: sender.send_message("room", "x", timeout_ms=2000)[0] == 200, 30), "no send is saved")
-    time.sleep(25)
+    assert not poll_until(lambda: sender.send_message("room", "x", timeout_ms=2000)[0] == 200, 25)
     heal_network()
     assert poll_until(lambda: (sender.get_field("directory_version") or 0) >= recovered_version, 20)
+
+
+def test_recovery_of_restored_nodes_without_successor_secret_is_refused(start_cluster):
+    cluster = start_cluster(3)
+    cluster.back_up_nodes(cluster.nodes)
+    cluster.restore_nodes(cluster.nodes)
+    exit_code, output = cluster.nodes[0].try_command("cluster", "recover", "--accept-data-loss")
+    assert exit_code == 3 and "secret create-successor" in output, output
+    cluster.nodes[0].force_recovery()
+    # An operator repeats a command whose result was lost.
+    cluster.nodes[1].run_command("cluster", "recover", "--accept-data-loss")

@@ -80,9 +80,10 @@ def test_disk_that_returns_after_64_epochs_replaces_no_saved_payload(start_clust
 
     survivor.start_process()
     time.sleep(3)
+    survivor.create_successor_secret()
     survivor.try_command("cluster", "recover", "--accept-data-loss", timeout_s=8)
     nodes = [survivor, cluster.add_node(), cluster.add_node()]
-    survivor.force_recovery()
+    survivor.run_command("cluster", "recover", "--accept-data-loss")
     for node in (late_node, lost_node):
         survivor.run_command("peer", "decommission", node.peer_id)
     cluster.wait_until_settled()

@@ -186,7 +186,18 @@ class Node:
         require(exit_code == 0, f"{arguments} on {self} exited with {exit_code}: {output}")
         return output
 
+    def create_successor_secret(self) -> None:
+        """Replaces this node's secret file, and reloads it on each running node that has the same file."""
+        new_file = self.secret_file.with_suffix(".successor")
+        subprocess.run([self.executable, "secret", "create-successor", new_file], check=True, stdout=subprocess.DEVNULL)
+        new_file.replace(self.secret_file)
+        for node in self.cluster.nodes:
+            if node.is_running() and node.secret_file == self.secret_file:
+                node.run_command("secret", "reload")
+
     def force_recovery(self) -> None:
+        """Starts a successor cluster, which the nodes with this node's secret file join."""
+        self.create_successor_secret()
         self.run_command("cluster", "recover", "--accept-data-loss")
 
     # HTTP

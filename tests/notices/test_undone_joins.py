@@ -1,7 +1,5 @@
 """A peer learns that a restore has undone its join."""
 
-import pytest
-
 from harness import require
 
 
@@ -9,7 +7,6 @@ def receive_types(member, duration_s):
     return [event["type"] for event in member.receive_events(lambda _: False, duration_s)]
 
 
-@pytest.mark.known_issue(156)
 def test_new_subscriber_of_restored_node_gets_long_absence(start_cluster):
     cluster = start_cluster(3)
     admin, _, member = cluster.nodes

@@ -52,8 +52,7 @@ impl ExpectedSettings {
         let (actual_values, recorded_values) = (format_values(settings), read_record(data_directory));
         let expected_values = format_values(&self.override_settings(settings.clone()));
         let restored_version = (restored_version > 0).then(|| restored_version.to_string());
-        let is_copy = is_record_copied(data_directory);
-        let is_restored = is_copy || recorded_values.get(RESTORED_VERSION_KEY) != restored_version.as_ref();
+        let is_restored = recorded_values.get(RESTORED_VERSION_KEY) != restored_version.as_ref();
         for (key, value) in expected_values.iter().filter(|(key, value)| actual_values[*key] != **value) {
             let message = format!(
                 "the configuration has {key} = {value}, but the cluster has {}; only `init` applies that key, so remove \
@@ -68,7 +67,7 @@ impl ExpectedSettings {
         }
         let mut new_values: Values = recorded_values.clone().into_iter().chain(expected_values).collect();
         new_values.extend(restored_version.map(|version| (RESTORED_VERSION_KEY.into(), version)));
-        if new_values != recorded_values || is_copy {
+        if new_values != recorded_values {
             write_record(data_directory, &new_values);
         }
         Ok(())
@@ -120,12 +119,6 @@ fn read_record(data_directory: &Path) -> Values {
     serde_json::from_slice(&fs::read(data_directory.join(RECORD_FILE_NAME)).unwrap_or_default()).unwrap_or_default()
 }
 
-/// Returns whether the record's file was created after its last modification, as by a restore that preserves file times.
-fn is_record_copied(data_directory: &Path) -> bool {
-    let metadata = fs::metadata(data_directory.join(RECORD_FILE_NAME));
-    metadata.and_then(|metadata| Ok(metadata.created()? > metadata.modified()?)).unwrap_or(false)
-}
-
 fn format_values(settings: &ClusterSettings) -> Values {
     Values::from([
         ("replicas".into(), settings.replica_count.to_string()),
@@ -153,21 +146,6 @@ mod tests {
             let expected = create_expected_settings(hours);
             let result = expected.verify_settings(&settings, restored_version, data_directory.path());
             assert_eq!(result.is_ok(), is_accepted, "{hours} h at restored_version {restored_version}");
-        }
-    }
-
-    #[test]
-    fn copied_record_accepts_another_retention_only_at_the_first_start() {
-        for first_hours in [24, 72] {
-            let (data_directory, settings) = (tempfile::tempdir().unwrap(), ClusterSettings::default());
-            record_initial_settings(data_directory.path(), &settings);
-            let file = fs::File::options().write(true).open(data_directory.path().join(RECORD_FILE_NAME)).unwrap();
-            file.set_modified(file.metadata().unwrap().modified().unwrap() - Duration::from_hours(1)).unwrap();
-            let is_accepted =
-                |hours| create_expected_settings(hours).verify_settings(&settings, 0, data_directory.path()).is_ok();
-            // Some file systems have no creation time.
-            assert_eq!(is_accepted(first_hours), first_hours == 24 || file.metadata().unwrap().created().is_ok());
-            assert!(!is_accepted(1));
         }
     }
 }

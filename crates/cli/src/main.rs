@@ -85,7 +85,7 @@ enum Command {
     /// Force the recovery of a shard
     #[command(subcommand)]
     Shard(shard::ShardCommand),
-    /// Rotate the cluster secret
+    /// Rotate the cluster secret, or create that of a successor cluster
     #[command(subcommand)]
     Secret(secret::SecretCommand),
     /// Measure latency, throughput and cost under the reference workload, and check every delivery

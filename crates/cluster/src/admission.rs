@@ -3,9 +3,10 @@
 use crate::leader::LeaderLocator;
 use crate::retry::{MAX_DELAY, Retry};
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
-use listcast_directory::{Directory, PeerState};
+use listcast_directory::{Directory, InheritedRemovals, PeerState, Removal};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -73,10 +74,11 @@ pub(crate) struct Admission {
     provisional_generation_id: Option<u64>,
     /// From the answer that admitted this process.
     pub decommission_version: Option<DirectoryVersion>,
-    /// The `restored_version` of the last directory that listed this process.
-    listed_restored_version: DirectoryVersion,
     /// The position of an earlier run's directory, which this process lacks.
     pub lost_position: Option<listcast_directory::DirectoryPosition>,
+    /// What the disk knows of a predecessor's removals, and whether the leader has asked for the list.
+    inherited_removals: BTreeSet<Removal>,
+    are_removals_requested: bool,
     identity_refusal_count: u32,
     needs_restart: bool,
     fatal_error: Option<FatalError>,
@@ -95,8 +97,9 @@ impl Admission {
             is_removed: false,
             provisional_generation_id: None,
             decommission_version: None,
-            listed_restored_version: 0,
             lost_position: None,
+            inherited_removals: BTreeSet::new(),
+            are_removals_requested: false,
             identity_refusal_count: 0,
             needs_restart: false,
             fatal_error: is_name_too_long.then_some(FatalError::NameTooLong),
@@ -128,8 +131,18 @@ impl Admission {
             return false;
         }
         tracing::info!(index = endpoint.index.0, incarnation = endpoint.incarnation, "admitted to the cluster");
-        (self.endpoint, self.retry) = (Some(endpoint), Retry::default());
+        (self.endpoint, self.retry, self.inherited_removals) = (Some(endpoint), Retry::default(), BTreeSet::new());
         true
+    }
+
+    pub fn inherit_removals(&mut self, removals: impl IntoIterator<Item = Removal>) {
+        self.inherited_removals.extend(removals);
+    }
+
+    pub fn handle_removals_request(&mut self, now: Time, nonce: u64) {
+        if nonce == self.request.nonce && !std::mem::replace(&mut self.are_removals_requested, true) {
+            self.repeat_request(now);
+        }
     }
 
     pub fn handle_conflict(&mut self, now: Time, current_incarnation: Incarnation) {
@@ -205,24 +218,11 @@ impl Admission {
                 self.needs_restart = true;
             }
             Some(record) if record.incarnation == local.incarnation => {
-                // A restore has stopped counting this process as storage while it was down. Only an admission undoes that.
-                self.needs_restart |= self.request.is_storage
-                    && !record.is_storage
-                    && record.state == PeerState::Up
-                    && local.incarnation < directory.restored_version();
-                self.listed_restored_version = directory.restored_version();
+                // A forced recovery has stopped counting this process as storage while it was down. Only an admission
+                // undoes that.
+                self.needs_restart |= self.request.is_storage && !record.is_storage && record.state == PeerState::Up;
                 self.provisional_generation_id =
                     directory.last_generation_id().filter(|_| directory.final_id().is_none());
-            }
-            // The restored directory may have lost this process's admission, unless it has listed the process. Without
-            // an entry, only the leader knows whether the peer has been decommissioned since.
-            record
-                if record.map_or(0, |record| record.incarnation).max(local.incarnation)
-                    < directory.restored_version()
-                    && self.listed_restored_version != directory.restored_version() =>
-            {
-                self.needs_restart |= record.is_some();
-                self.is_removed |= record.is_none();
             }
             Some(_) => self.fatal_error = Some(FatalError::Superseded),
             None if directory.is_decommissioned(&local_id) => self.fatal_error = Some(FatalError::Decommissioned),
@@ -246,7 +246,11 @@ impl Admission {
     ) -> Option<(u32, ToController)> {
         let attempt = self.retry.poll_attempt_with_limit(now, self.get_max_retry_delay(directory), random)?;
         let position = self.lost_position.or(directory.and_then(Directory::get_position));
-        Some((attempt, ToController::Admit(AdmissionRequest { position, ..self.request.clone() })))
+        let mut inherited_removals = InheritedRemovals::new(&self.inherited_removals);
+        if !std::mem::take(&mut self.are_removals_requested) {
+            inherited_removals.iter_mut().for_each(|inherited| inherited.removals = Vec::new());
+        }
+        Some((attempt, ToController::Admit(AdmissionRequest { position, inherited_removals, ..self.request.clone() })))
     }
 
     fn get_max_retry_delay(&self, directory: Option<&Directory>) -> Duration {

@@ -24,8 +24,8 @@ pub enum Obstacle {
         /// The version of the other one.
         remote: u8,
     },
-    /// It has another cluster ID.
-    #[error("belongs to another cluster than this node's data directory")]
+    /// It has another cluster ID or final ID.
+    #[error("belongs to another cluster than this node's data directory, or to a predecessor or successor of it")]
     OtherCluster,
     /// It acts as a leader, and refuses this process.
     #[error("refuses this node: {0}")]

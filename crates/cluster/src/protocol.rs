@@ -1,7 +1,7 @@
 //! The messages that the cluster roles of two peers exchange. Any of them may be lost, repeated or reordered.
 
 use bytes::Bytes;
-use listcast_directory::{Delta, DirectoryPosition};
+use listcast_directory::Delta;
 use listcast_wire::{DirectoryVersion, Lane};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -71,12 +71,6 @@ pub enum ClusterMessage {
         /// The peers to ask instead.
         sources: Vec<SocketAddr>,
     },
-    /// Sent to the address of an absent storage peer. Answered by a `Ping`, and only if the receiver's directory descends
-    /// from `admission`: a restore of an earlier backup must stay unknown to the sender, which it would replace.
-    FindSuccessor {
-        /// The position at which the sender's history has last admitted that peer.
-        admission: DirectoryPosition,
-    },
 }
 
 impl ClusterMessage {
@@ -84,7 +78,7 @@ impl ClusterMessage {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Ping { is_reliable: true, .. } | Self::Pong { is_reliable: true, .. } => Lane::Control,
-            Self::Ping { .. } | Self::Pong { .. } | Self::FindSuccessor { .. } => Lane::Unreliable,
+            Self::Ping { .. } | Self::Pong { .. } => Lane::Unreliable,
             Self::RequestDirectory { .. } | Self::RequestChunk { .. } | Self::Deltas { .. } | Self::Referral { .. } => {
                 Lane::Control
             }

@@ -1,7 +1,7 @@
 //! Which peers this peer watches while nothing else makes it talk to them.
 
 use listcast_directory::control::Recipient;
-use listcast_directory::{Directory, HostId, PeerRecord};
+use listcast_directory::{Directory, HostId};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 
 /// The number of live peers that are examined in the search for one on another host.
@@ -34,19 +34,6 @@ pub(crate) fn sample_down_peer(now: Time, directory: &Directory, local: Endpoint
     let index = PeerIndex((hash >> 32) as u32 % directory.index_limit().max(1));
     let record = directory.get_peer(index).filter(|record| !record.is_live() && index != local.index)?;
     Some(Recipient { address: record.address, endpoint: Some(record.get_endpoint(index)) })
-}
-
-/// Returns the peer that `local` samples at `now` if it leads several controllers: a storage peer which has
-/// been absent since before their generation. An operator may have recovered that peer while they were stopped.
-/// See `journal/bug-144-absent-majority-resumes-lost-history.md`.
-pub(crate) fn sample_absent_storage_peer(now: Time, directory: &Directory, local: Endpoint) -> Option<PeerRecord> {
-    let is_leader = matches!(directory.controllers(), [leader, _, ..] if *leader == local.index);
-    let (generation_version, _) = directory.last_generation().filter(|_| is_leader)?;
-    let records = directory.iter_peers().map(|(_, record)| record);
-    let absent_records = Vec::from_iter(
-        records.filter(|next| next.is_storage && !next.is_live() && next.incarnation < generation_version),
-    );
-    Some(absent_records[((spread_number(now.0) >> 32) as usize).checked_rem(absent_records.len())?])
 }
 
 /// Returns the primary, or else the controller, whose answers show `local` that the cluster hears it. Its ring neighbors

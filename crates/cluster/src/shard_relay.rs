@@ -79,7 +79,7 @@ mod tests {
         let mut directory = Directory::new([0; 16], Default::default());
         directory.apply_changes(vec![Change::StartGeneration { generation_id: 7 }]).unwrap();
         let directives = [(100, 8), (1, 9), (1, 7)]
-            .map(|generation| ShardDirective { assignments: Vec::new(), generation: Some(generation) });
+            .map(|generation| ShardDirective { generation: Some(generation), ..Default::default() });
         let mut relay = ShardRelay::default();
         directives.iter().for_each(|directive| _ = relay.add_directive(directive.clone()));
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| relay.poll_directive(&directory))), directives[2..]);

@@ -54,6 +54,7 @@ fn create_peer(index: u32) -> Cluster {
     let admission = AdmissionRequest {
         has_directory: false,
         position: None,
+        inherited_removals: None,
         nonce: 1,
         address,
         site,
@@ -234,7 +235,7 @@ fn directive_waits_for_its_directory_version() {
         activation_count: 0,
         target: Vec::new(),
     };
-    let directive = ShardDirective { assignments: vec![assignment], generation: None };
+    let directive = ShardDirective { assignments: vec![assignment], ..Default::default() };
     cluster.handle_controller_message(Time(0), create_sender(0), FromController::Shards(directive.clone()));
     let message = ClusterMessage::RequestDirectory { cluster_id: CLUSTER_ID, version: Some(1), is_repeated: false };
     assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToPeer { to: create_sender(0).into(), message }]);
@@ -474,112 +475,6 @@ fn list_address_messages(cluster: &mut Cluster, directory: &Directory) -> Vec<(S
         cluster.flush(now);
     }
     messages
-}
-
-/// Returns a directory with a final ID, in which peer 0 leads three controllers, and peer 4 has restarted.
-fn create_directory_with_lineage() -> Directory {
-    let changes = vec![
-        Change::StartGeneration { generation_id: 1 },
-        Change::SetFinalId { final_id: [8; 16] },
-        Change::SetControllers { controllers: (0..3).map(PeerIndex).collect() },
-        Change::Restart { index: PeerIndex(4), exchange_key: [8; 32] },
-    ];
-    let mut directory = create_directory(5);
-    directory.apply_changes(changes).unwrap();
-    directory
-}
-
-#[test]
-fn leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted() {
-    let (index, start_generation) = (PeerIndex(4), Change::StartGeneration { generation_id: 2 });
-    for (changes, is_ping_expected) in [
-        (vec![start_generation.clone()], true),
-        (vec![start_generation.clone(), Change::StopStorage { index }], false),
-        (vec![start_generation, Change::Restart { index, exchange_key: [9; 32] }], false),
-    ] {
-        let mut directory = create_directory_with_lineage();
-        for change in changes.into_iter().chain([Change::SetState { index, state: PeerState::Down }]) {
-            directory.apply_changes(vec![change]).unwrap();
-        }
-        let mut messages = list_address_messages(&mut admit_peer(0, Some(&directory)), &directory);
-        messages.retain(|(address, _)| *address == create_sender(4).address);
-        assert_eq!(!messages.is_empty(), is_ping_expected);
-        assert!(messages.iter().all(|(_, message)| matches!(message, ClusterMessage::FindSuccessor { .. })));
-    }
-}
-
-#[test]
-fn recovered_copy_answers_the_leader_only_if_it_has_the_last_admission_of_the_absent_peer() {
-    let (index, backup) = (PeerIndex(4), create_directory_with_lineage());
-    let mut directory = backup.clone();
-    let restart = Change::Restart { index, exchange_key: [9; 32] };
-    directory.apply_changes(vec![Change::StartGeneration { generation_id: 2 }, restart]).unwrap();
-    let last_disk = directory.clone();
-    let exit = Change::SetState { index, state: PeerState::Down };
-    directory.apply_changes(vec![Change::StartGeneration { generation_id: 3 }, exit]).unwrap();
-    let mut messages = list_address_messages(&mut admit_peer(0, Some(&directory)), &directory);
-    messages.retain(|(address, _)| *address == create_sender(4).address);
-    for (mut recovered, is_answer_expected) in [(last_disk, true), (backup, false)] {
-        for generation_id in 4..8 {
-            recovered.apply_changes(vec![Change::StartGeneration { generation_id }]).unwrap();
-        }
-        let mut copy = admit_peer(3, Some(&recovered));
-        copy.handle_peer_message(Time(0), Sender { endpoint: None, ..create_sender(0) }, messages[0].1.clone());
-        assert_eq!(!take_outputs(&mut copy, Time(0)).is_empty(), is_answer_expected);
-    }
-}
-
-fn extend_directory(directory: &Directory, changes: impl IntoIterator<Item = Change>) -> Directory {
-    let mut result = directory.clone();
-    changes.into_iter().for_each(|change| drop(result.apply_changes(vec![change]).unwrap()));
-    result
-}
-
-fn create_exit(index: u32) -> Change {
-    Change::SetState { index: PeerIndex(index), state: PeerState::Down }
-}
-
-/// Returns `directory` after a forced recovery that has dropped peer 1.
-fn restore_without_peer(directory: &Directory) -> Directory {
-    let mut result = directory.clone();
-    let changes = vec![
-        Change::Restore,
-        Change::StartGeneration { generation_id: 9 },
-        create_exit(1),
-        Change::StopStorage { index: PeerIndex(1) },
-    ];
-    result.apply_delta(&Delta { version: 1000, ..result.create_delta(changes) }).unwrap();
-    result
-}
-
-/// Passes `messages` to `cluster` as unlisted ones of `sender`, and returns its answers.
-fn collect_answers(cluster: &mut Cluster, sender: Sender, messages: Vec<ClusterMessage>) -> Vec<ClusterMessage> {
-    for message in messages {
-        cluster.handle_peer_message(Time(30_000_000), Sender { endpoint: None, ..sender }, message);
-    }
-    let get_answer = |output| match output {
-        ClusterOutput::ToPeer { to, message } if to.address == sender.address => Some(message),
-        _ => None,
-    };
-    std::iter::from_fn(|| cluster.poll_output()).filter_map(get_answer).collect()
-}
-
-#[test]
-fn recovered_copy_does_not_contact_the_address_of_a_dropped_peer() {
-    let recovered = restore_without_peer(&create_directory_with_lineage());
-    let messages = list_address_messages(&mut admit_peer(2, Some(&recovered)), &recovered);
-    assert!(messages.iter().all(|(address, _)| *address != create_sender(1).address), "{messages:?}");
-}
-
-#[test]
-fn recovered_copy_does_not_answer_a_leader_of_which_it_runs_a_copy() {
-    let disk = create_directory_with_lineage();
-    let request = ClusterMessage::FindSuccessor { admission: disk.get_position().unwrap() };
-    let restart = Change::Restart { index: PeerIndex(0), exchange_key: [9; 32] };
-    for (change, is_answer_expected) in [(create_exit(0), true), (restart, false)] {
-        let mut copy = admit_peer(3, Some(&extend_directory(&restore_without_peer(&disk), [change])));
-        assert_eq!(!collect_answers(&mut copy, create_sender(0), vec![request.clone()]).is_empty(), is_answer_expected);
-    }
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! Gives subscribers `long_absence`. The shards say when it is due. A node adds one of its own if it cannot rule out a drop
-//! of which they have no record.
+//! of which they have no record, or an accepted loss has followed its mark.
 
 use crate::subscription::Subscribers;
 use listcast_group::{EventId, EventRef, GroupName, Operation, Request, Sequence};
@@ -47,9 +47,16 @@ impl AbsenceDetector {
             (Some(version), _) => version,
             // A decommission ends the peer's memberships, and deletes the shards' record of what they owe it.
             (None, Some(CaughtUpMark { time: None, directory_version }))
-                if peer.get_decommission_version() <= Some(directory_version) =>
+                if peer.get_decommission_version() <= Some(directory_version)
+                    && (directory.get_loss_version()..=directory.version()).contains(&directory_version) =>
             {
                 return;
+            }
+            // An accepted loss may have undone any join, but none of a peer that was first admitted after it.
+            (None, Some(CaughtUpMark { time: None, directory_version: 0 }))
+                if peer.get_decommission_version().is_none() && peer.is_new_since(directory.get_loss_version()) =>
+            {
+                directory.get_loss_version()
             }
             (None, Some(CaughtUpMark { time: Some(time), directory_version }))
                 if read_wall_clock().duration_since(time).is_ok_and(|age| {

@@ -29,6 +29,9 @@ pub struct ConsensusOptions {
     pub address: SocketAddr,
     /// Addresses through which a member without a leader looks for the others.
     pub seeds: Vec<SocketAddr>,
+    /// The final ID of the successor cluster that an operator has assigned the node to. A log with another ID is a
+    /// predecessor's (rule 16).
+    pub successor_id: Option<FinalId>,
     /// The source of Raft IDs, so no two processes may have the same one.
     pub random_seed: u64,
 }
@@ -71,7 +74,7 @@ pub enum Output<T> {
 pub(crate) struct Environment<M: StateMachine> {
     pub options: ConsensusOptions,
     pub view: LocalView,
-    /// The final ID of the log or, without one, of the view.
+    /// The ID of the successor, or else the final ID of the log, or else that of the view.
     pub final_id: Option<FinalId>,
     pub is_draining: bool,
     /// This process sends nothing until this many records are durable, so that the others treat it as absent.
@@ -145,9 +148,9 @@ impl<M: StateMachine> Consensus<M> {
         let (disk, idle_log) = Disk::open(storage)?;
         let mut environment = Environment {
             random: SmallRng::seed_from_u64(options.random_seed),
+            final_id: options.successor_id,
             options,
             view: LocalView::default(),
-            final_id: None,
             is_draining: false,
             withdrawal_record_count: 0,
             disk,
@@ -241,7 +244,7 @@ impl<M: StateMachine> Consensus<M> {
                 && log.superseding_id.is_none()
                 && log.get_last_configuration().log_id != final_id
         };
-        if final_id.is_some() && self.get_log().filter(lacks_final_id).is_some() {
+        if final_id.is_some() && !self.has_predecessor_log() && self.get_log().filter(lacks_final_id).is_some() {
             tracing::warn!("this controller's log is from before the cluster's second voter, and is not used");
             self.has_forked |= self.environment.view.final_id.is_none() && self.is_trusted;
             self.supersede_log(final_id);
@@ -278,7 +281,7 @@ impl<M: StateMachine> Consensus<M> {
             Body::Query { round, fence, report } => {
                 // A sender that knows its log to be superseded fences only on an operator's command.
                 let fence = fence.filter(|_| message.final_id.is_some() || !self.is_provisional(&report));
-                let fence = fence.filter(|_| self.find_undone_position(&report).is_none());
+                let fence = fence.filter(|_| !report.has_predecessor_log() || !self.has_current_log());
                 self.handle_query(now, origin, round, fence, *report);
             }
             Body::Report { round, report, member_addresses } => {
@@ -292,7 +295,6 @@ impl<M: StateMachine> Consensus<M> {
                 self.handle_dismissal(dismissal);
             }
             Body::Dismissal(_) => {}
-            Body::Undone(position) => self.handle_undone_position(position),
         }
     }
 

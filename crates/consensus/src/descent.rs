@@ -1,12 +1,14 @@
 //! What becomes of a log that is not of the group's history (rules 12, 15 and 16).
 //!
-//! Generation numbers order the logs of one history only. A sole voter's old disk starts generations by itself, and a
-//! restore goes back to earlier ones. So the published states are compared, and the log that loses is *superseded*: it
-//! ranks last, and any leader may replace it.
+//! Generation numbers order the logs of one history only, and a sole voter's old disk starts generations by itself. So
+//! the published states are compared, and the log that loses is *superseded*: it ranks last, and any leader may replace it.
+//!
+//! The same holds for the log of a *predecessor*, which a node has if an operator has assigned it to a successor cluster.
+//! That is not stored, so the node is back in the predecessor if the assignment is withdrawn before its log is replaced.
 
 use crate::log::Log;
-use crate::message::{Body, Report};
-use crate::{Consensus, Descent, FinalId, HistoryPosition, Origin, StateMachine};
+use crate::message::Report;
+use crate::{Consensus, FinalId, HistoryPosition, Origin, StateMachine};
 use listcast_wire::Time;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -24,7 +26,7 @@ impl<M: StateMachine> Log<M> {
 
     /// Returns whether this log may replace the one of `report`, or have it erased.
     pub fn can_replace_log(&self, report: &Report) -> bool {
-        report.get_history_position().is_none_or(|position| self.state.check_descent(position) != Descent::Unrelated)
+        report.get_history_position().is_none_or(|position| self.state.has_ancestor(position))
     }
 }
 
@@ -36,18 +38,15 @@ impl<M: StateMachine> Consensus<M> {
         self.environment.disk.write_image(self.idle_log.as_deref());
     }
 
-    /// Returns the position of the log of `report`, if the local log has a committed restore that has undone it.
-    pub(crate) fn find_undone_position(&self, report: &Report) -> Option<HistoryPosition> {
-        let log = self.get_log().filter(|log| log.get_history_position().is_some())?;
-        report.get_history_position().filter(|&position| log.state.check_descent(position) == Descent::Undone)
+    /// Returns whether the local log is of a predecessor of the node's cluster.
+    pub fn has_predecessor_log(&self) -> bool {
+        let successor_id = self.environment.options.successor_id;
+        successor_id.is_some() && self.get_log().is_some_and(|log| log.configuration.log_id != successor_id)
     }
 
-    pub(crate) fn handle_undone_position(&mut self, undone: HistoryPosition) {
-        let position = self.get_log().and_then(Log::get_history_position);
-        if position.is_some_and(|own| own.generation_id == undone.generation_id && own.version >= undone.version) {
-            tracing::warn!("a restore has undone this controller's log, which is not used");
-            self.supersede_log(self.environment.final_id);
-        }
+    /// Returns whether the node has a log that is not a predecessor's.
+    pub(crate) fn has_current_log(&self) -> bool {
+        self.has_log() && !self.has_predecessor_log()
     }
 
     /// Supersedes a sole voter's log that lacks what a group of several voters has committed. Its disk is an old one.
@@ -61,7 +60,7 @@ impl<M: StateMachine> Consensus<M> {
                 && !log.can_replace_log(report)
                 && log.list_members().into_iter().eq([self.environment.options.peer_id])
         };
-        if self.get_log().is_some_and(is_rolled_back) {
+        if self.has_current_log() && self.get_log().is_some_and(is_rolled_back) {
             tracing::warn!("this controller's log is from when it was the only one, and is not used");
             self.has_forked = true;
             self.supersede_log(self.environment.final_id);
@@ -90,9 +89,10 @@ impl<M: StateMachine> Consensus<M> {
     /// Tells the sender of `report` what it needs to give up a log of another history.
     pub(crate) fn correct_reporter(&mut self, now: Time, origin: Origin, report: &Report) {
         let is_other_history = |log: &Log<M>| log.configuration.voters.len() > 1 && !log.can_replace_log(report);
-        if let Some(position) = self.find_undone_position(report) {
-            self.environment.send_body(origin.address, Body::Undone(position));
-        } else if report.log.is_some_and(|log| log.has_sole_voter) && self.get_log().is_some_and(is_other_history) {
+        if report.log.is_some_and(|log| log.has_sole_voter)
+            && self.has_current_log()
+            && self.get_log().is_some_and(is_other_history)
+        {
             self.send_report(now, origin.address, 0);
         }
     }

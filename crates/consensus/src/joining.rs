@@ -118,7 +118,9 @@ impl<M: StateMachine> Consensus<M> {
             if covers_index(log.applied_index) || (!log.is_state_committed() && !self.has_leader()) {
                 self.end_instance();
             }
-        } else if may_erase && (covers_index(log.get_last_index()) || log.superseding_id.is_some()) {
+        } else if may_erase
+            && (covers_index(log.get_last_index()) || log.superseding_id.is_some() || self.has_predecessor_log())
+        {
             tracing::info!("this peer is no longer a controller");
             (self.idle_log, self.is_trusted) = (None, false);
             self.environment.disk.write_image::<M>(None);

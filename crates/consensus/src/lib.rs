@@ -8,8 +8,9 @@
 //! Invariants:
 //! - A Raft ID runs at most one Raft instance, once. Terms and votes are therefore never stored.
 //! - A log is replaced only by a snapshot that names the process's current Raft ID, and so is newer than that ID.
-//! - With any number of empty disks and one rolled-back disk, no committed entry is lost, unless an operator accepts it.
-//! - A leader replaces or erases no log whose committed state its own neither descends from nor has undone.
+//! - With any number of empty disks and one rolled-back disk, no committed entry is lost.
+//! - A leader replaces or erases no log of its cluster whose committed state its own does not descend from.
+//! - Only the start of a successor cluster may lose a committed entry, and nothing else starts from a predecessor's log.
 //! - Nothing of a generation is published before its first entry commits.
 
 mod configuration;
@@ -35,5 +36,5 @@ pub use disk::{MAX_DISK_DELAY, create_group};
 pub use instance::{Member, MemberHealth};
 pub use message::ConsensusMessage;
 pub use recovery::RecoveryMode;
-pub use state_machine::{ConsensusError, Descent, HistoryPosition, ImportedLog, Loss, StateMachine};
+pub use state_machine::{ConsensusError, HistoryPosition, ImportedLog, Loss, StateMachine};
 pub use survey::{MemberSurvey, Outage};

@@ -40,8 +40,6 @@ pub(crate) enum Body {
         member_addresses: Vec<SocketAddr>,
     },
     Dismissal(Dismissal),
-    /// The sender's log has a committed restore that has undone this position of the receiver's (rule 16).
-    Undone(HistoryPosition),
 }
 
 /// Asks a member to end its Raft instance and to promise `generation` (rule 5).
@@ -99,9 +97,15 @@ pub(crate) struct LogSummary {
     pub history_position: Option<HistoryPosition>,
     /// Whether the configuration of that state has one voter.
     pub has_sole_voter: bool,
+    /// If the log is of a predecessor of the node's cluster, the version at which that predecessor has started.
+    pub predecessor_version: Option<u64>,
 }
 
 impl Report {
+    pub fn has_predecessor_log(&self) -> bool {
+        self.log.is_some_and(|log| log.predecessor_version.is_some())
+    }
+
     pub fn get_history_position(&self) -> Option<HistoryPosition> {
         self.log?.history_position
     }

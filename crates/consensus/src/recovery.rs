@@ -25,7 +25,8 @@ pub enum RecoveryMode {
     Automatic,
     /// An operator asserts that no disk was rolled back.
     TrustDisks,
-    /// An operator accepts the loss of committed entries. The members that do not answer are dropped.
+    /// An operator accepts the loss of committed entries, and the predecessor's log starts a successor cluster. The
+    /// members that do not answer are dropped.
     AcceptDataLoss,
 }
 
@@ -44,6 +45,7 @@ pub(crate) struct Recovery {
     mode: RecoveryMode,
     /// The Unix time of the operator's command.
     wall_time: Duration,
+    start_time: Time,
     /// The processes whose fence replies have arrived.
     fenced_processes: Processes,
     /// Queries with this number are sent after all those replies arrived.
@@ -92,14 +94,22 @@ impl<M: StateMachine> Consensus<M> {
     /// Every published version is committed, so a log that lacks one is old, whatever a quorum says.
     pub(crate) fn find_lost_version(&self, log: &Log<M>) -> Option<u64> {
         let [provisional_version, final_version] = self.announced_versions;
+        if self.has_predecessor_log() {
+            return (final_version > 0).then_some(final_version);
+        }
         let is_final = log.get_last_configuration().is_final;
         let version = if is_final { final_version } else { final_version.max(provisional_version) };
         (version > log.get_last_version()).then_some(version)
     }
 
+    /// Returns whether the local log is a predecessor's, and no peer is known to have seen the successor start.
+    pub(crate) fn can_start_successor(&self) -> bool {
+        self.has_predecessor_log() && self.get_log().is_some_and(|log| self.find_lost_version(log).is_none())
+    }
+
     /// Returns the least mode in which `reports` let `log` start a generation.
     pub(crate) fn find_required_mode(&self, log: &Log<M>, reports: &Reports) -> RecoveryMode {
-        if !log.list_members().contains(&self.environment.options.peer_id) {
+        if self.has_predecessor_log() || !log.list_members().contains(&self.environment.options.peer_id) {
             return RecoveryMode::AcceptDataLoss;
         }
         let (sets, is_complete) =
@@ -116,11 +126,13 @@ impl<M: StateMachine> Consensus<M> {
     /// Returns whether this node should coordinate a recovery in `mode`, as far as `reports` show.
     fn can_coordinate(&self, reports: &Reports, mode: RecoveryMode) -> bool {
         find_coordinator(reports) == Some(self.environment.options.peer_id)
+            && (mode != RecoveryMode::AcceptDataLoss || self.can_start_successor())
             && self.get_log().is_some_and(|log| self.find_required_mode(log, reports) <= mode)
     }
 
-    /// Starts a recovery in `mode`, unless one is running. Returns false if that mode does not suffice, or if this node
-    /// is not the one that [`Self::get_outage`] answers on. Only an accepted loss uses `wall_time`, a Unix time.
+    /// Starts a recovery in `mode`, unless one is running. Returns false if that mode does not suffice or needs a
+    /// successor, or if this node is not the one that [`Self::get_outage`] answers on. Only an accepted loss uses
+    /// `wall_time`, a Unix time.
     pub fn start_recovery(&mut self, now: Time, mode: RecoveryMode, wall_time: Duration) -> bool {
         let reports = self.collect_reports(now);
         if !self.can_coordinate(&reports, mode) {
@@ -136,6 +148,7 @@ impl<M: StateMachine> Consensus<M> {
                 generation,
                 mode,
                 wall_time,
+                start_time: now,
                 fenced_processes: Processes::new(),
                 read_round: 1,
                 queried_members: BTreeSet::new(),
@@ -193,8 +206,11 @@ impl<M: StateMachine> Consensus<M> {
         // The first copy of the local report is its fence reply, and the second its answer to the read.
         (0..2).for_each(|_| recovery.record_report(local_id, recovery.read_round, reports[&local_id]));
         let has_timed_out = is_round_over && !is_new;
-        let is_read_over = members.iter().all(|member| recovery.answers.contains_key(member))
-            || (has_timed_out && recovery.mode != RecoveryMode::AcceptDataLoss);
+        // A successor needs no quorum, so only this time keeps it from starting with fewer voters than it could have.
+        let may_omit_members =
+            recovery.mode != RecoveryMode::AcceptDataLoss || now - recovery.start_time >= MAX_DISK_DELAY;
+        let is_read_over =
+            members.iter().all(|member| recovery.answers.contains_key(member)) || (has_timed_out && may_omit_members);
         if is_read_over && self.can_coordinate(&recovery.answers, recovery.mode) {
             return self.start_generation(now, &recovery);
         }
@@ -224,7 +240,9 @@ impl<M: StateMachine> Consensus<M> {
     /// Keeps the member sets, with the answering processes as voters and unused IDs for the other members (rule 10).
     fn start_generation(&mut self, now: Time, recovery: &Recovery) -> Result<(), ConsensusError> {
         let Some(mut log) = self.idle_log.take() else { return Ok(()) };
-        let is_lossy = self.find_required_mode(&log, &recovery.answers) == RecoveryMode::AcceptDataLoss;
+        let successor_id =
+            self.environment.options.successor_id.filter(|_| recovery.mode == RecoveryMode::AcceptDataLoss);
+        let is_lossy = successor_id.is_some();
         let mut processes = Processes::new();
         // The coordinator may be a non-voter of `log`.
         for member in log.list_members().into_iter().chain([self.environment.options.peer_id]) {
@@ -239,7 +257,7 @@ impl<M: StateMachine> Consensus<M> {
             return Err(ConsensusError::from_cause("the log has two uncommitted changes of the voters"));
         };
         let previous = log.get_last_configuration();
-        let log_id = log.superseding_id.or(previous.log_id);
+        let log_id = successor_id.or(previous.log_id);
         let configuration = Configuration {
             generation: recovery.generation,
             log_id,
@@ -250,15 +268,11 @@ impl<M: StateMachine> Consensus<M> {
             learners: Processes::new(),
             ..previous
         };
-        // With that mode the operator has not asserted that no disk was rolled back.
-        let loss = (recovery.mode == RecoveryMode::AcceptDataLoss).then(|| Loss {
-            known_version: self.find_lost_version(&log).unwrap_or(log.get_last_version()),
-            wall_time: recovery.wall_time,
-        });
+        let loss = successor_id.map(|final_id| Loss { final_id, wall_time: recovery.wall_time });
         if loss.is_some() {
             tracing::error!(
                 version = log.get_last_version(),
-                "the controllers continue from a log that may be incomplete"
+                "starting a successor cluster from a log that may be incomplete"
             );
         }
         log.append_start_entry(configuration, loss)?;

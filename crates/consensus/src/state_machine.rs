@@ -50,22 +50,11 @@ pub struct HistoryPosition {
     pub version: u64,
 }
 
-/// What a [`HistoryPosition`] is to a state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Descent {
-    /// The state is at that position, or descends from it.
-    Ancestor,
-    /// It is in another history, whose loss an operator has accepted.
-    Undone,
-    /// It is later than the state, or in another history.
-    Unrelated,
-}
-
-/// What is known of the history that a recovery may lose.
+/// The start of a successor cluster, which may lose the end of its predecessor's history.
 #[derive(Clone, Copy, Debug)]
 pub struct Loss {
-    /// The highest version that is known to have existed.
-    pub known_version: u64,
+    /// The final ID of the successor.
+    pub final_id: FinalId,
     /// The Unix time at which an operator has accepted the loss.
     pub wall_time: Duration,
 }
@@ -92,8 +81,11 @@ pub trait StateMachine: Sized {
     /// Returns the position of this state, once it has the final ID.
     fn get_history_position(&self) -> Option<HistoryPosition>;
 
-    /// Compares this state with a `position` of the same group.
-    fn check_descent(&self, position: HistoryPosition) -> Descent;
+    /// Returns whether this state is at `position`, of the same group, or descends from it.
+    fn has_ancestor(&self, position: HistoryPosition) -> bool;
+
+    /// Returns the version at which the last generation with a [`Loss`] has started, or 0.
+    fn get_restored_version(&self) -> u64;
 
     /// Returns the last recorded address of `peer_id`.
     fn find_address(&self, peer_id: &PeerId) -> Option<SocketAddr>;

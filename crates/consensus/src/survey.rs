@@ -47,6 +47,8 @@ pub struct Outage {
     pub required_mode: RecoveryMode,
     /// A version that has been published but is not in that log.
     pub lost_version: Option<u64>,
+    /// Whether a recovery with [`RecoveryMode::AcceptDataLoss`] would start a successor cluster from that log.
+    pub can_start_successor: bool,
 }
 
 /// One member in an [`Outage`].
@@ -60,18 +62,21 @@ pub struct MemberSurvey {
     pub origin: Option<Origin>,
     /// Whether it answers and has a log.
     pub has_log: bool,
+    /// Whether it answers, and its disk has yet to store its promise for a recovery.
+    pub is_syncing: bool,
 }
 
 impl<M: StateMachine> Consensus<M> {
     pub(crate) fn create_report(&self) -> Report {
-        let environment = &self.environment;
+        let (environment, is_predecessor) = (&self.environment, self.has_predecessor_log());
         let summarize_log = |log: &Log<M>| LogSummary {
             log_id: log.get_last_configuration().log_id,
             position: if log.superseding_id.is_some() { LogPosition::default() } else { log.get_position() },
             is_trusted: self.is_trusted && log.superseding_id.is_none(),
             is_candidate: log.list_members().contains(&environment.options.peer_id),
-            history_position: log.get_history_position(),
+            history_position: log.get_history_position().filter(|_| !is_predecessor),
             has_sole_voter: log.configuration.voters.len() == 1,
+            predecessor_version: is_predecessor.then(|| log.state.get_restored_version()),
         };
         Report {
             raft_id: self.raft_id,
@@ -157,7 +162,8 @@ impl<M: StateMachine> Consensus<M> {
         }
         self.detect_sole_voter_rollback(&report);
         self.correct_reporter(now, origin, &report);
-        if self.is_provisional(&report) || self.find_undone_position(&report).is_some() {
+        // The predecessors' logs are compared until the successor has one.
+        if self.is_provisional(&report) && (self.has_current_log() || !report.has_predecessor_log()) {
             // Such a log is never the best one. It counts as the one rolled-back disk (rules 12 and 16).
             report.log = report.log.map(|log| LogSummary { is_candidate: log.is_candidate, ..LogSummary::default() });
             report.has_leader = false;
@@ -223,22 +229,25 @@ impl<M: StateMachine> Consensus<M> {
             has_answered: reports.contains_key(&peer_id),
             origin: self.environment.contacts.get_origin(&peer_id).filter(|_| peer_id != local_id),
             has_log: reports.get(&peer_id).is_some_and(|report| report.log.is_some()),
+            is_syncing: reports.get(&peer_id).is_some_and(|report| report.fence == FenceState::Syncing),
         };
         (find_coordinator(&reports) == Some(local_id) && !self.environment.is_withdrawn()).then(|| Outage {
             members: log.list_members().into_iter().map(survey_member).collect(),
             required_mode: self.find_required_mode(log, &reports),
             lost_version: self.find_lost_version(log),
+            can_start_successor: self.can_start_successor(),
         })
     }
 }
 
 /// Returns a node that has a leader, or else the candidate with the best log, or else the non-voter with the best log.
-/// Superseded logs come last, so there is a result whenever any log is left. Only that node starts a recovery, so
+/// The predecessors' logs follow, the latest cluster's first, and then the superseded ones, so there is a result whenever any log is left. Only that node starts a recovery, so
 /// recoveries compete only while the nodes see different reports.
 pub(crate) fn find_coordinator(reports: &Reports) -> Option<PeerId> {
     let ranks = reports.iter().filter_map(|(&peer_id, report)| {
-        let LogSummary { position, is_candidate, .. } = report.log?;
-        Some((report.has_leader, position != LogPosition::default(), is_candidate, position, peer_id))
+        let LogSummary { position, is_candidate, predecessor_version, .. } = report.log?;
+        let cluster_rank = (position != LogPosition::default(), predecessor_version.unwrap_or(u64::MAX));
+        Some((report.has_leader, cluster_rank, is_candidate, position, peer_id))
     });
     ranks.max().map(|(.., peer_id)| peer_id)
 }

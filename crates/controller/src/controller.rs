@@ -9,7 +9,7 @@ use listcast_consensus::{Consensus, ConsensusOptions, LocalView, Origin, Output,
 use listcast_directory::control::{
     AdmissionRequest, CommandError, FromController, OperatorCommand, Refusal, Sender, ToController,
 };
-use listcast_directory::{ClusterSettings, Directory, PeerState};
+use listcast_directory::{ClusterSettings, Directory, FinalId, PeerState, Removal};
 use listcast_storage::{Storage, StorageError};
 use listcast_wire::{PeerId, Time};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ pub struct ControllerOptions {
     pub seeds: Vec<SocketAddr>,
     /// The cluster that the data directory belongs to, if it has joined one.
     pub expected_cluster_id: Option<[u8; 16]>,
+    /// The final ID of the successor cluster that the secret names, if it names one.
+    pub successor_id: Option<FinalId>,
     /// The source of Raft IDs and of jitter, so no two processes may have the same one.
     pub random_seed: u64,
 }
@@ -85,9 +87,11 @@ fn get_origin(sender: &Sender) -> Origin {
 impl Controller {
     /// Resumes from `storage`. A damaged storage counts as an empty one, and data of an unknown format is an error.
     pub fn open(now: Time, mut options: ControllerOptions, storage: Box<dyn Storage>) -> Result<Self, StorageError> {
-        let ControllerOptions { peer_id, address, random_seed, .. } = options;
-        let consensus =
-            Consensus::open(ConsensusOptions { peer_id, address, seeds: Vec::new(), random_seed }, storage)?;
+        let ControllerOptions { peer_id, address, successor_id, random_seed, .. } = options;
+        let consensus = Consensus::open(
+            ConsensusOptions { peer_id, address, seeds: Vec::new(), successor_id, random_seed },
+            storage,
+        )?;
         let directory = consensus.get_stored_state().map(|state: &State| &state.directory);
         options.expected_cluster_id = directory.map(Directory::cluster_id).or(options.expected_cluster_id);
         let peers = directory.into_iter().flat_map(Directory::iter_peers).map(|(_, record)| record);
@@ -338,6 +342,17 @@ impl Controller {
     /// Returns whether the controller's log, and so the rest of its disk, is known to be of another history.
     pub fn is_log_superseded(&self) -> bool {
         self.consensus.is_log_superseded()
+    }
+
+    /// Returns the removals in the log, if it is a predecessor's. It omits the decommissioned peers that have returned.
+    pub fn list_predecessor_removals(&self) -> Vec<Removal> {
+        let Some(state) = self.consensus.get_stored_state().filter(|_| self.consensus.has_predecessor_log()) else {
+            return Vec::new();
+        };
+        let versions = state.tables.decommission_versions.iter();
+        let versions = versions.filter(|(peer_id, _)| state.directory.find_index(peer_id).is_none());
+        let decommissions = versions.map(|(&peer_id, &version)| Removal::Decommission(version, peer_id));
+        decommissions.chain(state.directory.iter_removals()).collect()
     }
 
     /// Returns whether this peer holds a controller's log.

@@ -55,7 +55,7 @@ fn list_refusals() -> Vec<(OperatorCommand, CommandError)> {
             CommandError::ControllerQuorum,
         ),
         (OperatorCommand::TrustLogs { version: 4 }, CommandError::TooFewHosts),
-        (OperatorCommand::Restore { version: 5, wall_time }, CommandError::Conflict),
+        (OperatorCommand::RetiredRestore(5, wall_time), CommandError::Conflict),
         (OperatorCommand::RecoverShard { shard, epoch: 6, wall_time }, CommandError::ShardQuorum(shard)),
         (OperatorCommand::BeginDrain, CommandError::TooFewRemainingHosts { required_count: 2, available_count: 1 }),
         (OperatorCommand::FinishDrain, CommandError::RolesRemain),

@@ -2,7 +2,7 @@
 
 use crate::legacy;
 use compact_str::CompactString;
-use listcast_consensus::{ConsensusError, Descent, HistoryPosition, ImportedLog, Loss, StateMachine};
+use listcast_consensus::{ConsensusError, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{CommandError, HostNames, MAX_HOST_QUERY_PEERS, OperatorCommand};
 use listcast_directory::{AcceptedLoss, Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
 use listcast_wire::{
@@ -95,17 +95,13 @@ fn validate_assignment(assignment: &Assignment) -> Result<(), ConsensusError> {
 }
 
 impl State {
-    /// Returns a delta that supersedes the lost history, which has reached at least `known_version`, and then applies
-    /// `changes`. It raises the index floor of every shard.
-    pub(crate) fn create_restore_delta(
-        &self,
-        loss: AcceptedLoss,
-        known_version: DirectoryVersion,
-        changes: Vec<Change>,
-    ) -> Delta {
+    /// Returns the first delta of the successor cluster that `loss` starts. It raises the index floor of every shard.
+    fn create_restore_delta(&self, Loss { final_id, wall_time }: Loss, generation_id: u64) -> Delta {
         let floor_versions = self.tables.assignments.values().map(|assignment| assignment.get_floor_version());
-        let version = loss.choose_version(floor_versions.fold(known_version.max(self.directory.version()), u64::max));
-        Delta { version, ..self.directory.create_delta([vec![Change::Restore], changes].concat()) }
+        let loss = AcceptedLoss { wall_time, random_value: generation_id };
+        let version = loss.choose_version(floor_versions.fold(self.directory.version(), u64::max));
+        let changes = vec![Change::Restore, Change::StartGeneration { generation_id }, Change::SetFinalId { final_id }];
+        Delta { version, ..self.directory.create_delta(changes) }
     }
 
     /// Omits the peers that are not in the directory.
@@ -185,14 +181,9 @@ impl StateMachine for State {
         loss: Option<Loss>,
         outputs: &mut Vec<Delta>,
     ) -> Result<(), ConsensusError> {
-        let changes = vec![Change::StartGeneration { generation_id }];
         let delta = match loss {
-            Some(Loss { known_version, wall_time }) => self.create_restore_delta(
-                AcceptedLoss { wall_time, random_value: generation_id },
-                known_version,
-                changes,
-            ),
-            None => self.directory.create_delta(changes),
+            Some(loss) => self.create_restore_delta(loss, generation_id),
+            None => self.directory.create_delta(vec![Change::StartGeneration { generation_id }]),
         };
         self.publish_batch(Batch { deltas: vec![delta], ..Batch::default() }, outputs)
     }
@@ -207,14 +198,12 @@ impl StateMachine for State {
         Some(HistoryPosition { generation_id: position.generation_id, version: position.version })
     }
 
-    fn check_descent(&self, HistoryPosition { generation_id, version }: HistoryPosition) -> Descent {
-        if self.directory.has_ancestor(generation_id, version) {
-            Descent::Ancestor
-        } else if version < self.directory.restored_version() {
-            Descent::Undone
-        } else {
-            Descent::Unrelated
-        }
+    fn has_ancestor(&self, HistoryPosition { generation_id, version }: HistoryPosition) -> bool {
+        self.directory.has_ancestor(generation_id, version)
+    }
+
+    fn get_restored_version(&self) -> u64 {
+        self.directory.restored_version()
     }
 
     fn find_address(&self, peer_id: &PeerId) -> Option<SocketAddr> {

@@ -227,7 +227,8 @@ pub enum ShardReport {
         /// The target.
         replica: Endpoint,
     },
-    /// The shard has committed the removal of decommissioned peers. Repeated while the directory lists one of them.
+    /// The shard has committed the removal of decommissioned peers. Repeated while the directory lists one of them, and
+    /// while the shard lacks a removal that the directory has forgotten.
     Decommissioned {
         /// The shard.
         shard: ShardId,
@@ -308,11 +309,13 @@ pub enum ShardReport {
 }
 
 /// A message from the controllers to a shard replica.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardDirective {
     /// Committed records. Each change is sent to the shard's primary, and to the peers that it removes from both
     /// `active` and `target`.
     pub assignments: Vec<Assignment>,
+    /// The answer to a [`ShardReport::Decommissioned`] below [`Directory::forgotten_removal_version`].
+    pub undone_removals: Option<crate::UndoneRemovals>,
     /// The sender's [`Directory::last_generation`]. An old image of a sole voter leads one that the receiver lacks.
     pub generation: Option<(DirectoryVersion, u64)>,
 }

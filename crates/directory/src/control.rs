@@ -74,12 +74,14 @@ pub struct AdmissionRequest {
     pub has_directory: bool,
     /// The position of the last directory that the peer has followed. The leader's directory must contain it.
     pub position: Option<DirectoryPosition>,
+    /// The removals on a disk that is a predecessor's. The leader repeats them before it admits the peer.
+    pub inherited_removals: Option<crate::InheritedRemovals>,
 }
 
 /// A message from a peer to the controllers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToController {
-    /// Answered by `Admitted`, `AdmissionConflict`, `FetchDirectory` or `Refused`.
+    /// Answered by `Admitted`, `AdmissionConflict`, `FetchDirectory`, `SendRemovals` or `Refused`.
     Admit(AdmissionRequest),
     /// These processes do not answer the sender. No answer; repeated with backoff while that lasts.
     Suspect {
@@ -162,7 +164,7 @@ pub enum OperatorCommand {
     },
     /// Starts a recovery of controllers that have no leader, on the assertion that no running one's disk was rolled back.
     RecoverControllers {
-        /// Whether to continue from the best log even without a read quorum.
+        /// Whether to start the successor cluster that the nodes' secret names, from the best log of its predecessor.
         accepts_data_loss: bool,
         /// [`ClusterStatus::directory_version`] during the outage.
         version: DirectoryVersion,
@@ -174,13 +176,8 @@ pub enum OperatorCommand {
         /// A recent [`ClusterStatus::directory_version`].
         version: DirectoryVersion,
     },
-    /// Makes diverged peers follow the controllers' directory, and lowers the replica target if too few hosts are live.
-    Restore {
-        /// A recent [`ClusterStatus::directory_version`].
-        version: DirectoryVersion,
-        /// The Unix time of the command: see [`crate::AcceptedLoss`].
-        wall_time: Duration,
-    },
+    /// A command of release 0.3.0, which the controllers' stored refusals may contain. It is always refused.
+    RetiredRestore(DirectoryVersion, Duration),
     /// Makes a blocked shard continue from the intact logs that its primary has seen, at the risk of data loss.
     RecoverShard {
         /// The shard.
@@ -194,6 +191,11 @@ pub enum OperatorCommand {
     BeginDrain,
     /// Stops counting the draining sender as a storage peer. It succeeds once no shard and no controller needs it.
     FinishDrain,
+    /// If too few hosts are live for the shards' floor, stops counting the storage peers that are down.
+    LowerReplicaTarget {
+        /// A recent [`ClusterStatus::directory_version`]. Later processes are not affected.
+        version: DirectoryVersion,
+    },
 }
 
 /// Why an [`OperatorCommand`] was refused.
@@ -244,7 +246,9 @@ impl ToController {
         const MAX_RELIABLE_REPORTER_COUNT: usize = 4096;
         match self {
             Self::Suspect { .. } if peer_count > MAX_RELIABLE_REPORTER_COUNT => Lane::Unreliable,
-            Self::Admit(_) => Lane::Unreliable,
+            Self::Admit(request) if request.inherited_removals.as_ref().is_none_or(|next| next.removals.is_empty()) => {
+                Lane::Unreliable
+            }
             _ => Lane::Control,
         }
     }
@@ -268,6 +272,11 @@ pub enum FromController {
         controllers: Vec<SocketAddr>,
         /// The index limit of the sender's directory, if it has one. It bounds the backoff of a peer that has none.
         peer_count: Option<u32>,
+    },
+    /// The leader does not know the hash of [`AdmissionRequest::inherited_removals`], and needs the list.
+    SendRemovals {
+        /// The value from the request.
+        nonce: u64,
     },
     /// The process is in the directory from version `endpoint.incarnation` on.
     Admitted {
@@ -394,8 +403,8 @@ impl fmt::Display for Refusal {
             Self::DirectoryFull => "the directory has reached its limit of peers or sites",
             Self::Decommissioned | Self::DecommissionedAt(_) => "this peer has been decommissioned",
             Self::Diverged => {
-                "the controllers' directory does not descend from this peer's; if they were restored from a backup, run \
-                 `listcast cluster recover --accept-data-loss`"
+                "the controllers' directory does not descend from this peer's; if they were restored from a backup, \
+                 start a successor cluster with `listcast secret create-successor`"
             }
         })
     }

@@ -115,6 +115,11 @@ pub enum Change {
     AgeRemovedPeers,
     /// Tells the members that a forced recovery of one shard may have undone their joins.
     AcceptShardLoss,
+    /// Accompanies `ForgetDecommissions`. See [`Directory::forgotten_removal_version`].
+    SetForgottenRemovalVersion {
+        /// The version up to which every shard has removed the decommissioned peers.
+        version: DirectoryVersion,
+    },
 }
 
 /// The changes that lead from one directory version to the next.
@@ -222,6 +227,7 @@ impl DirectoryUpdate {
                 | Change::StopStorage { .. }
                 | Change::SetRetention { .. }
                 | Change::ForgetDecommissions { .. }
+                | Change::SetForgottenRemovalVersion { .. }
                 | Change::RememberPeer { .. }
                 | Change::AgeRemovedPeers => {}
             }

@@ -425,6 +425,9 @@ impl Contents {
             Change::ForgetDecommissions { version } => {
                 Arc::make_mut(&mut self.decommissions).retain(|&(other_version, _)| other_version > version);
             }
+            Change::SetForgottenRemovalVersion { version } => {
+                Arc::make_mut(&mut self.lineage).forgotten_removal_version = version;
+            }
         }
     }
 

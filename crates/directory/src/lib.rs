@@ -20,6 +20,7 @@ mod lineage;
 mod loss;
 mod peer_table;
 mod record;
+mod removals;
 mod removed_peers;
 mod retention_history;
 mod settings;
@@ -28,6 +29,7 @@ mod shard_table;
 mod snapshot;
 mod status;
 mod storage_hosts;
+mod succession;
 #[doc(hidden)]
 pub mod testing;
 
@@ -41,6 +43,8 @@ pub use import::ImportedDirectory;
 pub use lineage::{DirectoryPosition, FinalId};
 pub use loss::AcceptedLoss;
 pub use record::{HostId, Location, PeerRecord, PeerState, SiteId};
+pub use removals::{InheritedRemovals, Removal, UndoneRemovals};
 pub use settings::ClusterSettings;
 pub use shard_id::ShardId;
 pub use snapshot::{SnapshotDecoder, SnapshotError};
+pub use succession::create_successor_id;

@@ -49,6 +49,8 @@ pub(crate) struct Lineage {
     pub shard_loss_version: DirectoryVersion,
     #[cbor(n(5), with = "as_positional")]
     pub retention_history: RetentionHistory,
+    #[cbor(n(6), default)]
+    pub forgotten_removal_version: DirectoryVersion,
 }
 
 impl_serde_as_tagged!(Lineage);
@@ -122,7 +124,7 @@ impl Directory {
         self.contents.lineage.generations.iter().any(|&(_, id)| id == generation_id)
     }
 
-    /// The version of the last [`crate::Change::Restore`], or 0. It supersedes every history that ends before it.
+    /// The version of the last [`crate::Change::Restore`], at which this cluster has succeeded another, or 0.
     pub fn restored_version(&self) -> DirectoryVersion {
         self.contents.lineage.restored_version
     }
@@ -143,12 +145,9 @@ impl Directory {
         Some(DirectoryPosition { final_id: self.final_id()?, generation_id, version })
     }
 
-    /// Returns whether a peer at `position` may follow this directory: it is at that position or descends from it, or
-    /// an operator has accepted its loss.
+    /// Returns whether a peer at `position` may follow this directory: it is at that position or descends from it.
     pub fn contains_position(&self, position: &DirectoryPosition) -> bool {
-        let lineage = &self.contents.lineage;
-        let is_ancestor = self.has_ancestor(position.generation_id, position.version);
-        lineage.final_id == Some(position.final_id) && (is_ancestor || position.version < lineage.restored_version)
+        self.final_id() == Some(position.final_id) && self.has_ancestor(position.generation_id, position.version)
     }
 
     /// Returns whether this directory is at `version` of the generation `generation_id`, or descends from it.
@@ -220,7 +219,7 @@ mod tests {
     }
 
     #[test]
-    fn fork_is_refused_as_delta_and_as_snapshot_until_it_is_restored() {
+    fn fork_is_refused_as_delta_and_as_snapshot_also_after_a_restore() {
         let (root, filler) = (create_root(1), Change::SetControllers { controllers: Vec::new() });
         let mut original = extend_directory(&root, std::slice::from_ref(&filler));
         let mut fork = extend_directory(&root, &[Change::StartGeneration { generation_id: 2 }]);
@@ -233,6 +232,6 @@ mod tests {
         );
 
         fork.apply_delta(&Delta { version: 1000, ..fork.create_delta(vec![Change::Restore]) }).unwrap();
-        assert!(is_descendant(&fork, &original) && !is_descendant(&fork, &create_root(2)));
+        assert!(!is_descendant(&fork, &original) && !is_descendant(&fork, &create_root(2)));
     }
 }

@@ -58,6 +58,11 @@ impl ClusterStatus {
     /// The limit on the length of `unavailable_shards`.
     pub const MAX_LISTED_SHARDS: usize = 64;
 
+    /// How an operator starts a successor cluster.
+    pub const SUCCESSOR_PROCEDURE: &str = "start a successor cluster: run `listcast secret create-successor FILE` once, \
+        make FILE the secret of every storage node that still exists, restart those, and run `listcast cluster recover \
+        --accept-data-loss`; then give the other peers the same secret";
+
     /// Returns one line for each cause that stops a part of the cluster, and then one for each awaited peer.
     pub fn describe_waits(&self) -> Vec<String> {
         let mut lines = Vec::from_iter(self.outage.iter().map(|outage| format!("no leader: {}", outage.reason)));
@@ -102,26 +107,28 @@ impl ClusterStatus {
         }
     }
 
-    /// Returns the next step of a recovery. The steps that lose nothing come first, and the others only if this status
-    /// `is_stable`. With `needs_restore`, a restore is due even if nothing shows that a history was lost.
-    pub fn plan_recovery(
-        &self,
-        accepts_data_loss: bool,
-        is_stable: bool,
-        needs_restore: bool,
-        wall_time: Duration,
-    ) -> Vec<OperatorCommand> {
-        let (version, may_lose_data) = (self.directory_version, accepts_data_loss && is_stable);
-        if self.outage.is_some() {
-            let is_allowed = may_lose_data || !accepts_data_loss;
-            return Vec::from_iter(is_allowed.then_some(OperatorCommand::RecoverControllers {
-                accepts_data_loss,
-                version,
-                wall_time,
-            }));
+    /// Returns whether the controllers can go on only in a successor cluster, for which the nodes have no secret.
+    pub fn needs_successor_secret(&self) -> bool {
+        match &self.outage {
+            Some(outage) => outage.may_lose_data && !outage.can_start_successor,
+            None => !self.diverged_peers.is_empty(),
         }
-        if may_lose_data && (needs_restore || !self.diverged_peers.is_empty() || self.can_lower_replica_target()) {
-            return vec![OperatorCommand::Restore { version, wall_time }];
+    }
+
+    /// Returns the next step of a recovery. The steps that lose nothing come first, and the others only if this status
+    /// `is_stable`.
+    pub fn plan_recovery(&self, accepts_data_loss: bool, is_stable: bool, wall_time: Duration) -> Vec<OperatorCommand> {
+        if self.needs_successor_secret() {
+            return Vec::new();
+        }
+        let (version, may_lose_data) = (self.directory_version, accepts_data_loss && is_stable);
+        if let Some(outage) = &self.outage {
+            let command =
+                OperatorCommand::RecoverControllers { accepts_data_loss: outage.may_lose_data, version, wall_time };
+            return Vec::from_iter((may_lose_data || !outage.may_lose_data).then_some(command));
+        }
+        if may_lose_data && self.can_lower_replica_target() {
+            return vec![OperatorCommand::LowerReplicaTarget { version }];
         }
         let mut commands = Vec::new();
         for outage in &self.unavailable_shards {
@@ -140,8 +147,8 @@ impl ClusterStatus {
     /// Says what a recovery risks.
     pub fn describe_recovery_risk(accepts_data_loss: bool) -> &'static str {
         if accepts_data_loss {
-            "operations that are on none of the running nodes' disks are undone, and every group skips a range of \
-             sequences, for which its members get a `lost` gap"
+            "operations that are on none of the running nodes' disks are undone, the groups that may have lost any skip \
+             a range of sequences, for which their members get a `lost` gap, and every peer gets `long_absence`"
         } else {
             "a step that could lose acknowledged operations is refused, provided that no running node was restored from \
              an old copy of its disk"
@@ -169,6 +176,8 @@ pub struct ControllerOutage {
     pub reason: String,
     /// Whether going on without the awaited peers may lose committed changes even if no disk was rolled back.
     pub may_lose_data: bool,
+    /// Whether the nodes have a successor secret, and an accepted loss would start that cluster.
+    pub can_start_successor: bool,
 }
 
 /// A peer whose return would end an outage or help to.

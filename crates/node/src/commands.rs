@@ -97,7 +97,10 @@ impl EventLoop<'_> {
                 let create_error = || OperationError::refused(ErrorCode::Unavailable, "this peer is not admitted yet");
                 drop(reply.send(peer.get_directory().cloned().ok_or_else(create_error)));
             }
-            Command::SetSecrets(next, reply) => drop(reply.send(self.supervisor.secrets.replace_with(next, peer))),
+            Command::SetSecrets(next, reply) => {
+                drop(reply.send(self.supervisor.secrets.replace_with(next, peer)));
+                self.supervisor.peer_options.secret.clone_from(&self.supervisor.secrets.current);
+            }
             Command::GetClusterStatus(_) | Command::GetHostNames(..) | Command::Operate(..) | Command::Trace(..)
                 if callers.count_calls() >= MAX_CONTROLLER_CALLS =>
             {

@@ -27,6 +27,10 @@ pub enum NodeError {
     DirectoryUsed(PathBuf),
     #[error("secret file {path:?} holds {length} bytes, but a secret needs at least {MIN_SECRET_BYTES}")]
     SecretTooShort { path: PathBuf, length: usize },
+    #[error("{0:?} exists; each successor cluster needs a new secret, so name a new file")]
+    SecretExists(PathBuf),
+    #[error("secret file {0:?} is that of a successor cluster; `init` needs a secret of its own")]
+    SuccessorSecret(PathBuf),
     #[error("{0:?} exceeds the limit of {MAX_SECRET_FILE_BYTES} bytes")]
     FileTooLarge(PathBuf),
     #[error("token file {0:?} must hold one non-empty line of visible ASCII; delete it to generate a new token")]

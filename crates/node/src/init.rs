@@ -8,7 +8,7 @@ use crate::secret::{create_secret_if_absent, generate_random_bytes, read_secret}
 use crate::{InitOptions, NodeError, load_tokens};
 use listcast_directory::ClusterSettings;
 use listcast_storage::{FileStorage, FileStorageOptions};
-use listcast_transport::Identity;
+use listcast_transport::{ClusterSecret, Identity};
 use listcast_wire::PeerId;
 use std::fs;
 use std::path::Path;
@@ -45,7 +45,9 @@ pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
     }
     create_private_directory(get_parent(&options.secret_file))?;
     let is_secret_created = create_secret_if_absent(&options.secret_file)?;
-    read_secret(&options.secret_file)?;
+    if ClusterSecret::from_bytes(&read_secret(&options.secret_file)?).get_successor_id().is_some() {
+        return Err(NodeError::SuccessorSecret(options.secret_file));
+    }
     create_file_if_absent(&marker_file, "")?;
     load_tokens(&options.data_directory)?;
     if controller_store.exists() {

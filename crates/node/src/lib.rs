@@ -80,7 +80,7 @@ pub use listcast_wire::PeerId;
 pub use moderation::MIN_MODERATED_PEER_COUNT;
 pub use options::{DEFAULT_RUNTIME_DIRECTORY, DEFAULT_SITE, InitOptions, NodeOptions};
 pub use rotation::SecretFingerprints;
-pub use secret::{load_api_token, load_tokens, read_api_token};
+pub use secret::{create_successor_secret, load_api_token, load_tokens, read_api_token};
 pub use seed_check::find_seed_in_cluster;
 pub use stream::{
     ConnectionHooks, QueryFuture, UpgradedConnection, count_unacknowledged_bytes, had_slow_handshake,

@@ -7,7 +7,7 @@ use listcast_directory::{Epoch, ShardId};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_wire::PeerId;
 use std::time::{Duration, UNIX_EPOCH};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A recovery takes a step that may lose data, or ends, only after the status has not changed for this long. By then
@@ -67,12 +67,13 @@ impl Node {
 
     /// Makes the controllers and all shards continue from the running nodes' disks, on the assertion that none of those
     /// was rolled back. Without `accepts_data_loss`, it is refused at the first step that could lose anything else.
+    /// With it, nodes that have a successor secret start that cluster, and without such a secret the controllers lose nothing.
     /// Returns the status once every shard serves, and has its whole backlog or has given up the rest.
     pub async fn recover_cluster(&self, accepts_data_loss: bool) -> Result<ClusterStatus, OperationError> {
-        let (mut needs_restore, mut seen_summaries) = (accepts_data_loss, Vec::new());
+        let (mut has_accepted_loss, mut seen_summaries) = (false, Vec::new());
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
         let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
-        let discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
+        let mut discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
         loop {
             let status = self.get_cluster_status().await;
             let summary = status.as_ref().ok().map(|status| summarize_status(status, &mut max_host_count));
@@ -94,28 +95,54 @@ impl Node {
             }
             if let Ok(status) = status {
                 let is_stable = change_time.elapsed() >= get_stable_time(&status);
-                if is_stable && status.describe_recovery_waits().is_empty() && !needs_restore {
+                if is_stable && status.describe_recovery_waits().is_empty() {
+                    if accepts_data_loss && !has_accepted_loss && !self.is_successor_new().await {
+                        return Err(refuse_invalid(format!(
+                            "the cluster serves, and the command has given up nothing. If its nodes were restored from \
+                             a backup, {}",
+                            ClusterStatus::SUCCESSOR_PROCEDURE
+                        )));
+                    }
                     return Ok(status);
+                }
+                if is_stable && status.needs_successor_secret() {
+                    let waits = status.describe_waits().join("; ");
+                    return Err(refuse_invalid(format!(
+                        "{waits}; to go on at the risk of data loss, {}",
+                        ClusterStatus::SUCCESSOR_PROCEDURE
+                    )));
                 }
                 if is_stable && status.may_recovery_lose_data() && !accepts_data_loss {
                     let (waits, risk) =
                         (status.describe_waits().join("; "), ClusterStatus::describe_recovery_risk(true));
                     return Err(refuse_invalid(format!("{waits}; going on needs --accept-data-loss: {risk}")));
                 }
-                for command in status.plan_recovery(accepts_data_loss, is_stable, needs_restore, read_wall_time()) {
+                // No node is admitted during an outage.
+                if status.outage.is_some() {
+                    discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
+                }
+                for command in status.plan_recovery(accepts_data_loss, is_stable, read_wall_time()) {
                     if matches!(command, OperatorCommand::RecoverShard { .. }) && Instant::now() < discovery_deadline {
                         progress_time = Instant::now();
                         continue;
                     }
+                    has_accepted_loss |= status.may_recovery_lose_data();
                     // The next status shows whether a command is still needed.
-                    if self.submit_command(command).await.is_ok() && matches!(command, OperatorCommand::Restore { .. })
-                    {
-                        (needs_restore, change_time) = (false, Instant::now());
-                    }
+                    drop(self.submit_command(command).await);
                 }
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether the controllers' current generation has started a successor cluster, so that no restore followed.
+    async fn is_successor_new(&self) -> bool {
+        let (Ok(Ok(())), Ok(directory)) =
+            (timeout(PROGRESS_TIMEOUT, self.wait_until_ready()).await, self.get_directory().await)
+        else {
+            return false;
+        };
+        directory.last_generation().is_some_and(|(version, _)| version > 0 && version == directory.restored_version())
     }
 }
 
@@ -147,7 +174,7 @@ async fn wait_for_replaced_replicas<F: Future<Output = Result<ClusterStatus, Ope
     }
 }
 
-/// A restore may leave the summary as it was, so it and the recovery of the shards each wait without any progress.
+/// A lower replica target may leave the summary as it was, so it and the recovery of the shards each wait without progress.
 fn get_progress_timeout(status: &ClusterStatus) -> Duration {
     PROGRESS_TIMEOUT + 2 * (get_stable_time(status) - STABLE_TIME)
 }

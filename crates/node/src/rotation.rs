@@ -34,9 +34,11 @@ impl Secrets {
         peer.set_secret(ClusterSecret::from_bytes(&self.current).with_accepted(self.accepted.as_deref()));
     }
 
-    /// Changes to `next`, unless that would cut `peer` off from the peers that still have the present secrets.
+    /// Changes to `next`, unless that would cut `peer` off from the peers that still have the present secrets. Only a
+    /// successor secret may do that, or its withdrawal before the peer has moved.
     pub(crate) fn replace_with(&mut self, next: Self, peer: &mut Peer) -> Result<SecretFingerprints, OperationError> {
-        if !self.accepts_secret(&next.current) || !next.accepts_secret(&self.current) {
+        let is_rotation_step = self.accepts_secret(&next.current) && next.accepts_secret(&self.current);
+        if !is_rotation_step && !peer.is_moved_by(&ClusterSecret::from_bytes(&next.current)) {
             let message = "rotate the secret one step at a time, each on all nodes: write the new secret to \
                 <secret file>.accepted; swap the two files; delete <secret file>.accepted";
             return Err(OperationError::refused(ErrorCode::InvalidRequest, message));

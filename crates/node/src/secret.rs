@@ -3,6 +3,7 @@
 use crate::NodeError;
 use crate::data_directory::{create_file_if_absent, create_private_directory};
 use listcast_auth::{Role, Tokens};
+use listcast_peer::ClusterSecret;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -48,10 +49,21 @@ fn read_token(path: PathBuf) -> Result<String, NodeError> {
 
 pub(crate) fn read_secret(path: &Path) -> Result<Vec<u8>, NodeError> {
     let secret = read_trimmed_file(path)?;
-    if secret.len() < MIN_SECRET_BYTES {
-        return Err(NodeError::SecretTooShort { path: path.into(), length: secret.len() });
+    let length = secret.strip_prefix(ClusterSecret::SUCCESSOR_PREFIX.as_bytes()).unwrap_or(&secret).len();
+    if length < MIN_SECRET_BYTES {
+        return Err(NodeError::SecretTooShort { path: path.into(), length });
     }
     Ok(secret)
+}
+
+/// Writes the secret of a new successor cluster to `path`, which must not exist, and returns its fingerprint. A node
+/// that gets this secret leaves its cluster, and joins the successor once [`crate::Node::recover_cluster`] has started it.
+pub fn create_successor_secret(path: &Path) -> Result<String, NodeError> {
+    let secret = format!("{}{}", ClusterSecret::SUCCESSOR_PREFIX, hex::encode(generate_random_bytes::<32>()?));
+    if !create_file_if_absent(path, &format!("{secret}\n"))? {
+        return Err(NodeError::SecretExists(path.into()));
+    }
+    Ok(hex::encode(ClusterSecret::from_bytes(secret.as_bytes()).compute_fingerprint()))
 }
 
 /// Writes 256 random bits as hex digits to `path` unless it exists. Returns whether it created the file.

@@ -202,7 +202,8 @@ fn main() {
     measurement.run_phase("Activate", 1, |measurement, _| {
         let assignment = &mut measurement.harness.assignment;
         (assignment.epoch, assignment.revision) = (assignment.epoch + 1, assignment.revision + 1);
-        let directive = listcast_directory::ShardDirective { assignments: vec![assignment.clone()], generation: None };
+        let directive =
+            listcast_directory::ShardDirective { assignments: vec![assignment.clone()], ..Default::default() };
         measurement.apply_input(|host, context| host.handle_directive(context, directive));
     });
     measurement.run_phase("Expire and archive", 1, |measurement, _| measurement.advance_time(9 * DAY));

@@ -207,6 +207,11 @@ impl ShardHost {
             self.replicas.handle_assignment(context, &mut *self.environment.storage, assignment);
             self.handle_events(context);
         }
+        if let Some(removals) = directive.undone_removals
+            && let Some(mut server) = self.open_server(context, get_first_hash(removals.shard))
+        {
+            server.handle_undone_removals(removals);
+        }
     }
 
     /// Reacts to peers that came or went, and to shards that were split.

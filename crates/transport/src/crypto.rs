@@ -4,6 +4,7 @@ pub(crate) use crate::cipher::TAG_SIZE;
 use crate::cipher::{self, Nonce};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use aws_lc_rs::{agreement, constant_time, digest};
+use listcast_directory::{FinalId, create_successor_id};
 use listcast_wire::{PairMac, PeerId};
 use ring::hmac;
 use siphasher::sip::SipHasher24;
@@ -72,12 +73,22 @@ pub(crate) fn copy_prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
 pub struct ClusterSecret {
     current: MacKey,
     accepted: Option<MacKey>,
+    is_successor: bool,
 }
 
 impl ClusterSecret {
+    /// The start of a secret that assigns its holders to a successor cluster.
+    pub const SUCCESSOR_PREFIX: &str = "listcast-successor-";
+
     /// Uses exactly `bytes`, which must have high entropy: they are not stretched.
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self { current: MacKey::from_secret(bytes), accepted: None }
+        let is_successor = bytes.starts_with(Self::SUCCESSOR_PREFIX.as_bytes());
+        Self { current: MacKey::from_secret(bytes), accepted: None, is_successor }
+    }
+
+    /// Returns the final ID of the successor cluster that this secret names, if it names one.
+    pub fn get_successor_id(&self) -> Option<FinalId> {
+        self.is_successor.then(|| create_successor_id(self.compute_mac(Purpose::SuccessorId, &[])))
     }
 
     /// Also accepts datagrams that were made with the secret `bytes`.
@@ -124,6 +135,7 @@ pub(crate) enum Purpose {
     ExchangeKey = 6,
     RandomGenerator = 7,
     Fingerprint = 8,
+    SuccessorId = 9,
 }
 
 /// An HMAC-SHA-256 key, for both authentication and key derivation.

@@ -26,13 +26,15 @@ pub(crate) const VERSION_QUERY_STEP: u8 = 1;
 /// A challenge is valid in the period in which it was issued, and in the next one.
 const CHALLENGE_PERIOD_MICROS: u64 = 5_000_000;
 
-/// The ID that a cluster got at `init`, and its final ID. Zeros stand for one that the process does not know.
+/// The ID that a cluster got at `init`, and its [handshake ID](listcast_directory::Directory::get_handshake_id). Eight
+/// zeros stand for a half that the process does not know.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ClusterIds(pub [[u8; 16]; 2]);
 
 impl ClusterIds {
     pub fn conflicts_with(&self, other: &Self) -> bool {
-        self.0.iter().zip(&other.0).any(|(left, right)| left != right && *left != [0; 16] && *right != [0; 16])
+        let [left, right] = [self, other].map(|ids| ids.0.as_flattened().as_chunks::<8>().0);
+        left.iter().zip(right).any(|(left, right)| left != right && *left != [0; 8] && *right != [0; 8])
     }
 }
 

@@ -71,6 +71,7 @@ fn admit_and_exit(number: u32, secret: &[u8], leader: &mut SocketAddr) -> Result
             replaced_incarnation,
             has_directory: true,
             position: None,
+            inherited_removals: None,
         })
     };
     let (start_time, mut buffer, mut request, mut is_request_due) =

@@ -47,6 +47,7 @@ fn open_controller(data_directory: &Path) -> Result<Controller> {
         address: ADDRESS,
         seeds: Vec::new(),
         expected_cluster_id: None,
+        successor_id: None,
         random_seed: 0,
     };
     let storage = FileStorage::open(data_directory.join("controller"), FileStorageOptions::default())?;
@@ -66,6 +67,7 @@ fn add_exited_peers(controller: &mut Controller, peer_count: usize) {
         replaced_incarnation: None,
         has_directory: true,
         position: None,
+        inherited_removals: None,
     });
     let mut now = wait_for_live_peers(controller, Time(0), 0);
     for _ in 0..peer_count.div_ceil(PEERS_PER_BATCH) {

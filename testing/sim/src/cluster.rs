@@ -86,6 +86,8 @@ pub struct Cluster {
     pub messages: MessageTable,
     pub directories: Option<SharedDirectories>,
     pub machines: Machines,
+    /// The [`Machine::secret_number`] of the operator's latest secret, which new machines get.
+    pub secret_number: u32,
     is_window_parallel: bool,
 }
 
@@ -94,6 +96,7 @@ impl Cluster {
         let workers = std::iter::repeat_with(Worker::default).take(configuration.worker_count).collect();
         Self {
             now: Time(0),
+            secret_number: 0,
             random: Random::seed_from_u64(configuration.seed),
             network: Network::new(&configuration),
             messages: MessageTable::default(),
@@ -112,7 +115,13 @@ impl Cluster {
     /// Adds a stopped machine. The first one holds the result of `init`.
     pub fn add_machine(&mut self, is_storage: bool, host: usize) -> PeerNumber {
         let (peer, site) = (self.machines.count, host % self.configuration.topology.site_count);
-        let mut machine = Machine { site, host, is_storage, ..Machine::new(peer, self.random.random()) };
+        let mut machine = Machine {
+            site,
+            host,
+            is_storage,
+            secret_number: self.secret_number,
+            ..Machine::new(peer, self.random.random())
+        };
         if peer == 0 {
             machine.create_cluster(self.configuration.settings.clone());
         }

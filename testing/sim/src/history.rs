@@ -243,6 +243,8 @@ pub struct History {
     pub sequence_floor: Sequence,
     /// When a power loss or a disk fault first left a peer without the proof that its disk is current.
     pub marker_loss_time: Option<Time>,
+    /// The operator's recoveries that may have lost data, in order.
+    pub accepted_losses: Vec<crate::check::AcceptedLoss>,
     /// The newest stamp.
     pub last_stamp: Stamp,
 }

@@ -57,6 +57,8 @@ pub struct Machine {
     pub interface: Interface,
     pub usage: Usage,
     pub configured_seeds: Vec<SocketAddr>,
+    /// Selects its secret: 0 for that of `init`, and then one for each successor cluster.
+    pub secret_number: u32,
     pub cluster_file: ClusterFile,
     /// The stored mark of the absence detector.
     pub caught_up_mark: Option<CaughtUpMark>,
@@ -98,6 +100,7 @@ impl Machine {
             interface: Interface::default(),
             usage: Usage::default(),
             configured_seeds: Vec::new(),
+            secret_number: 0,
             cluster_file: ClusterFile::default(),
             caught_up_mark: Some(CaughtUpMark::default()),
             first_incarnation: None,
@@ -121,6 +124,13 @@ impl Machine {
     /// Returns the process if it is running and not paused.
     pub fn get_active_process(&mut self) -> Option<&mut Process> {
         self.process.as_deref_mut().filter(|process| !process.is_paused)
+    }
+
+    pub fn get_secret(&self) -> Vec<u8> {
+        match self.secret_number {
+            0 => b"the secret of a simulated cluster".to_vec(),
+            number => format!("{}{number:064}", listcast_peer::ClusterSecret::SUCCESSOR_PREFIX).into_bytes(),
+        }
     }
 
     pub fn list_seeds(&self) -> Vec<SocketAddr> {

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use listcast_directory::control::OperatorCommand;
+use listcast_directory::Directory;
+use listcast_peer::ClusterSecret;
 use listcast_storage::DiskImage;
 
-use crate::check::{Promise, Violation};
+use crate::check::{AcceptedLoss, Promise, Violation};
 use crate::convergence::CONVERGENCE_TIMEOUT;
 use crate::history::PeerNumber;
 use crate::machine::{ClusterFile, SHARD_VOLUME};
@@ -58,22 +59,64 @@ impl Simulation {
         Ok(())
     }
 
-    /// Runs `listcast cluster recover --accept-data-loss` on `peer`, until every shard serves.
+    /// Returns the directory of `peer`, if its process is admitted.
+    pub fn get_directory(&self, peer: PeerNumber) -> Option<&Directory> {
+        self.cluster.machines[peer].process.as_ref()?.peer.get_directory()
+    }
+
+    /// Runs `listcast secret create-successor`, and gives that secret to `peers` and to all that are added later.
+    pub fn create_successor_secret(&mut self, peers: &[PeerNumber]) -> Result<(), Violation> {
+        self.cluster.secret_number += 1;
+        self.distribute_secret(peers)
+    }
+
+    /// Gives `peers` the secret before the latest one again.
+    pub fn withdraw_secret(&mut self, peers: &[PeerNumber]) -> Result<(), Violation> {
+        self.cluster.secret_number -= 1;
+        self.distribute_secret(peers)
+    }
+
+    /// Gives `peers` the latest secret, and runs `listcast secret reload` on those that have a process.
+    pub fn distribute_secret(&mut self, peers: &[PeerNumber]) -> Result<(), Violation> {
+        for &peer in peers {
+            let machine = &mut self.cluster.machines[peer];
+            machine.secret_number = self.cluster.secret_number;
+            let secret = ClusterSecret::from_bytes(&machine.get_secret());
+            machine.process.iter_mut().for_each(|process| process.peer.set_secret(secret.clone()));
+            self.cluster.request_flush(peer);
+        }
+        self.advance_time(Duration::from_millis(1))
+    }
+
+    /// Follows the manual for a restore: gives all peers a successor secret, and starts that cluster through `peer`.
     pub fn recover_cluster(&mut self, peer: PeerNumber) -> Result<(), Violation> {
-        let (start, mut needs_restore) = (self.cluster.now, true);
+        self.create_successor_secret(&self.cluster.list_current_peers())?;
+        self.accept_loss(peer)
+    }
+
+    /// Runs `listcast cluster recover --accept-data-loss` on `peer`, until every shard serves.
+    pub fn accept_loss(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let start = self.history.create_stamp(self.cluster.now);
+        let was_admitted = |&other: &PeerNumber| {
+            self.get_directory(other).is_some() || self.cluster.machines[other].cluster_file.directory.is_some()
+        };
+        let admitted_peers = self.cluster.list_current_peers().into_iter().filter(was_admitted).collect();
+        let mut has_accepted_loss = false;
         loop {
             self.advance_time(RECOVERY_STEP_INTERVAL)?;
             let status = self.query_cluster_status(peer)?;
-            if self.cluster.now - start > CONVERGENCE_TIMEOUT {
+            if self.cluster.now - start.time > CONVERGENCE_TIMEOUT {
                 return Promise::Progress.fail(format!("the cluster has not recovered: {status:?}"));
             }
             let Ok(status) = status else { continue };
-            if !needs_restore && status.describe_recovery_waits().is_empty() {
+            if status.describe_recovery_waits().is_empty() {
+                let loss = AcceptedLoss { start, admitted_peers, peer_count: self.cluster.machines.len() };
+                self.history.accepted_losses.extend(has_accepted_loss.then_some(loss));
                 return Ok(());
             }
-            for command in status.plan_recovery(true, true, needs_restore, self.get_wall_time()) {
-                let is_restore = matches!(command, OperatorCommand::Restore { .. });
-                needs_restore &= !(self.complete_command_through(peer, command)? && is_restore);
+            has_accepted_loss |= status.may_recovery_lose_data();
+            for command in status.plan_recovery(true, true, self.get_wall_time()) {
+                self.complete_command_through(peer, command)?;
             }
         }
     }

@@ -14,7 +14,8 @@ pub(super) const MIN_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct RecoverArguments {
-    /// Continue even if acknowledged operations may be lost. Every member gets a `lost` gap
+    /// Continue even if acknowledged operations may be lost. After a restore or a loss of the controllers, the nodes
+    /// need a secret from `listcast secret create-successor`
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

@@ -97,7 +97,9 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
     let is_recoverable =
         !waits.is_empty() && (cluster.outage.is_some() || is_blocked || cluster.may_recovery_lose_data());
     rows.extend(waits.into_iter().map(|line| ("unavailable", line)));
-    if is_recoverable {
+    if cluster.needs_successor_secret() {
+        rows.push(("", format!("to go on at the risk of data loss, {}", ClusterStatus::SUCCESSOR_PROCEDURE)));
+    } else if is_recoverable {
         let option = if cluster.may_recovery_lose_data() { " --accept-data-loss" } else { "" };
         rows.push(("", format!("to go on from the running nodes' disks: listcast cluster recover{option}")));
     }

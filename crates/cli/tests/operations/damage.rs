@@ -52,8 +52,13 @@ async fn send_messages(socket: &mut JsonSocket, numbers: Range<u64>) {
 }
 
 async fn expect_messages(cluster: &LocalCluster, message_count: u64) {
-    let (mut socket, mut cursors) = (JsonSocket::connect(cluster, 1).await, BTreeMap::new());
+    let mut socket = JsonSocket::connect(cluster, 1).await;
     socket.call_ok(json!({"op": "subscribe"})).await;
+    read_messages(&mut socket, message_count).await;
+}
+
+async fn read_messages(socket: &mut JsonSocket, message_count: u64) {
+    let mut cursors = BTreeMap::new();
     for _ in 0..message_count {
         let message = socket.read_message().await;
         let group_number: u64 = message["group"].as_str().unwrap().parse().unwrap();
@@ -185,7 +190,7 @@ async fn shards_whose_logs_are_all_truncated_continue_from_a_checkpoint_after_a_
     parse_results(&run_on_node(&cluster, 0, &["cluster", "recover", "--accept-data-loss"]).await);
     cluster.wait_until_settled().await.unwrap();
     restart_cluster(&cluster).await;
-    expect_messages(&cluster, 400).await;
+    read_messages(&mut crate::subscribe_after_loss(&cluster, 1).await, 400).await;
     HttpClient::new(&cluster, 0).call_ok("POST /v1/groups/0/messages?timeout_ms=60000", "next").await;
 }
 

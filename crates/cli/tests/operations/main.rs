@@ -40,6 +40,26 @@ async fn run_on_node(cluster: &LocalCluster, index: usize, arguments: &[&str]) -
     support::run_command(&mut command).await
 }
 
+/// Gives the cluster a successor secret, and reloads it on the nodes at `indexes`.
+async fn create_successor_secret(cluster: &LocalCluster, indexes: std::ops::Range<usize>) {
+    let new_file = cluster.directory().join("successor");
+    let mut command = support::create_command(&["--json", "secret", "create-successor"]);
+    let created = parse_results(&support::run_command(command.arg(&new_file)).await);
+    support::assert_failure(&support::run_command(&mut command).await, 1, "needs a new secret");
+    std::fs::rename(new_file, cluster.get_secret_file()).unwrap();
+    for index in indexes {
+        assert_eq!(parse_results(&run_on_node(cluster, index, &["secret", "reload"]).await), created);
+    }
+}
+
+/// Subscribes on the node at `index` after an accepted loss, and requires `long_absence` as the first event.
+async fn subscribe_after_loss(cluster: &LocalCluster, index: usize) -> support::JsonSocket {
+    let mut socket = support::JsonSocket::connect(cluster, index).await;
+    socket.call_ok(serde_json::json!({"op": "subscribe", "takeover": true})).await;
+    assert_eq!(socket.read_frame().await["type"], "long_absence");
+    socket
+}
+
 /// Asserts success, and parses each line of standard output.
 #[track_caller]
 fn parse_results(output: &Output) -> Vec<Value> {

@@ -48,8 +48,7 @@ pub async fn assert_backlog_precedes_skip(cluster: &LocalCluster, member_index: 
     let result = http.call_ok("POST /v1/groups/room/messages?timeout_ms=50000", "later").await;
     let new_sequence = result["sequence"].as_u64().unwrap();
     assert!((1 << 45..1 << 53).contains(&new_sequence), "{new_sequence}");
-    let mut socket = JsonSocket::connect(cluster, member_index).await;
-    socket.call_ok(json!({"op": "subscribe"})).await;
+    let mut socket = crate::subscribe_after_loss(cluster, member_index).await;
     for sequence in 1..=last_sequence {
         assert_eq!(socket.read_message().await["sequence"], sequence);
     }
@@ -176,6 +175,9 @@ async fn minority_continues_only_with_accepted_data_loss() {
     kill_nodes(&cluster, 0..5).await;
     (0..2).for_each(|index| cluster.spawn_node(index).unwrap());
     wait_for_status_text(&cluster, 0, &["--accept-data-loss".into(), "2 of 5".into()]).await;
+    let output = run_on_node(&cluster, 0, &["cluster", "recover", "--accept-data-loss"]).await;
+    assert_failure(&output, 3, "secret create-successor");
+    crate::create_successor_secret(&cluster, 0..2).await;
     assert_failure(&run_on_node(&cluster, 0, &["cluster", "recover"]).await, 3, "--accept-data-loss");
     parse_results(&run_on_node(&cluster, 0, &["cluster", "recover", "--accept-data-loss"]).await);
     // Two of five disks meet every write quorum of four.
@@ -206,6 +208,7 @@ async fn cold_backup_is_restored_while_a_peer_without_storage_runs() {
         indexes.for_each(|index| cluster.spawn_node(index).unwrap());
         wait_for_status_text(&cluster, 3, &["but a peer has seen".into()]).await;
     }
+    crate::create_successor_secret(&cluster, 0..4).await;
     parse_results(&run_on_node(&cluster, 3, &["cluster", "recover", "--accept-data-loss"]).await);
     assert_backlog_precedes_skip(&cluster, 0, MESSAGE_COUNT).await;
     wait_until(async || http.call("GET /v1/groups/after-backup", "").await.0 == 404).await;

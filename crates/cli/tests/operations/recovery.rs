@@ -3,9 +3,7 @@
 use crate::{
     outages::assert_backlog_precedes_skip,
     parse_results, run_on_node,
-    support::{
-        HttpClient, JsonSocket, assert_failure, assert_refused, create_command, create_options, run_command, wait_until,
-    },
+    support::{HttpClient, assert_failure, assert_refused, create_command, create_options, run_command, wait_until},
 };
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use serde_json::json;
@@ -71,8 +69,7 @@ async fn blocked_shard_serves_again_only_after_forced_recovery() {
     assert_eq!(storage_directory.permissions().mode() & 0o777, 0o700);
     // The write quorum of the first message had two disks, of which at most one was erased.
     assert_backlog_precedes_skip(&cluster, 0, 1).await;
-    let mut socket = JsonSocket::connect(&cluster, 0).await;
-    socket.call_ok(json!({"op": "subscribe", "takeover": true})).await;
+    let mut socket = crate::subscribe_after_loss(&cluster, 0).await;
     assert_eq!(socket.read_message().await["payload"], "YmVmb3Jl");
 }
 
@@ -80,12 +77,13 @@ async fn blocked_shard_serves_again_only_after_forced_recovery() {
 async fn peer_that_is_decommissioned_after_a_forced_recovery_exits() {
     let cluster = LocalCluster::start(create_options(4)).await.unwrap();
     let peer_id = cluster.get_peer_id(3).await.unwrap().to_string();
+    crate::create_successor_secret(&cluster, 0..4).await;
     parse_results(&run_on_node(&cluster, 3, &["cluster", "recover", "--accept-data-loss"]).await);
     cluster.wait_until_settled().await.unwrap();
     parse_results(&run_on_node(&cluster, 0, &["peer", "decommission", &peer_id]).await);
     wait_until(async || {
         let log = fs::read_to_string(cluster.get_log_file(3)).unwrap();
-        assert!(!log.contains("joining again"), "{log}");
+        assert!(log.matches("joining again").count() <= 1, "only the new secret restarts the peer: {log}");
         log.contains("error: this peer has been decommissioned")
     })
     .await;

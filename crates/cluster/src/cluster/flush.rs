@@ -1,9 +1,7 @@
 //! Runs the mechanisms after inputs and at their deadlines.
 
 use super::Cluster;
-use crate::outbox::create_address_recipient;
-use crate::ring::sample_absent_storage_peer;
-use crate::{ClusterMessage, ClusterOutput};
+use crate::ClusterOutput;
 use listcast_directory::Context;
 use listcast_directory::control::ToController;
 use listcast_wire::Time;
@@ -95,13 +93,6 @@ impl Cluster {
         self.is_searching = is_search_due || (self.is_searching && !is_new_round);
         if is_search_due {
             self.leader.ping_candidates(now, directory, &mut self.outbox);
-        }
-        if is_new_round
-            && let Some(record) = sample_absent_storage_peer(now, directory, local)
-            && let Some(admission) = directory.get_position_at(record.incarnation)
-        {
-            self.outbox
-                .send_to_peer(create_address_recipient(record.address), ClusterMessage::FindSuccessor { admission });
         }
         for endpoint in silent_peers {
             self.suspect_peer(now, endpoint, self.prober.get_answer_delay(endpoint));

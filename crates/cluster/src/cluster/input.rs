@@ -42,18 +42,6 @@ impl Cluster {
                 self.handle_pong(now, from, now - Time(timestamp), is_listed, has_quorum || self.has_quorum);
                 self.expect_spread_version(now, version, Some(source));
             }
-            ClusterMessage::FindSuccessor { admission } => {
-                if let Some(directory) = self.follower.directory()
-                    && directory.final_id() == Some(admission.final_id)
-                    && directory.has_ancestor(admission.generation_id, admission.version)
-                {
-                    // A copy in which another process has the sender's identity has not given the sender up.
-                    let record = directory.find_index(&from.peer_id).and_then(|index| directory.get_peer(index));
-                    if record.is_none_or(|record| !record.is_live() || record.exchange_key == from.exchange_key) {
-                        self.outbox.send_ping(now, source, directory, false);
-                    }
-                }
-            }
             ClusterMessage::RequestDirectory { cluster_id, version, is_repeated } => {
                 if self.follower.cluster_id() == Some(cluster_id) {
                     let answer = self.snapshot_server.answer_request(
@@ -115,6 +103,7 @@ impl Cluster {
                     self.process_directory_change(now);
                 }
             }
+            FromController::SendRemovals { nonce } => self.admission.handle_removals_request(now, nonce),
             FromController::FetchDirectory { cluster_id, snapshot_sources } => {
                 let has_directory = self.follower.directory().is_some();
                 if (!has_directory || self.is_directory_stale) && self.admission.begin_directory_fetch(cluster_id) {
@@ -213,6 +202,11 @@ impl Cluster {
     /// Records the `position` that an earlier run has reached, if the restored directory is absent or ends before it.
     pub fn restore_position(&mut self, position: listcast_directory::DirectoryPosition) {
         self.admission.lost_position = Some(position).filter(|position| position.version > self.follower.version());
+    }
+
+    /// Makes the leader repeat the `removals` of a predecessor before it admits this process.
+    pub fn inherit_removals(&mut self, removals: impl IntoIterator<Item = listcast_directory::Removal>) {
+        self.admission.inherit_removals(removals);
     }
 
     /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.

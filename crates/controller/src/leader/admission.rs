@@ -14,7 +14,7 @@ use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex, Threshold, Th
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -44,7 +44,7 @@ pub(super) struct Roster {
     host_ids: HostIds,
     new_site_names: BTreeSet<String>,
     /// Some of the peers of this cluster whose directory the leader's does not descend from.
-    pub diverged_peers: BTreeMap<PeerId, DirectoryPosition>,
+    pub diverged_peers: BTreeSet<PeerId>,
 }
 
 impl Roster {
@@ -62,7 +62,7 @@ impl Roster {
             takeovers: Takeovers::default(),
             host_ids: HostIds::new(state),
             new_site_names: BTreeSet::new(),
-            diverged_peers: BTreeMap::new(),
+            diverged_peers: BTreeSet::new(),
         };
         (0..directory.index_limit()).for_each(|index| roster.track_index(now, directory, shards, PeerIndex(index)));
         roster
@@ -197,14 +197,9 @@ impl Roster {
             return Ok(());
         }
         if directory.final_id() == Some(position.final_id) && self.diverged_peers.len() < MAX_DIVERGED_PEER_COUNT {
-            self.diverged_peers.insert(peer_id, position);
+            self.diverged_peers.insert(peer_id);
         }
         Err(Refusal::Diverged)
-    }
-
-    /// Returns the highest version of a diverged peer, or 0.
-    pub fn get_diverged_version(&self) -> DirectoryVersion {
-        self.diverged_peers.values().map(|position| position.version).max().unwrap_or(0)
     }
 
     /// Adds `change`, which removes `peer_id` if it is in the directory.
@@ -257,7 +252,7 @@ impl Roster {
         Ok(PeerIndex(self.index_limit - 1))
     }
 
-    fn add_change(&mut self, draft: &mut Draft, peer_id: PeerId, index: PeerIndex, change: Change) {
+    pub fn add_change(&mut self, draft: &mut Draft, peer_id: PeerId, index: PeerIndex, change: Change) {
         self.changed_peers.insert(peer_id);
         self.changed_indexes.push(index);
         draft.changes.push(change);

@@ -4,39 +4,13 @@ use super::drains::RemainingHosts;
 use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::state::{State, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
-use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, Epoch, PeerRecord, PeerState, ShardId};
+use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use rand::RngExt;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 /// The limit on decommissioned peers that some shard has yet to remove from its groups. Every peer holds that list.
 const MAX_PENDING_DECOMMISSION_COUNT: usize = 65_536;
-
-/// The version up to which each shard has removed the decommissioned peers. Shards repeat their reports to a new leader.
-#[derive(Default)]
-pub(super) struct DecommissionProgress {
-    versions: FxHashMap<ShardId, DirectoryVersion>,
-    has_changed: bool,
-}
-
-impl DecommissionProgress {
-    pub fn record_report(&mut self, directory: &Directory, shard: ShardId, version: DirectoryVersion) {
-        if directory.has_shard(shard) && self.versions.get(&shard) < Some(&version) {
-            self.versions.insert(shard, version);
-            self.has_changed = true;
-        }
-    }
-
-    /// Returns the change that drops the peers which every shard has removed.
-    pub fn take_change(&mut self, directory: &Directory) -> Option<Change> {
-        std::mem::take(&mut self.has_changed).then_some(())?;
-        let (first_version, _) = directory.iter_decommissioned_after(0).next()?;
-        let version = directory.iter_shards().try_fold(directory.version(), |minimum, (shard, _)| {
-            self.versions.get(&shard).filter(|&&version| version >= first_version).map(|&version| version.min(minimum))
-        })?;
-        Some(Change::ForgetDecommissions { version })
-    }
-}
 
 fn check_pending_count(directory: &Directory) -> Result<(), CommandError> {
     let has_room = directory.iter_decommissioned_after(0).len() < MAX_PENDING_DECOMMISSION_COUNT;
@@ -71,20 +45,14 @@ impl Leader {
                     self.draft.changes.push(Change::TrustLogs { version: version.min(self.draft.directory.version()) });
                     Ok(())
                 }
-                OperatorCommand::Restore { version, .. } if version > self.draft.directory.version() => {
-                    Err(CommandError::Conflict)
+                OperatorCommand::RetiredRestore(..) => Err(CommandError::Conflict),
+                OperatorCommand::LowerReplicaTarget { version } => {
+                    self.lower_replica_target(version);
+                    Ok(())
                 }
-                OperatorCommand::Restore { version, wall_time }
-                    if version >= self.draft.directory.restored_version() =>
-                {
-                    self.pending_restore = Some(AcceptedLoss { wall_time, random_value: self.random.random() });
-                    self.commands.push_back((sender, token, command));
-                    continue;
-                }
-                OperatorCommand::Restore { .. } => Ok(()),
                 OperatorCommand::RecoverShard { shard, epoch, wall_time } => {
                     let loss = AcceptedLoss { wall_time, random_value: self.random.random() };
-                    self.recover_shard(shard, epoch, loss)
+                    self.shards.force_recovery(&mut self.draft, shard, epoch, loss).ok_or(CommandError::Conflict)
                 }
             };
             if let (Err(error), None) = (result, earlier_error)
@@ -94,7 +62,7 @@ impl Leader {
             }
             self.draft.send_message(sender, FromController::CommandResult { token, command, result });
         }
-        self.draft.changes.extend(self.decommissions.take_change(&self.draft.directory));
+        self.decommissions.forget_removals(state, &mut self.draft);
         self.draft.apply_changes()
     }
 
@@ -108,40 +76,19 @@ impl Leader {
         }
     }
 
-    /// Plans a batch with only the restore, if one is pending. Returns whether it did.
-    pub(super) fn plan_restore(&mut self, state: &State) -> Result<bool, DeltaError> {
-        let Some(loss) = self.pending_restore.take() else { return Ok(false) };
-        let directory = &mut self.draft.directory;
-        tracing::error!(version = directory.version(), "restoring the directory: later histories are discarded");
+    /// If too few hosts are live for the shards to change their configurations, stops counting the storage processes
+    /// that were admitted up to `version` and are down.
+    fn lower_replica_target(&mut self, version: DirectoryVersion) {
+        let directory = &self.draft.directory;
         let storage_peers = || directory.iter_peers().filter(|(_, record)| record.is_storage);
         let live_hosts: FxHashSet<_> =
             storage_peers().filter(|(_, record)| record.is_live()).map(|(_, record)| record.host).collect();
-        let mut changes = Vec::new();
         if live_hosts.len() < directory.get_replica_floor() {
-            let down_peers = storage_peers().filter(|(_, record)| !record.is_live());
-            changes.extend(down_peers.map(|(index, _)| Change::StopStorage { index }));
+            let down_peers = storage_peers().filter(|(_, record)| !record.is_live() && record.incarnation <= version);
+            for (index, record) in Vec::from_iter(down_peers) {
+                self.roster.add_change(&mut self.draft, record.peer_id, index, Change::StopStorage { index });
+            }
         }
-        let delta = state.create_restore_delta(loss, self.roster.get_diverged_version(), changes);
-        self.roster.diverged_peers.clear();
-        directory.apply_delta(&delta)?;
-        self.draft.batch.deltas.push(delta);
-        Ok(true)
-    }
-
-    /// Forces the recovery of `shard`, and repeats the revocations, since its log may end before their removals.
-    ///
-    /// A decommission is not repeated: that would also end the peer's later memberships, in every shard.
-    fn recover_shard(&mut self, shard: ShardId, epoch: Epoch, loss: AcceptedLoss) -> Result<(), CommandError> {
-        self.shards.force_recovery(&mut self.draft, shard, epoch, loss).ok_or(CommandError::Conflict)?;
-        if self.draft.changes.contains(&Change::AcceptShardLoss) {
-            self.decommissions.versions.remove(&shard);
-            let directory = &self.draft.directory;
-            let listed_peers = FxHashSet::from_iter(directory.iter_decommissioned_after(0).map(|(_, peer_id)| peer_id));
-            let unlisted_peers = directory.iter_revoked_peers().filter(|peer_id| !listed_peers.contains(peer_id));
-            let changes = unlisted_peers.take(MAX_BATCH_ITEM_COUNT).map(|peer_id| Change::Revoke { peer_id });
-            self.draft.changes.extend(changes);
-        }
-        Ok(())
     }
 
     /// A repetition removes the peer from the groups to which an admin has added it since, as that of a decommission does.

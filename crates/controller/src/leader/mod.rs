@@ -7,12 +7,14 @@ mod admission;
 mod blockage;
 mod commands;
 mod connectivity;
+mod decommissions;
 mod detector;
 mod draft;
 mod drains;
 mod grace;
 mod group;
 mod host_ids;
+mod inheritance;
 mod load_index;
 mod load_tree;
 mod moves;
@@ -37,15 +39,15 @@ use crate::output::OutputQueue;
 use crate::state::{Batch, State, find_peer};
 use crate::{ControllerOptions, ControllerOutput};
 use admission::Roster;
-use commands::DecommissionProgress;
 use connectivity::ConnectivityChecks;
+use decommissions::DecommissionProgress;
 use detector::Detector;
 use draft::Draft;
 use group::GroupPlanner;
 use listcast_consensus::{Consensus, FinalId, Generation, MAX_DISK_DELAY, Member, MemberHealth};
-use listcast_directory::control::{FromController, OperatorCommand, Sender, ToController};
-use listcast_directory::{AcceptedLoss, Change, DeltaError, PeerState, ShardReport};
-use listcast_wire::{DirectoryVersion, Endpoint, PeerId, Time};
+use listcast_directory::control::{AdmissionRequest, FromController, OperatorCommand, Sender, ToController};
+use listcast_directory::{Change, DeltaError, PeerState, ShardReport};
+use listcast_wire::{Endpoint, PeerId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -87,10 +89,10 @@ pub(crate) struct Leader {
     status_queries: VecDeque<(Sender, u64)>,
     commands: VecDeque<(Sender, u64, OperatorCommand)>,
     deferred: DeferredCommands,
-    pending_restore: Option<AcceptedLoss>,
-    /// The directory's restored version when `shards` was built. A restore changes every assignment.
-    restored_version: DirectoryVersion,
     decommissions: DecommissionProgress,
+    /// The requests for admission that have inherited removals, and the hashes of the lists that have been repeated.
+    inheriting_admissions: VecDeque<(Sender, AdmissionRequest)>,
+    inherited_hashes: rustc_hash::FxHashSet<u64>,
     /// The processes that are draining for good, as far as they have told this leader.
     draining_peers: BTreeSet<Endpoint>,
     /// The voters that cannot vote, as of this batch. The directory shows one whose disk has failed as up.
@@ -130,9 +132,9 @@ impl Leader {
             status_queries: VecDeque::new(),
             commands: VecDeque::new(),
             deferred: DeferredCommands::default(),
-            pending_restore: None,
-            restored_version: state.directory.restored_version(),
             decommissions: DecommissionProgress::default(),
+            inheriting_admissions: VecDeque::new(),
+            inherited_hashes: Default::default(),
             draining_peers: BTreeSet::new(),
             failed_voters: Vec::new(),
             next_roster_time: now,
@@ -164,6 +166,9 @@ impl Leader {
             self.deferred.silent_replicas.remove(&endpoint);
         }
         match (request, endpoint) {
+            (ToController::Admit(request), _) if request.inherited_removals.is_some() => {
+                return push_bounded(&mut self.inheriting_admissions, (sender, request));
+            }
             (request @ ToController::Admit(_), _) => return push_bounded(&mut self.admissions, (sender, request)),
             (ToController::QueryStatus { token }, _) => return push_bounded(&mut self.status_queries, (sender, token)),
             (ToController::Command { token, command }, _) => {
@@ -303,7 +308,7 @@ impl Leader {
             return;
         }
         let mut status = status::create_leader_status(self.draft.now, state, &self.shards, members, self.peer_id);
-        status.diverged_peers = self.roster.diverged_peers.keys().copied().collect();
+        status.diverged_peers = self.roster.diverged_peers.iter().copied().collect();
         for (sender, token) in take_batch(&mut self.status_queries) {
             let message = FromController::Status { token, status: Box::new(status.clone()) };
             outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
@@ -328,16 +333,8 @@ impl Leader {
         final_id: Option<FinalId>,
         is_configuration_confirmed: bool,
     ) -> Result<Batch, DeltaError> {
-        if self.plan_restore(state)? {
-            return Ok(std::mem::take(&mut self.draft.batch));
-        }
-        if self.restored_version != state.directory.restored_version() {
-            self.restored_version = state.directory.restored_version();
-            self.shards = ShardTable::new(self.draft.now, state);
-        }
         let mut voters = Vec::from_iter(members.iter().filter(|member| member.has_vote).map(|voter| voter.peer_id));
         voters.sort_by_key(|&voter| voter != self.peer_id);
-        // After a recovery from a superseded log, peers that know the final ID would otherwise be refused as diverged.
         if let Some(final_id) = final_id.filter(|_| state.directory.final_id().is_none()) {
             self.draft.changes.push(Change::SetFinalId { final_id });
             self.draft.apply_changes()?;
@@ -349,6 +346,7 @@ impl Leader {
             self.failed_voters = failed_voters.map(|voter| voter.peer_id).collect();
             self.plan_commands(state, &voters)?;
         }
+        self.plan_inherited_removals(state)?;
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);
         self.detector.silent_hosts.drain(..).for_each(|host| self.shards.avoid_silent_host(self.draft.now, host));
@@ -376,7 +374,7 @@ impl Leader {
         for (sender, endpoint, report) in take_batch(&mut self.shard_reports) {
             match report {
                 ShardReport::Decommissioned { shard, version } => {
-                    self.decommissions.record_report(&draft.directory, shard, version);
+                    self.decommissions.handle_report(draft, state, endpoint, (shard, version));
                 }
                 report => shards.handle_report(draft, sender, endpoint, report),
             }

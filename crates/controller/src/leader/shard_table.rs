@@ -323,7 +323,10 @@ impl ShardTable {
             for chunk in assignments.chunks(MAX_DIRECTIVE_LENGTH) {
                 let assignments = chunk.iter().map(|&assignment| assignment.clone()).collect();
                 let generation = draft.directory.last_generation();
-                draft.send_message(recipient, FromController::Shards(ShardDirective { assignments, generation }));
+                draft.send_message(
+                    recipient,
+                    FromController::Shards(ShardDirective { assignments, generation, undone_removals: None }),
+                );
             }
         }
     }

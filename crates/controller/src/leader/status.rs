@@ -3,7 +3,7 @@
 use super::shard_table::{ShardTable, is_settled};
 use super::tolerance::Tolerance;
 use crate::state::{State, find_peer};
-use listcast_consensus::{Member, MemberHealth, Outage, RecoveryMode};
+use listcast_consensus::{Member, MemberHealth, MemberSurvey, Outage, RecoveryMode};
 use listcast_directory::control::{AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, UnavailableShard};
 use listcast_directory::{Assignment, Change, Directory, PeerState, ShardId, SiteId};
 use listcast_wire::{Endpoint, PeerId, Time};
@@ -70,23 +70,36 @@ pub(crate) fn create_outage_status(now: Time, state: &State, outage: &Outage, lo
         is_voter: false,
         is_live: member.has_answered,
     });
-    let awaited_peers: BTreeSet<_> =
-        outage.members.iter().filter(|member| !member.has_log).map(|member| member.peer_id).collect();
+    let list_members = |predicate: fn(&MemberSurvey) -> bool| -> BTreeSet<_> {
+        outage.members.iter().filter(|member| predicate(member)).map(|member| member.peer_id).collect()
+    };
+    let (mut awaited_peers, syncing_peers) =
+        (list_members(|member| !member.has_log), list_members(|member| member.is_syncing));
     let (member_count, version) = (outage.members.len(), state.directory.version());
-    let reason = match outage.lost_version {
+    let log_count = member_count - awaited_peers.len();
+    let mut reason = match outage.lost_version {
         Some(lost_version) => {
             format!("the best controller log ends at directory version {version}, but a peer has seen {lost_version}")
         }
-        None if outage.required_mode == RecoveryMode::Automatic => "the controllers are electing a leader".to_owned(),
-        None => format!(
-            "only {} of {member_count} controllers answer with an intact log",
-            member_count - awaited_peers.len()
+        None if outage.can_start_successor => format!(
+            "the successor cluster has not been started, and {log_count} of its predecessor's {member_count} \
+             controllers answer with an intact log"
         ),
+        None if outage.required_mode == RecoveryMode::Automatic => "the controllers are electing a leader".to_owned(),
+        None => format!("only {log_count} of {member_count} controllers answer with an intact log"),
     };
+    for peer_id in syncing_peers {
+        reason += &format!("; the disk of {peer_id} has yet to store the recovery (if it has failed, stop that node)");
+        awaited_peers.insert(peer_id);
+    }
     let builder = StatusBuilder { now, state, directory: &directory, shards: None, awaited_peers };
     ClusterStatus {
         directory_version: version,
-        outage: Some(ControllerOutage { reason, may_lose_data: outage.required_mode == RecoveryMode::AcceptDataLoss }),
+        outage: Some(ControllerOutage {
+            reason,
+            may_lose_data: outage.required_mode == RecoveryMode::AcceptDataLoss,
+            can_start_successor: outage.can_start_successor,
+        }),
         ..builder.build_status(controllers.collect())
     }
 }

@@ -1,6 +1,6 @@
 //! A controller whose syncs block leaves the leadership and the recovery to the others.
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, get_peer_id};
 use listcast_directory::PeerState;
 use listcast_directory::control::ToController;
 use std::time::Duration;
@@ -168,5 +168,23 @@ fn a_cluster_of_down_peers_restarts_with_a_disk_that_blocks_at_any_sync() {
         let mut other_nodes = (0..5).filter(|&node| node != blocked_node);
         let are_admitted = other_nodes.all(|node| cluster.get_endpoint(node).is_some());
         assert!(are_admitted, "blocked_node {blocked_node}, fast_sync_count {fast_sync_count}");
+    }
+}
+
+#[test]
+fn a_successor_starts_without_a_blocked_disk_or_names_it() {
+    for blocked_node in 0..3 {
+        let mut cluster = Cluster::start_settled(1, 5, 1);
+        (3..5).for_each(|node| cluster.kill_node(node));
+        cluster.create_successor_secret();
+        cluster.nodes[blocked_node].extra_sync_time = BLOCKED_SYNC_TIME;
+        cluster.send_recovery_command(true);
+        cluster.run_for(Duration::from_secs(5));
+        // Among equal logs, the highest peer ID coordinates. Only an operator may give up the best log.
+        let reason = cluster.query_outage().map(|status| status.outage.unwrap().reason);
+        let is_named = reason.map(|reason| reason.contains(&format!("the disk of {}", get_peer_id(blocked_node))));
+        assert_eq!(is_named, (blocked_node == 2).then_some(true), "blocked_node {blocked_node}");
+        let has_leader = !cluster.find_nodes(|process| process.controller.is_leader()).is_empty();
+        assert_eq!(has_leader, blocked_node != 2, "blocked_node {blocked_node}");
     }
 }

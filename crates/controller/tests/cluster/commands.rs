@@ -27,8 +27,8 @@ fn decommissioned_peers_are_listed_until_every_shard_has_reported_and_then_leave
         cluster.send_request(0, ToController::Shards(vec![ShardReport::Decommissioned { shard, version }]));
         cluster.run_for(Duration::from_secs(1));
     }
-    // Only the version's encoding has grown.
-    assert!(get_encoded_length(&cluster.directory) <= initial_bytes + 2);
+    // Only the encodings of the version and of the forgotten version have grown.
+    assert!(get_encoded_length(&cluster.directory) <= initial_bytes + 4);
 }
 
 #[test]

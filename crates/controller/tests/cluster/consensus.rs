@@ -264,7 +264,15 @@ fn started_copies_of_running_controllers_depose_no_leader() {
     let mut copies = [0, 1, 2].map(|node| {
         let (peer_id, exchange_key, address) = (get_peer_id(node), [node as u8; 32], get_address(100 + node));
         let (seeds, expected_cluster_id, random_seed) = (Vec::new(), Some(CLUSTER_ID), node as u64);
-        let options = ControllerOptions { peer_id, exchange_key, address, seeds, expected_cluster_id, random_seed };
+        let options = ControllerOptions {
+            peer_id,
+            exchange_key,
+            address,
+            seeds,
+            expected_cluster_id,
+            successor_id: None,
+            random_seed,
+        };
         let storage =
             MemoryStorage::open_automatic(cluster.get_process(node).disk.capture_image(CrashOutcome::KEEP_ALL));
         let sender = Sender { peer_id, exchange_key, address, endpoint: None };

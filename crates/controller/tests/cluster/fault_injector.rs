@@ -288,11 +288,6 @@ impl FaultInjector {
         if !accepts_data_loss {
             return Outcome::Command;
         }
-        // Real peers restart by themselves if the restored directory has lost their admission.
-        for node in 0..self.cluster.nodes.len() {
-            self.restart_node(node);
-            assert!(self.wait_for_leader(), "the directory stopped after a restore");
-        }
         Outcome::AcceptedDataLoss
     }
 

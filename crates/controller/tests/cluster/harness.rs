@@ -4,7 +4,9 @@ use crate::model_peer::Process;
 use crate::raft_monitor::RaftMonitor;
 use listcast_controller::{ConsensusMessage, Controller, ControllerOptions, ControllerOutput, create_cluster};
 use listcast_directory::control::{AdmissionRequest, ClusterStatus, FromController, Sender, ToController};
-use listcast_directory::{Assignment, ClusterSettings, Delta, Directory, DirectoryPosition, PeerState, ShardId};
+use listcast_directory::{
+    Assignment, ClusterSettings, Delta, Directory, DirectoryPosition, FinalId, PeerState, ShardId,
+};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryStorage};
 use listcast_wire::{DirectoryVersion, Lane, PeerId, Time, decode, encode};
 use rand::rngs::SmallRng;
@@ -75,10 +77,12 @@ pub struct Cluster {
     pub has_local_views: bool,
     /// Whether an operator has allowed a restore.
     pub is_data_loss_accepted: bool,
+    /// The successor cluster whose secret the nodes have.
+    pub successor_id: Option<FinalId>,
     pub monitor: RaftMonitor,
     /// Whether `LISTCAST_CONTROLLER_TRACE` is set, which prints every consensus message.
     is_tracing: bool,
-    first_position: Option<DirectoryPosition>,
+    pub first_position: Option<DirectoryPosition>,
     pub history_hashes: BTreeMap<DirectoryVersion, u64>,
     pub deltas: BTreeMap<DirectoryVersion, Delta>,
     pub revisions: BTreeMap<(ShardId, u64), Assignment>,
@@ -115,6 +119,7 @@ impl Cluster {
             link_faults: BTreeMap::new(),
             has_local_views: false,
             is_data_loss_accepted: false,
+            successor_id: None,
             monitor: RaftMonitor::default(),
             is_tracing: std::env::var_os("LISTCAST_CONTROLLER_TRACE").is_some(),
             first_position: None,
@@ -166,6 +171,7 @@ impl Cluster {
             address,
             seeds: self.seeds.iter().map(|&seed| get_address(seed)).collect(),
             expected_cluster_id,
+            successor_id: self.successor_id,
             random_seed: self.random.random(),
         };
         let storage = MemoryStorage::open(image.clone());
@@ -185,6 +191,7 @@ impl Cluster {
                 is_storage: true,
                 expected_cluster_id,
                 replaced_incarnation: None,
+                inherited_removals: None,
             },
             endpoint: None,
             directory: None,
@@ -405,7 +412,8 @@ impl Cluster {
                 _ => None,
             });
             self.record_directory(node, deltas.collect());
-            self.first_position = self.first_position.or(self.directory.get_position());
+            let position = self.directory.get_position().filter(|_| !self.is_predecessor(&self.directory));
+            self.first_position = self.first_position.or(position);
         }
         for output in outputs {
             match output {

@@ -280,8 +280,7 @@ fn a_forced_recovery_needs_the_blocked_epoch_and_an_intact_log() {
     assert!(recovered.epoch > epoch && listcast_directory::is_loss_between(epoch, recovered.epoch));
     assert_eq!(recovered.primary, target[2]);
     assert!(cluster.directory.get_loss_version() > 0, "the directory does not show the accepted loss");
-    let listed_peers = cluster.directory.iter_decommissioned_after(version).map(|(_, peer_id)| peer_id);
-    assert_eq!(Vec::from_iter(listed_peers), [peer_id], "the revocation is not repeated");
+    assert_eq!(cluster.directory.forgotten_removal_version(), version);
     let members = recovered.active.unwrap().members;
     assert!(members.len() == 2 && members.contains(&target[2]) && members.contains(&target[3]), "{members:?}");
 }

@@ -66,9 +66,12 @@ fn without_a_read_quorum_only_accepted_data_loss_recovers_and_the_lost_nodes_can
     cluster.recover_controllers(false);
     cluster.run_for(Duration::from_secs(10));
     assert!(cluster.query_outage().unwrap().outage.unwrap().may_lose_data);
+    cluster.send_recovery_command(true);
+    cluster.run_for(Duration::from_secs(10));
+    assert!(cluster.query_outage().unwrap().needs_successor_secret());
     cluster.recover_controllers(true);
     cluster.wait_until(|cluster| cluster.query_status().is_some_and(|status| status.can_lower_replica_target()));
-    let command = OperatorCommand::Restore { version: cluster.directory.version(), wall_time: Duration::ZERO };
+    let command = OperatorCommand::LowerReplicaTarget { version: cluster.directory.version() };
     cluster.send_request(0, ToController::Command { token: 0, command });
     cluster.wait_until_settled();
     (2..5).for_each(|node| cluster.start_node(node));

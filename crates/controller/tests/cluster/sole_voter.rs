@@ -139,6 +139,7 @@ fn old_founder_that_leads_admits_no_intact_storage_peer_and_learns_of_its_rollba
         address: founder_sender.address,
         seeds: Vec::new(),
         expected_cluster_id: Some(CLUSTER_ID),
+        successor_id: None,
         random_seed: 0,
     };
     let storage = MemoryStorage::open_automatic(cluster.create_initial_image());

@@ -10,6 +10,7 @@ mod reports;
 mod route;
 mod shedding;
 mod subscription;
+mod succession;
 
 use crate::PeerOptions;
 use crate::message::FORWARD_CHANNEL_TAG;
@@ -67,6 +68,7 @@ pub struct Peer {
     resume_time: Option<Time>,
     evacuation: evacuation::Evacuation,
     drain_phase: DrainPhase,
+    succession: succession::Succession,
     /// Requests and acks that never reached the member.
     rejections: VecDeque<(u64, OperationError)>,
     notices: VecDeque<Notice>,
@@ -94,9 +96,11 @@ impl Peer {
         let PeerOptions { advertised_address: address, site, host, is_storage, seeds, expected_cluster_id, .. } =
             options;
         let identity = Identity::from_seed(options.identity_seed);
-        let mut transport = Transport::new(identity, ClusterSecret::from_bytes(&options.secret), options.random_seed);
+        let secret = ClusterSecret::from_bytes(&options.secret);
+        let successor_id = secret.get_successor_id();
+        let mut transport = Transport::new(identity, secret, options.random_seed);
         if let Some(cluster_id) = expected_cluster_id {
-            transport.set_cluster_ids(cluster_id, None);
+            transport.set_cluster_ids(cluster_id, successor_id);
         }
         let (peer_id, exchange_key) = (transport.peer_id(), transport.exchange_key());
         // The roles' generators are not secure, so they are seeded from the public key and not from the secret seed.
@@ -108,6 +112,7 @@ impl Peer {
             address,
             seeds: seeds.clone(),
             expected_cluster_id,
+            successor_id,
             random_seed: controller_seed,
         };
         let admission = AdmissionRequest {
@@ -120,16 +125,20 @@ impl Peer {
             replaced_incarnation: None,
             has_directory: false,
             position: None,
+            inherited_removals: None,
         };
+        let controller = Controller::open(now, controller_options, controller_storage)?;
+        let mut cluster = Cluster::new(now, ClusterOptions { peer_id, admission, seeds, random_seed: cluster_seed });
+        cluster.inherit_removals(controller.list_predecessor_removals());
         Ok(Self {
             network: Network::new(transport, address),
-            cluster: Cluster::new(now, ClusterOptions { peer_id, admission, seeds, random_seed: cluster_seed }),
+            cluster,
             forwarder: Forwarder::new(FORWARD_CHANNEL_TAG, forwarder_seed),
             report_merger: EnvelopeMerger::default(),
             report_queue: report_queue::ReportQueue::default(),
             member: Member::new(member_seed),
             shards: ShardHost::open(shard_storage)?,
-            controller: Controller::open(now, controller_options, controller_storage)?,
+            controller,
             unflushed: UnflushedRoles { member: true, shards: true, controller: true },
             has_status_input: true,
             shard_timeout: None,
@@ -138,6 +147,7 @@ impl Peer {
             resume_time: None,
             evacuation: evacuation::Evacuation::default(),
             drain_phase: DrainPhase::Serving,
+            succession: succession::Succession::new(successor_id),
             rejections: VecDeque::new(),
             traces: Traces::default(),
             notices: VecDeque::new(),
@@ -177,15 +187,10 @@ impl Peer {
         self.cluster.get_fatal_error()
     }
 
-    /// Returns whether the directory has removed this process, after a long pause or partition. The driver then drops
-    /// the peer, reopens both storages and creates a new peer with a new `random_seed`, as after a restart.
+    /// Returns whether the directory has removed this process, after a long pause or partition, or the secret has
+    /// moved it to another cluster. The driver then drops the peer, reopens both storages and creates a new peer with a new `random_seed`, as after a restart.
     pub fn needs_restart(&self) -> bool {
-        self.cluster.needs_restart() || self.controller.has_forked()
-    }
-
-    /// Replaces the cluster secret, as a step of its rotation.
-    pub fn set_secret(&mut self, secret: ClusterSecret) {
-        self.network.transport.set_secret(secret);
+        self.cluster.needs_restart() || self.controller.has_forked() || self.succession.needs_restart
     }
 
     /// Sets the function that tells whether an address of this machine has a socket, or `None` for another machine's.
@@ -234,16 +239,21 @@ impl Peer {
         self.cluster.set_directory_cache(cache);
     }
 
-    /// Starts from the `directory` that an earlier run has stored. Only its descendants are followed from then on.
+    /// Starts from the `directory` that an earlier run has stored. Only its descendants are followed from then on,
+    /// unless it is a predecessor's, of which only the removals are kept.
     /// Returns false if the controller knows this disk to be of another history. The driver must then delete `directory`.
     #[must_use]
     pub fn restore_directory(&mut self, now: Time, directory: &Directory) -> bool {
+        if self.succession.is_predecessor(directory.final_id()) {
+            self.cluster.inherit_removals(directory.iter_removals());
+            return true;
+        }
         if self.controller.is_log_superseded() {
             return false;
         }
         self.cluster.restore_directory(now, directory);
         if let Some(directory) = self.cluster.get_latest_directory() {
-            self.network.transport.set_cluster_ids(directory.cluster_id(), directory.final_id());
+            self.network.transport.set_cluster_ids(directory.cluster_id(), directory.get_handshake_id());
         }
         true
     }
@@ -251,6 +261,9 @@ impl Peer {
     /// Lets only a directory that contains `position` admit this process, also if the stored directory is lost or older.
     /// Returns false under the same condition as [`Self::restore_directory`], which it must follow.
     pub fn restore_position(&mut self, position: listcast_directory::DirectoryPosition) -> bool {
+        if self.succession.is_predecessor(Some(position.final_id)) {
+            return true;
+        }
         let is_valid = !self.controller.is_log_superseded();
         if is_valid {
             self.cluster.restore_position(position);
@@ -270,6 +283,9 @@ impl Peer {
 
     /// Adopts the directory of another peer of this process if it is newer, which saves a snapshot download.
     pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
+        if self.succession.is_predecessor(directory.final_id()) {
+            return;
+        }
         self.cluster.offer_directory(now, directory);
         self.publish_directory_update(now);
     }

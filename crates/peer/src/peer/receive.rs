@@ -186,15 +186,7 @@ impl Peer {
                 self.unflushed.controller = true;
             }
             Message::Consensus(message) => {
-                let was_superseded = self.controller.is_log_superseded();
                 self.controller.handle_consensus_message(now, self.cluster.get_latest_directory(), sender, message);
-                // The shards commit without controllers, so only the sender's directory ends their lost history.
-                if !was_superseded
-                    && self.controller.is_log_superseded()
-                    && let Some(directory) = self.cluster.get_directory()
-                {
-                    self.cluster.request_version_from_address(now, sender.address, directory.version() + 1);
-                }
                 self.unflushed.controller = true;
             }
             Message::ToShard(_)

@@ -87,6 +87,7 @@ impl Harness {
         let request = AdmissionRequest {
             has_directory: true,
             position: None,
+            inherited_removals: None,
             nonce: 0,
             address: get_address(index as u8 + 1),
             site: "main".into(),

@@ -1,4 +1,5 @@
-//! Removes the peers that the directory lists as decommissioned from the shard's groups.
+//! Removes the peers that the directory lists as decommissioned from the shard's groups. After an accepted loss, the
+//! log may lack removals that the directory has forgotten. The shard then gets them from the controllers before it takes a call.
 
 use super::Server;
 use super::scans::Scan;
@@ -7,7 +8,7 @@ use crate::state::entry::Entry;
 use crate::state::group::Group;
 use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use itertools::Itertools;
-use listcast_directory::ShardReport;
+use listcast_directory::{ShardReport, UndoneRemovals};
 use listcast_wire::{DirectoryVersion, PeerId, Time};
 use rustc_hash::FxHashSet;
 use std::ops::Range;
@@ -17,11 +18,14 @@ use std::time::Duration;
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// A removal scans the groups, at about 200 ns each. The peers of this much time per group share one scan.
 const BATCH_DELAY_PER_GROUP: Duration = Duration::from_micros(40);
+/// The interval at which a shard asks for its undone removals, or checks whether it has made them.
+const UNDONE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_BATCH_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Decommissions {
     pub deadline: Option<Time>,
+    undone_removals: Option<Box<UndoneRemovals>>,
 }
 
 /// The peers that one scan removes, which are those decommissioned up to `version`.
@@ -45,8 +49,42 @@ impl Server<'_> {
         self.context.directory.iter_decommissioned_after(self.state.header.decommission_version)
     }
 
+    /// Returns whether a call must wait, because a removal could undo it, or a removed peer could be its caller.
+    #[inline]
+    pub(super) fn has_undone_removals(&self) -> bool {
+        self.state.header.decommission_version < self.context.directory.forgotten_removal_version()
+    }
+
+    pub fn handle_undone_removals(&mut self, removals: UndoneRemovals) {
+        let is_current = removals.start_version == self.state.header.decommission_version
+            && removals.shard.contains_shard(self.state.shard);
+        if is_current && self.has_undone_removals() {
+            let decommissions = &mut self.service.decommissions;
+            (decommissions.undone_removals, decommissions.deadline) = (Some(removals.into()), Some(self.context.now));
+        }
+    }
+
+    fn repeat_undone_removals(&mut self) {
+        let (shard, version) = (self.state.shard, self.state.header.decommission_version);
+        self.service.decommissions.deadline = Some(self.context.now + UNDONE_RETRY_INTERVAL);
+        let removals = self.service.decommissions.undone_removals.as_ref();
+        let Some(removals) = removals.filter(|removals| removals.start_version == version) else {
+            return self.hold_output(ShardOutput::ToController(ShardReport::Decommissioned { shard, version }), None);
+        };
+        let peers = removals.peers.iter().copied().chain(self.context.directory.iter_revoked_peers());
+        let removal = Removal { peers: peers.collect(), version: removals.end_version };
+        let archived_count = removal.peers.iter().sorted_unstable().filter(|&&peer| !self.restore_peer(peer)).count();
+        if archived_count == 0 && !self.is_backlogged() {
+            self.request_scan(Scan::RemovePeers(removal));
+        }
+    }
+
     /// Must follow the activation and each change of the directory.
     pub(super) fn schedule_decommissions(&mut self) {
+        if self.has_undone_removals() {
+            self.service.decommissions.deadline.get_or_insert(self.context.now);
+            return;
+        }
         let (is_listed, is_pending) = (
             self.context.directory.iter_decommissioned_after(0).len() > 0,
             self.iter_pending_decommissions().len() > 0,
@@ -62,6 +100,10 @@ impl Server<'_> {
         if self.service.decommissions.deadline.take_if(|deadline| *deadline <= self.context.now).is_none() {
             return;
         }
+        if self.has_undone_removals() {
+            return self.repeat_undone_removals();
+        }
+        self.service.decommissions.undone_removals = None;
         let (versions, peers): (Vec<_>, Vec<_>) = self.iter_pending_decommissions().unzip();
         // A peer's archived recipients are restored first, because their groups count them.
         let restored_flags = peers.iter().map(|&peer| self.restore_peer(peer)).collect_vec();

@@ -109,7 +109,9 @@ impl Server<'_> {
 
     pub fn handle_member_message(&mut self, (from, from_id): (Endpoint, PeerId), message: ToShard) {
         match message {
-            ToShard::Call(call) if self.service.is_stalled(self.context.now) => self.reject_call(from, &call),
+            ToShard::Call(call) if self.service.is_stalled(self.context.now) || self.has_undone_removals() => {
+                self.reject_call(from, &call)
+            }
             ToShard::Probe(group) => self.handle_probe(from, group),
             ToShard::Call(call) => self.handle_call(from, from_id, call),
             ToShard::Fetches(fetches) => self.queue_fetches((from, from_id), fetches),

@@ -94,7 +94,7 @@ impl Harness {
 
     pub fn send_assignment(&mut self) {
         self.assignment.revision += 1;
-        let directive = ShardDirective { assignments: vec![self.assignment.clone()], generation: None };
+        let directive = ShardDirective { assignments: vec![self.assignment.clone()], ..Default::default() };
         self.call_host(|host, context| host.handle_directive(context, directive));
     }
 

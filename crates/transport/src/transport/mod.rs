@@ -31,7 +31,7 @@ use crate::standing_queues::StandingQueues;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
 use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerRecord};
-use listcast_wire::{DirectoryVersion, Endpoint, Lane, PairMac, PeerId, Time};
+use listcast_wire::{Endpoint, Lane, PairMac, PeerId, Time};
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -56,7 +56,6 @@ pub struct Transport {
     fragments: Fragments<NeighborId>,
     conditions: NetworkConditions,
     has_new_conditions: bool,
-    restored_version: DirectoryVersion,
     /// Follows the times that needlessly retransmitted segments took to be acknowledged. No timeout is shorter.
     late_acks: DelayEstimator,
     /// Follows the excess of round-trip samples over the usual time.
@@ -110,7 +109,6 @@ impl Transport {
             fragments: Fragments::new(),
             conditions: NetworkConditions::UNMEASURED,
             has_new_conditions: false,
-            restored_version: 0,
             late_acks: DelayEstimator::default(),
             queueing: DelayEstimator::default(),
             standing_queues: StandingQueues::default(),
@@ -157,8 +155,8 @@ impl Transport {
     }
 
     /// Refuses handshakes with the processes of any other cluster from now on, although they may have the same secret.
-    pub fn set_cluster_ids(&mut self, cluster_id: [u8; 16], final_id: Option<[u8; 16]>) {
-        self.keys.cluster_ids = ClusterIds([cluster_id, final_id.unwrap_or_default()]);
+    pub fn set_cluster_ids(&mut self, cluster_id: [u8; 16], handshake_id: Option<[u8; 16]>) {
+        self.keys.cluster_ids = ClusterIds([cluster_id, handshake_id.unwrap_or_default()]);
     }
 
     /// Sets the endpoint under which this process was admitted. A later admission gives up on all frames to admitted
@@ -195,10 +193,7 @@ impl Transport {
     /// Gives up on neighbors that are no longer live, forgets those that `directory` no longer lists, and processes the
     /// packets that waited for it. It must be called for every change of the directory.
     pub fn handle_directory_update(&mut self, now: Time, directory: &Directory, update: &DirectoryUpdate) {
-        self.set_cluster_ids(directory.cluster_id(), directory.final_id());
-        if std::mem::replace(&mut self.restored_version, directory.restored_version()) != self.restored_version {
-            self.neighbors.list_admitted().into_iter().for_each(|id| self.check_pair_key(directory, id));
-        }
+        self.set_cluster_ids(directory.cluster_id(), directory.get_handshake_id());
         if update.is_reset {
             self.neighbors.list_admitted().into_iter().for_each(|id| self.check_neighbor(now, directory, id));
         }
@@ -326,17 +321,6 @@ impl Transport {
         self.statistics.key_agreements += 1;
         let (local_name, remote_name) = (encode_endpoint(self.protector.local?), encode_endpoint(remote));
         self.keys.exchange_secret.derive_pair_key(exchange_key, &local_name, &remote_name)
-    }
-
-    /// Removes a neighbor of an undone history whose endpoint the restored `directory` has given to another process.
-    fn check_pair_key(&mut self, directory: &Directory, id: NeighborId) {
-        let Some(remote) = self.neighbors[id].session.endpoint() else { return };
-        let Some(record) = find_record(Some(directory), remote) else { return };
-        let name = encode_endpoint(remote);
-        let mac = self.derive_pair_key(remote, &record.exchange_key).map(|key| key.compute_mac(&name, &[]));
-        if mac.is_none_or(|mac| !self.neighbors[id].session.key.verify_mac(&name, &[], &mac)) {
-            self.remove_neighbor(id);
-        }
     }
 
     fn insert_neighbor(&mut self, session: Session) -> NeighborId {

@@ -9,6 +9,7 @@ mod features;
 mod group_model;
 mod index;
 mod linearizability;
+mod losses;
 mod membership;
 mod membership_events;
 mod messages;
@@ -18,6 +19,8 @@ mod skips;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
+
+pub use losses::AcceptedLoss;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -128,6 +131,7 @@ fn check_cluster(
 ) -> Result<(), Violation> {
     calls::check_calls_end(history)?;
     features::check_features(history, floors, complete_peers)?;
+    losses::check_loss_notices(history, complete_peers)?;
     retention::check_absence_notices(history)
 }
 

@@ -172,6 +172,7 @@ pub(super) fn check_absence_notices(history: &History) -> Result<(), Violation> 
             |earlier: &SubscriberRecord| earlier.peer == record.peer && earlier.observation == Observation::DiskErased;
         let is_explained = history.records.iter().take_while(|earlier| earlier.stamp < record.stamp).any(is_erasure)
             || history.decommissions.get(&record.peer).is_some_and(|&stamp| stamp < record.stamp)
+            || super::losses::may_have_lost_membership(history, record.peer, record.stamp)
             || find_drop_limit(history, record.stamp.time)
                 .is_some_and(|time| may_have_left(history, record.peer, time));
         if !is_explained {

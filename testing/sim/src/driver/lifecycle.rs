@@ -17,14 +17,12 @@ use crate::journal::Journal;
 use crate::machine::{Machine, Process};
 use crate::operator::START_WALL_TIME;
 
-const CLUSTER_SECRET: &[u8] = b"the secret of a simulated cluster";
-
 impl Driver<'_> {
     pub fn start_process(&mut self) -> Result<(), Violation> {
         let (machine, configuration, peer) = (&mut *self.machine, self.environment.configuration, self.peer);
         let options = PeerOptions {
             identity_seed: machine.identity_seed,
-            secret: CLUSTER_SECRET.to_vec(),
+            secret: machine.get_secret(),
             advertised_address: machine.address,
             site: format!("site-{}", machine.site),
             host: format!("host-{}", machine.host),

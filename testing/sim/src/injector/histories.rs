@@ -76,7 +76,7 @@ impl<'a> Injector<'a> {
     }
 
     /// Before the workload starts, loses a history by a restore or a forced recovery, if the run has that fault. The
-    /// peers that have its disks start again at random times.
+    /// peers that have its disks may first resume it beside the successor, and then join that at random times.
     pub fn lose_history(simulation: &'a mut Simulation) -> Result<(), Violation> {
         let kinds = simulation.cluster.configuration.fault_kinds.clone();
         if !kinds.contains(&FaultKind::LostHistory) {
@@ -94,8 +94,17 @@ impl<'a> Injector<'a> {
             true => injector.lose_majority(&peers)?,
             false => injector.restore_backup(&peers)?,
         };
-        // The second run only gives all shards one index floor, which is all that the checkers model.
-        (0..2).try_for_each(|_| injector.simulation.recover_cluster(peers[0]))?;
+        let moved_peers =
+            Vec::from_iter(injector.list_peers().into_iter().filter(|peer| !returning_peers.contains(peer)));
+        // The second successor only gives all shards one index floor, which is all that the checkers model.
+        for _ in 0..2 {
+            injector.simulation.create_successor_secret(&moved_peers)?;
+            injector.simulation.accept_loss(peers[0])?;
+        }
+        if injector.draw_bool(0.5) {
+            injector.resume_predecessor(peers[0], &returning_peers)?;
+        }
+        injector.simulation.distribute_secret(&returning_peers)?;
         let history = &mut injector.simulation.history;
         history.calls.clear();
         let floor = injector.simulation.find_newest_directory().map_or(0, |directory| directory.get_index_floor());
@@ -105,6 +114,19 @@ impl<'a> Injector<'a> {
             injector.simulation.schedule_fault(delay, Fault::Start(peer));
         }
         Ok(())
+    }
+
+    /// Runs `old_peers` with their old secret for a while. Fails if they follow the successor of `founder`, or change it.
+    fn resume_predecessor(&mut self, founder: PeerNumber, old_peers: &[PeerNumber]) -> Result<(), Violation> {
+        let get_id = |simulation: &Simulation, peer| simulation.get_directory(peer)?.get_handshake_id();
+        let (successor_id, duration) = (get_id(self.simulation, founder), self.draw_milliseconds(1000, 30_000));
+        old_peers.iter().try_for_each(|&peer| self.simulation.apply_fault(Fault::Start(peer)))?;
+        self.simulation.advance_time(duration)?;
+        let follower = old_peers.iter().find(|&&peer| get_id(self.simulation, peer) == successor_id);
+        if follower.is_some() || get_id(self.simulation, founder) != successor_id {
+            return Promise::Progress.fail(format!("the successor of peer {founder} has met {old_peers:?}"));
+        }
+        old_peers.iter().try_for_each(|&peer| self.simulation.apply_fault(Fault::Kill(peer)))
     }
 
     /// Restores a backup of `peers`. Returns the peers that have joined since, which are stopped.

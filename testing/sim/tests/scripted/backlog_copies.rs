@@ -203,7 +203,7 @@ fn deleted_name_whose_row_an_operator_gave_up_reuses_no_sequence() -> TestResult
 #[test]
 fn forced_recovery_ends_only_after_it_has_given_up_the_missing_backlog() -> TestResult {
     let (mut simulation, _) = stop_all_holders()?;
-    simulation.recover_cluster(SENDER)?;
+    simulation.accept_loss(SENDER)?;
     simulation.advance_time(SECOND * 100)?;
     assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards, []);
     Ok(())

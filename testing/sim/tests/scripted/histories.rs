@@ -160,16 +160,15 @@ fn forced_recovery_prefers_intact_replicas_to_an_image_from_after_an_earlier_for
     apply_faults(&mut simulation, STORAGE_PEERS.skip(1).map(Fault::Retire))?;
     simulation.advance_time(SECOND * 20)?;
     // `recover_cluster` would wait for a second host.
-    let mut needs_restore = true;
+    simulation.create_successor_secret(&[0, SENDER, RECEIVER])?;
     for _ in 0..8 {
+        simulation.advance_time(SECOND * 5)?;
         let status = simulation.query_cluster_status(0)?.unwrap();
-        for command in status.plan_recovery(true, true, needs_restore, simulation.get_wall_time()) {
-            needs_restore &= !matches!(command, OperatorCommand::Restore { .. });
+        for command in status.plan_recovery(true, true, simulation.get_wall_time()) {
             simulation.submit_command(0, command);
         }
-        simulation.advance_time(SECOND * 5)?;
     }
-    assert!(!needs_restore);
+    assert!(simulation.get_directory(0).unwrap().restored_version() > 0);
     let image = simulation.copy_image(0);
     let second_peer = simulation.add_peer(true)?;
     simulation.advance_time(SECOND * 2)?;
@@ -199,6 +198,7 @@ fn image_of_a_sole_voter_with_the_final_id_rejoins_the_cluster_that_has_grown() 
         let mut simulation = Simulation::start(RunConfiguration::new(seed, 2, 0))?;
         simulation.wait_until_healthy()?;
         apply_faults(&mut simulation, [Fault::Retire(1)])?;
+        simulation.create_successor_secret(&[0])?;
         simulation.advance_time(SECOND * 5)?;
         let version = simulation.query_cluster_status(0)?.unwrap().directory_version;
         let wall_time = simulation.get_wall_time();
@@ -414,7 +414,7 @@ fn only_replica_refuses_after_a_rollback_within_its_epoch_until_an_operator_acce
     apply_faults(&mut simulation, [Fault::DamageDisk(replica, DiskDamage::RollBack), Fault::Start(replica)])?;
     simulation.advance_time(SECOND * 10)?;
     assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 1);
-    simulation.recover_cluster(SENDER)?;
+    simulation.accept_loss(SENDER)?;
     let saved = save_messages(&mut simulation, GROUP, 3)?;
     assert_delivery(&mut simulation, GROUP, &saved);
     Ok(())
@@ -477,16 +477,22 @@ fn sends_through_images_of_running_nodes_get_new_sequences_and_are_delivered_wit
 }
 
 #[test]
-fn peer_that_is_paused_through_a_forced_recovery_and_its_decommission_exits() -> TestResult {
+fn peer_that_is_paused_through_a_forced_recovery_and_its_decommission_gets_no_later_message() -> TestResult {
     let mut simulation = start_cluster(1, 2, |_| {})?;
     simulation.apply_fault(Fault::Pause(RECEIVER))?;
-    simulation.recover_cluster(0)?;
+    simulation.create_successor_secret(&Vec::from_iter(0..=SENDER))?;
+    simulation.accept_loss(0)?;
     let peer_id = simulation.get_peer_id(RECEIVER);
     simulation.submit_command(0, OperatorCommand::Decommission { peer_id });
     simulation.advance_time(SECOND * 20)?;
-    // The simulator reports the exit of a decommissioned process as a violation.
-    let exit = simulation.apply_fault(Fault::Resume(RECEIVER)).and_then(|()| simulation.advance_time(SECOND * 30));
-    assert!(exit.as_ref().is_err_and(|exit| exit.details.contains("has been decommissioned")), "{exit:?}");
+    simulation.apply_fault(Fault::Resume(RECEIVER))?;
+    for has_secret in [false, true] {
+        simulation.distribute_secret(has_secret.then_some(RECEIVER).as_slice())?;
+        save_messages(&mut simulation, GROUP, 1)?;
+        simulation.advance_time(SECOND * 30)?;
+        assert_eq!(simulation.find_newest_directory().unwrap().find_index(&peer_id).is_some(), has_secret);
+    }
+    assert!(!iter_observations(&simulation, RECEIVER).any(|next| matches!(next, Observation::Message { .. })));
     Ok(())
 }
 
@@ -507,56 +513,6 @@ fn only_replica_acknowledges_no_send_whose_rollback_would_go_unnoticed() -> Test
     assert!(!matches!(result, CallResult::Acknowledged(_)), "{result:?}");
     simulation.apply_fault(Fault::DamageDisk(replica, DiskDamage::RollBack))?;
     simulation.check_convergence()
-}
-
-const ABSENT_PEERS: std::ops::Range<PeerNumber> = 1..5;
-
-/// Kills `ABSENT_PEERS`, and forces a recovery. Returns the peers of the recovered cluster.
-fn recover_without_majority() -> Result<(Simulation, [PeerNumber; 2]), Violation> {
-    let mut simulation = Simulation::start(RunConfiguration::new(1, STORAGE_PEERS.len(), 0))?;
-    simulation.wait_until_healthy()?;
-    acknowledge_call(&mut simulation, 0, Action::Create { members: STORAGE_PEERS.collect(), is_open: true })?;
-    simulation.advance_time(SECOND)?;
-    apply_faults(&mut simulation, ABSENT_PEERS.map(Fault::Kill))?;
-    let replacement = simulation.add_peer(true)?;
-    simulation.recover_cluster(0)?;
-    simulation.advance_time(SECOND * 60)?;
-    Ok((simulation, [0, replacement]))
-}
-
-/// Returns whether a send through one of `ABSENT_PEERS` is saved under a sequence that the recovery has skipped.
-fn is_lost_history_writable(simulation: &mut Simulation) -> Result<bool, Violation> {
-    let send = simulation.create_send(ABSENT_PEERS.start, 100, false);
-    let result = simulation.complete_call(ABSENT_PEERS.start, GROUP, send)?;
-    Ok(matches!(result, CallResult::Acknowledged(Response::Sent { sequence: ..100 })))
-}
-
-#[test]
-fn resumed_lost_history_finds_the_recovered_cluster_after_a_partition() -> TestResult {
-    let (mut simulation, recovered_peers) = recover_without_majority()?;
-    let partition =
-        Partition { sources: recovered_peers.into(), destinations: ABSENT_PEERS.collect(), is_symmetric: true };
-    simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
-    apply_faults(&mut simulation, ABSENT_PEERS.map(Fault::Start))?;
-    simulation.advance_time(SECOND * 120)?;
-    assert!(is_lost_history_writable(&mut simulation)?);
-    simulation.apply_fault(Fault::RemovePartition(partition))?;
-    simulation.advance_time(SECOND * 30)?;
-    assert!(!is_lost_history_writable(&mut simulation)?);
-    simulation.wait_until_healthy()
-}
-
-#[test]
-fn resumed_lost_history_stops_once_its_controllers_learn_of_the_recovery() -> TestResult {
-    let (mut simulation, recovered_peers) = recover_without_majority()?;
-    apply_faults(&mut simulation, recovered_peers.map(Fault::Kill))?;
-    apply_faults(&mut simulation, ABSENT_PEERS.map(Fault::Start))?;
-    simulation.advance_time(SECOND * 10)?;
-    assert!(is_lost_history_writable(&mut simulation)?);
-    apply_faults(&mut simulation, recovered_peers.map(Fault::Start))?;
-    simulation.advance_time(MILLISECOND * 20)?;
-    assert!(!is_lost_history_writable(&mut simulation)?);
-    simulation.wait_until_healthy()
 }
 
 #[test]
@@ -600,7 +556,7 @@ fn forced_recovery_continues_from_the_best_log_of_the_replaced_replicas() -> Tes
         }
         let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
         assert!(outage.may_lose_data && outage.recoverable_epoch.is_some(), "{outage:?}");
-        simulation.recover_cluster(SENDER)?;
+        simulation.accept_loss(SENDER)?;
         simulation.apply_fault(Fault::Start(RECEIVER))?;
         assert_delivery(&mut simulation, GROUP, &saved);
     }

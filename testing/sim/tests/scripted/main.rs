@@ -19,4 +19,5 @@ mod skips;
 mod slow_disks;
 mod soak;
 mod stale_directory;
+mod successors;
 mod support;

@@ -9,9 +9,9 @@ struct Commit {
     prefix: u8, // This commit and its ancestors.
     generation: u8,
     members: u8,
-    has_restore: bool, // Whether its versions have skipped those of every commit without the restore.
-    holders: u8,       // Nodes whose log ends with this commit.
-    past_holders: u8,  // Nodes whose log has ever ended with it.
+    is_successor: bool, // Whether it is of the cluster that the accepted loss has started.
+    holders: u8,        // Nodes whose log ends with this commit.
+    past_holders: u8,   // Nodes whose log has ever ended with it.
 }
 
 #[derive(Clone, Default, Hash, PartialEq)]
@@ -19,6 +19,7 @@ pub struct State {
     commits: ArrayVec<Commit, 8>,
     head: usize,    // The last commit of the cluster's history. No node's decision reads it.
     superseded: u8, // Nodes that have given up their log.
+    moved: u8,      // Nodes that have the successor's secret. They exchange no message with the others.
     has_fault: bool,
 }
 
@@ -29,14 +30,11 @@ pub enum Action {
     RollBack { node: u8, commit: usize },
     Enroll { node: u8, commit: usize },
     ExchangeReports { nodes: u8 },
-}
-
-fn is_undone(log: &Commit, reader: &Commit) -> bool {
-    log.prefix & !reader.prefix != 0 && reader.has_restore && !log.has_restore
+    Move { node: u8 },
 }
 
 fn can_replace_log(leader: &Commit, log: &Commit) -> bool {
-    log.prefix & !leader.prefix == 0 || is_undone(log, leader)
+    log.prefix & !leader.prefix == 0 || (leader.is_successor && !log.is_successor)
 }
 
 impl State {
@@ -44,16 +42,26 @@ impl State {
         self.commits.iter().filter(move |log| log.holders & nodes & !self.superseded != 0)
     }
 
+    fn are_connected(&self, nodes: u8) -> bool {
+        nodes & self.moved == 0 || nodes & !self.moved == 0
+    }
+
+    /// Returns whether `log` is of the cluster that the secret of `nodes` names.
+    fn is_current(&self, log: &Commit, nodes: u8) -> bool {
+        log.is_successor == (nodes & self.moved != 0)
+    }
+
     /// Lets each of `nodes` read the others' reports, and returns their best log.
     fn exchange_reports(&mut self, nodes: u8) -> Option<Commit> {
         let is_superseded = |log: &&Commit| {
             self.iter_logs(nodes).any(|other| {
                 let is_old_sole_voter = log.members.count_ones() == 1 && other.members.count_ones() > 1;
-                is_undone(log, other) || (is_old_sole_voter && !can_replace_log(log, other))
+                let are_current = self.is_current(log, nodes) && self.is_current(other, nodes);
+                are_current && is_old_sole_voter && !can_replace_log(log, other)
             })
         };
         self.superseded |= self.iter_logs(nodes).filter(is_superseded).fold(0, |set, log| set | log.holders & nodes);
-        self.iter_logs(nodes).max_by_key(|log| (log.generation, log.prefix.count_ones())).copied()
+        self.iter_logs(nodes).max_by_key(|log| (log.is_successor, log.generation, log.prefix.count_ones())).copied()
     }
 
     fn store_commit(&mut self, nodes: u8, index: usize) {
@@ -92,21 +100,26 @@ impl Model for Histories {
                 let sets = sets.filter(|&members| has_majority(members, quorum) && has_majority(head.members, quorum));
                 actions.extend(sets.map(|members| Action::Commit { members, quorum }));
             }
-            for responders in list_subsets(nodes, 1..=7) {
+            for responders in list_subsets(nodes, 1..=7).filter(|&responders| state.are_connected(responders)) {
                 actions.push(Action::Recover { responders, accepts_loss: false });
                 actions.extend((!state.has_fault).then_some(Action::Recover { responders, accepts_loss: true }));
             }
         }
-        actions.extend(list_subsets(nodes, 2..=2).map(|nodes| Action::ExchangeReports { nodes }));
+        let pairs = list_subsets(nodes, 2..=2).filter(|&nodes| state.are_connected(nodes));
+        actions.extend(pairs.map(|nodes| Action::ExchangeReports { nodes }));
+        if state.moved != 0 {
+            actions.extend(list_subsets(nodes & !state.moved, 1..=1).map(|node| Action::Move { node }));
+        }
         for (commit, log) in state.commits.iter().enumerate() {
             if !state.has_fault && head.members.count_ones() > 1 {
                 let old_holders = list_subsets(log.past_holders & !log.holders, 1..=1);
                 actions.extend(old_holders.map(|node| Action::RollBack { node, commit }));
             }
             // Any member may believe that it leads.
-            if log.holders & log.members & !state.superseded != 0 {
+            let side = if log.is_successor { state.moved } else { nodes & !state.moved };
+            if log.holders & log.members & side & !state.superseded != 0 {
                 let is_replaceable = |&node: &u8| state.iter_logs(node).all(|other| can_replace_log(log, other));
-                let learners = list_subsets(nodes & !log.holders, 1..=1).filter(is_replaceable);
+                let learners = list_subsets(side & !log.holders, 1..=1).filter(is_replaceable);
                 actions.extend(learners.map(|node| Action::Enroll { node, commit }));
             }
         }
@@ -124,10 +137,11 @@ impl Model for Histories {
                 let generation = logs().map(|log| log.generation).max()? + 1;
                 let intact = logs().fold(0, |set, log| set | log.holders & responders);
                 if accepts_loss {
-                    (state.head, state.has_fault) = (best.prefix.ilog2() as usize, true);
+                    (state.head, state.moved, state.has_fault) = (best.prefix.ilog2() as usize, responders, true);
                     let members = Some(best.members & responders).filter(|members| members & best.holders != 0)?;
-                    state.append_commit(members, Commit { generation, members, has_restore: true, ..best });
-                } else if has_majority(best.members, responders)
+                    state.append_commit(members, Commit { generation, members, is_successor: true, ..best });
+                } else if state.is_current(&best, responders)
+                    && has_majority(best.members, responders)
                     && has_read_quorum(best.members, best.members.count_ones() / 2 + 1, intact, 0)
                 {
                     state.append_commit(best.members & responders, Commit { generation, ..best });
@@ -139,8 +153,9 @@ impl Model for Histories {
             }
             Action::Enroll { node, commit } => state.store_commit(node, commit),
             Action::ExchangeReports { nodes } => _ = state.exchange_reports(nodes),
+            Action::Move { node } => state.moved |= node,
         }
-        let mut sets = vec![&mut state.superseded];
+        let mut sets = vec![&mut state.superseded, &mut state.moved];
         for Commit { members, holders, past_holders, .. } in &mut state.commits {
             *past_holders = if state.has_fault { 0 } else { *past_holders };
             sets.extend([members, holders, past_holders]);
