@@ -1,4 +1,4 @@
-# Bug 363: At the replica floor, history on a smaller disk does not give way (open)
+# Bug 363: At the replica floor, history on a smaller disk does not give way
 
 **Found by.** The model that fixed [bug 356](bug-356-absent-host-keeps-history.md), of which it is the rest.
 
@@ -8,3 +8,5 @@
 although the complete shard has room, and it cannot be undone when a host returns. A refusal loses nothing, so that was not built.
 
 **Tests.** tests/known_bugs/histories/full_disk_at_the_floor_keeps_history.py, expected to fail. `full_disk_that_the_floor_needs_refuses_sends_and_drops_no_history` in testing/sim/tests/scripted/disks.rs checks that nothing is lost.
+
+**Closed** by [dropping no history for a lack of space](disk-pressure.md). `tests/retention/test_history_on_full_disks.py` runs this workload.

@@ -1,4 +1,4 @@
-# Bug 372: After a split, history can shrink to far below two thirds (open)
+# Bug 372: After a split, history can shrink to far below two thirds
 
 **Found by.** A model that followed a lead in [bug 368](bug-368-churn-inflates-live-size.md), with real processes.
 
@@ -14,3 +14,5 @@ When the disk of the short name is three quarters full, a history shrinks to 49 
 - Limiting the live size to the used bytes. Those do not fall until a compaction, so the drop would continue down to the estimate.
 
 **Test.** tests/known_bugs/disks/split_makes_history_shrink_too_far.py, which is expected to fail.
+
+**Closed** by [dropping no history for a lack of space](disk-pressure.md). `tests/retention/test_history_on_full_disks.py` runs this workload.

@@ -1,4 +1,4 @@
-# Bug 385: Short messages under long names get `storage_full` although nothing is owed (open)
+# Bug 385: Short messages under long names get `storage_full` although nothing is owed
 
 **Found by.** A model that tested the fix of bug 380.
 
@@ -10,3 +10,5 @@ Of 232,500 sends, 29,000 to 50,000 are refused, against 92,536 under 809a5421 an
 **Fix.** None was tried, for lack of time. Which earlier fix made it worse is not known.
 
 **Test.** tests/known_bugs/histories/long_name_histories_refuse_sends.py, which is expected to fail.
+
+**Closed** by [dropping no history for a lack of space](disk-pressure.md). `tests/retention/test_history_on_full_disks.py` runs this workload.

@@ -3,8 +3,6 @@
 import random
 import time
 
-import pytest
-
 from harness import Stream, encode_payload, generate_peer_id, poll_until, require
 
 LARGE_GROUPS = [f"group-{index}" for index in range(1600)]
@@ -32,7 +30,6 @@ def fill_disks(stream):
         time.sleep(0.05)
 
 
-@pytest.mark.known_issue(381, is_intermittent=True)
 def test_sends_resume_after_all_backlogs_are_purged(start_cluster):
     """Three disks of 128 MiB hold 1,600 groups of 1,000 offline members."""
     stream = Stream(start_cluster(3, disk_mib=128).nodes[0])
