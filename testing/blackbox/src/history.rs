@@ -74,6 +74,8 @@ pub enum Entry {
     DiskLimit,
     /// The nodes ran an earlier release until now, whose membership events had no ID and were not recorded.
     Upgrade,
+    /// Most nodes may have lost their markers, as in a reboot, so each group may skip sequences once.
+    MarkerLoss,
     /// A fault was injected or removed.
     Fault { description: String },
     /// The peer's process, or the recorder, did not run from `start` to the record's time.
@@ -260,7 +262,7 @@ pub(crate) struct HistoryWriter {
 }
 
 impl HistoryWriter {
-    /// Creates the history at `path`, or continues it with its anchor.
+    /// Creates the history at `path`, or continues it with its anchor after a power loss.
     pub fn open(path: &Path, retention: Duration) -> Result<Self> {
         let file = OpenOptions::new().create(true).append(true).open(path)?;
         if file.metadata()?.len() > 0 {
@@ -287,6 +289,7 @@ impl HistoryWriter {
             Self { file: Mutex::new(BufWriter::new(file)), clock_offset: start_time - monotonic_time, start_time };
         let is_same_boot = records.iter().all(|record| record.time <= writer.get_time());
         ensure!(is_same_boot, "cannot continue {}: the monotonic clock is behind its records", path.display());
+        writer.append("", Entry::MarkerLoss);
         Ok(writer)
     }
 
@@ -333,6 +336,6 @@ mod tests {
         writer.append("a", Entry::ClientStart);
         writer.flush();
         assert_eq!(writer.start_time, start_time);
-        assert_eq!(read_history(&path).unwrap().len(), 2);
+        assert_eq!(read_history(&path).unwrap().len(), 3);
     }
 }

@@ -8,7 +8,7 @@
 //! | [`check::Promise`] | promise | check |
 //! |---|---|---|
 //! | `Integrity` | A delivered message was sent, unchanged, by that sender to that group. | Each delivery matches an earlier call and its payload digest. |
-//! | `OneOrder` | A group has one order with consecutive sequences, which a recreated name never reuses. | No sequence has two messages, and only sends of unknown outcome account for unobserved sequences. |
+//! | `OneOrder` | A group has one order, whose sequences skip only after a reboot, and which a recreated name never reuses. | No sequence has two messages, and only reboots and sends of unknown outcome account for unobserved sequences. The other checks see the history without its skips. |
 //! | `Idempotency` | A retry with the same key or session counter takes effect at most once and returns the original sequence. | No message has two sequences, and no retry of a saved message is denied. |
 //! | `Refusal` | A refused send has had and will have no effect. | No message whose attempts were all refused is delivered. |
 //! | `RealTime` | An operation takes effect at one instant between its call and its return. A deposed primary answers no read. | Sends, creations, deletions and reads report no sequence below one observed before the call, and none that a later call received. |

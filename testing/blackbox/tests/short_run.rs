@@ -18,7 +18,8 @@ fn locate_binary() -> PathBuf {
     messages.flatten().find_map(|message| message["executable"].as_str().map(PathBuf::from)).unwrap()
 }
 
-fn run_blackbox(arguments: &[&str]) {
+/// Returns the report of a run without violations.
+fn run_blackbox(arguments: &[&str]) -> String {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_listcast-blackbox"));
     command.args(["run", "--nodes", "6", "--rate", "25", "--duration", "1s"]);
@@ -27,9 +28,16 @@ fn run_blackbox(arguments: &[&str]) {
         command.arg("--binary").arg(locate_binary()).arg("--output-directory").arg(directory.path()).output().unwrap();
     let (report, faults) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{faults}{report}The history and logs are in {}", directory.keep().display());
+    report.into()
 }
 
 #[test]
 fn keeps_every_promise_through_process_and_disk_faults() {
     run_blackbox(&["--faults", "kill,terminate,pause,restart-all,empty-disk,bit-rot", "--recovery-timeout", "120s"]);
+}
+
+#[test]
+fn keeps_every_promise_through_skips_of_sequences() {
+    let report = run_blackbox(&["--faults", "reboot,kill,reboot,restart-all", "--recovery-timeout", "120s"]);
+    assert!(report.contains("skips of a group"), "{report}");
 }

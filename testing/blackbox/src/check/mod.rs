@@ -8,6 +8,7 @@ mod liveness;
 mod membership;
 mod model;
 mod order;
+mod skips;
 #[cfg(test)]
 mod tests;
 
@@ -97,6 +98,8 @@ pub fn check_history(records: &[Record], clock_error: Microseconds) -> Report {
     let mut report = Report::default();
     summarize_records(records, &mut report);
     let model = Model::build(records, clock_error);
+    let renumbered_records = skips::remove_skips(records, &model, &mut report);
+    let model = renumbered_records.as_ref().map_or(model, |records| Model::build(records, clock_error));
     for group in model.groups.values() {
         let order = Order::check(&model, group, &mut report);
         let membership = Membership::check(&model, group, &order, &mut report);

@@ -97,6 +97,7 @@ pub struct Model<'a> {
     pub retention: Microseconds,
     pub has_disk_limit: bool,
     pub has_upgrade: bool,
+    pub marker_loss_times: Vec<Microseconds>,
     pub start_time: Microseconds,
 }
 
@@ -121,6 +122,7 @@ impl<'a> Model<'a> {
             Entry::Anchor { retention, .. } => self.retention = retention,
             Entry::DiskLimit => self.has_disk_limit = true,
             Entry::Upgrade => self.has_upgrade = true,
+            Entry::MarkerLoss => self.marker_loss_times.push(time),
             _ => {}
         }
         if name.is_empty() {
@@ -173,7 +175,7 @@ impl<'a> Model<'a> {
             Entry::Health { unavailable_shard_count, under_replicated_shard_count } => {
                 peer.is_cluster_healthy = *unavailable_shard_count == 0 && *under_replicated_shard_count == 0;
             }
-            Entry::Anchor { .. } | Entry::DiskLimit | Entry::Upgrade | Entry::Release => {}
+            Entry::Anchor { .. } | Entry::DiskLimit | Entry::Upgrade | Entry::MarkerLoss | Entry::Release => {}
             Entry::AdminCall { .. } | Entry::AdminReturn { .. } | Entry::AdminRead { .. } => {}
             Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } => {}
         }

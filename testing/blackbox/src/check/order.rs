@@ -40,11 +40,9 @@ impl<'a> Order<'a> {
     pub fn check(model: &Model, group: &'a Group<'a>, report: &mut Report) -> Self {
         let messages = collect_messages(model, group, report);
         let sends = assign_sequences(model, &messages, report);
-        let results = group.calls.iter().filter_map(|call| Some((call.return_time, get_reached_sequence(call)?)));
-        let events = group.iter_events().filter_map(|(_, time, event)| Some((time, event.get_range()?.1)));
         let later_sends =
             PrefixMaximum::new(sends.iter().map(|(sequence, call)| (Reverse(call.call_time), Reverse(*sequence))));
-        let observations = PrefixMaximum::new(results.chain(events));
+        let observations = PrefixMaximum::new(iter_observations(group));
         let order = Self { sends, observations, later_sends, clock_error: model.clock_error };
         report.add_count("messages saved", order.sends.len() as u64);
         order.check_consecutive_sequences(model, group, &messages, report);
@@ -146,6 +144,12 @@ fn compute_floor_bound(model: &Model, group: &Group) -> u64 {
         model.groups.values().filter(|other| other.name != group.name && other.calls.iter().any(is_old_deletion));
     let calls = folded_groups.flat_map(|other| &other.calls);
     calls.filter(|call| matches!(call.operation, Operation::Send { .. }) && !call.is_refused()).count() as u64
+}
+
+/// Returns each time at which a result or an event showed that `group` had reached a sequence, and that sequence.
+pub fn iter_observations(group: &Group) -> impl Iterator<Item = (Microseconds, u64)> {
+    let results = group.calls.iter().filter_map(|call| Some((call.return_time, get_reached_sequence(call)?)));
+    results.chain(group.iter_events().filter_map(|(_, time, event)| Some((time, event.get_range()?.1))))
 }
 
 /// Returns a sequence that the group had reached when `call` returned.

@@ -34,6 +34,8 @@ pub enum Fault {
     CrashLoop,
     /// SIGKILL or SIGTERM of all nodes at once
     RestartAll,
+    /// SIGKILL of all nodes and the loss of their markers, after which sequences skip
+    Reboot,
     /// A restart of all nodes with a backlog, from --initial-binary to --binary
     Upgrade,
     /// A return with only identity.key, on a new address
@@ -167,6 +169,7 @@ impl<'a> Injector<'a> {
             Fault::Pause => self.pause_nodes().await,
             Fault::CrashLoop => self.crash_repeatedly().await,
             Fault::RestartAll => self.restart_all_nodes().await,
+            Fault::Reboot => self.reboot_all_nodes().await,
             Fault::Replace | Fault::ReplaceAll => self.replace_oldest_node().await,
             Fault::Drain => self.drain_nodes().await,
             Fault::Upgrade => self.upgrade_all_nodes().await,

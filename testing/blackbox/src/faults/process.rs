@@ -1,5 +1,6 @@
 //! Faults that stop, pause and replace processes.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -46,6 +47,21 @@ impl Injector<'_> {
         let (nodes, is_graceful) = (self.cluster.get_nodes(), self.random.random_bool(0.3));
         self.stop_nodes(&nodes, is_graceful).await;
         self.sleep_randomly(0, 1_000).await;
+        self.start_nodes(&nodes)
+    }
+
+    pub(super) async fn reboot_all_nodes(&mut self) -> Result<()> {
+        let nodes = self.cluster.get_nodes();
+        self.stop_nodes(&nodes, false).await;
+        self.cluster.history.append("", Entry::MarkerLoss);
+        self.report_step("delete the markers of", &nodes);
+        let runtime_directory = std::env::var_os("LISTCAST_RUNTIME_DIR").unwrap_or("/dev/shm".into());
+        let user_directory = format!("listcast-{}", rustix::process::geteuid().as_raw());
+        for entry in Path::new(&runtime_directory).join(user_directory).read_dir().into_iter().flatten().flatten() {
+            if nodes.iter().any(|node| entry.file_name().to_string_lossy().starts_with(node.client.peer.as_str())) {
+                std::fs::remove_file(entry.path())?;
+            }
+        }
         self.start_nodes(&nodes)
     }
 

@@ -2,6 +2,7 @@
 
 mod features;
 mod reads;
+mod skips;
 
 use std::collections::BTreeSet;
 
