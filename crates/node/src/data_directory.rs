@@ -1,4 +1,4 @@
-//! The files of a data directory other than the two stores. See `docs/disk-format.md`.
+//! The files of a data directory other than its stores. See `docs/disk-format.md`.
 
 use crate::NodeError;
 use crate::secret::{generate_random_bytes, read_trimmed_file};
@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) const SHARD_STORE: &str = "shards";
 pub(crate) const CONTROLLER_STORE: &str = "controller";
+pub(crate) const SEGMENT_STORE: &str = "sealed";
 const IDENTITY_FILE: &str = "identity.key";
 pub(crate) const CLUSTER_ID_FILE: &str = "cluster.id";
 /// The mark with a time, which earlier releases wrote, and the one without that replaces it.

@@ -2,7 +2,7 @@
 
 use crate::address::{ResolvedSeeds, Seeds, choose_advertised_address, choose_source_ip, validate_seeds};
 use crate::blocking::BlockingTask;
-use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SHARD_STORE};
+use crate::data_directory::{CONTROLLER_STORE, DataDirectory, SEGMENT_STORE, SHARD_STORE};
 use crate::directory_file::DirectoryFile;
 use crate::event_loop::{EventLoop, Exit};
 use crate::handle::Lifecycle;
@@ -16,6 +16,7 @@ use crate::socket::Socket;
 use crate::stream::{QueryHandler, SocketStream};
 use crate::{DirectoryCache, NodeError, NodeOptions};
 use listcast_connection::Dispatcher;
+use listcast_holder::FileSegmentStore;
 use listcast_peer::{Continuity, MulticastSource, Peer, PeerOptions};
 use listcast_storage::{Conversion, FileStorage, FileStorageOptions, StorageMonitor, copy_unchanged, import_version_1};
 use listcast_transport::Identity;
@@ -291,11 +292,16 @@ fn recover_peer(
         open_storage(CONTROLLER_STORE, None, copy_unchanged)?,
     );
     let log_marker = evidence.map(|evidence| LogMarker::start(evidence, &shards)).transpose()?;
+    let (path, inbox) = (data_directory.path.join(SEGMENT_STORE), inbox.clone());
+    let mut segments = FileSegmentStore::open(path.clone(), Arc::new(move || inbox.wake_event_loop()))
+        .map_err(NodeError::for_file("open", &path))?;
+    segments.share_evictable_bytes(&data_directory.path.join(SHARD_STORE), shards.share_evictable_bytes());
     let monitors = [shards.create_monitor(), controller.create_monitor()];
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;
     let first_incarnation = log_marker.as_ref().and_then(|marker| marker.first_incarnation);
     peer.set_continuity(Continuity { first_incarnation, read_wall_clock: Arc::new(read_wall_clock) });
+    peer.set_segment_store(Box::new(segments));
     let (mut directory_file, directory) = DirectoryFile::open(&data_directory.path);
     if directory.is_some_and(|directory| !peer.restore_directory(now, &directory))
         || directory_file.read_position().is_some_and(|position| !peer.restore_position(position))

@@ -36,6 +36,7 @@ pub fn get_counter_help(name: &str) -> Option<&'static str> {
         "cluster" => listcast_cluster::ClusterStatistics::get_field_docs(field),
         "controller" => listcast_controller::ControllerStatistics::get_field_docs(field),
         "forward" => listcast_forward::ForwardStatistics::get_field_docs(field),
+        "holder" => listcast_holder::HolderStatistics::get_field_docs(field),
         "member" => listcast_member::MemberStatistics::get_field_docs(field),
         "peer" => PeerStatistics::get_field_docs(field),
         "shard" => listcast_shard::ShardStatistics::get_field_docs(field),

@@ -24,4 +24,5 @@ pub(crate) enum Message {
     Replica(ReplicaMessage),
     ReportsToRelay(Vec<Envelope>),
     MergedReports(Vec<Envelope>),
+    Segment(listcast_holder::SegmentMessage),
 }

@@ -247,6 +247,10 @@ impl BatchWriter<'_> {
         self.log.get_last_index() + self.open_batch.entry_count
     }
 
+    pub fn descends_from(&self, position: LogPosition) -> bool {
+        self.log.history.descends_from(position)
+    }
+
     pub fn has_legacy_entries(&self) -> bool {
         self.log.history.get_legacy_index() > 0
     }

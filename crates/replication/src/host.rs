@@ -275,6 +275,11 @@ impl<M: StateMachine> ReplicaHost<M> {
         }
     }
 
+    /// Makes the next flush start to turn the rows in memory into rows of the storage.
+    pub fn request_checkpoint(&mut self) {
+        self.state.scheduler.request_checkpoint();
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.state.events.pop_front()

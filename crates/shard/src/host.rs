@@ -9,6 +9,7 @@ use listcast_group::GroupName;
 use listcast_group::credit::CALL_OVERHEAD_BYTES;
 use listcast_group::delivery::Report;
 use listcast_group::protocol::{Call, ToShard};
+use listcast_holder::{Role, SegmentMessage};
 use listcast_replication::{Continuity, EvacuationProgress, Event, Output, ReplicaHost, ReplicaMessage};
 use listcast_storage::{Storage, StorageError, StorageHealth};
 use listcast_wire::{Endpoint, PeerId, Time, Timers};
@@ -63,6 +64,16 @@ pub struct ShardStatistics {
     pub received_copy_bytes: u64,
     /// Checkpoints started.
     pub checkpoint_count: u64,
+    /// Bytes of the segments sealed as a primary.
+    pub sealed_bytes: u64,
+    /// Copies of sealed segments replaced as a primary.
+    pub segment_repair_count: u64,
+    /// Messages read from sealed segments, because no replica had them.
+    pub sealed_read_count: u64,
+    /// Sealed segments of the shards served as a primary now.
+    pub segments: u64,
+    /// Those of these segments that had too few copies at their last review, now.
+    pub under_replicated_segments: u64,
     /// Shards served as a primary now.
     pub primaries: u64,
     /// Copies of shards held now.
@@ -126,6 +137,8 @@ impl ShardHost {
                 overload_time: None,
                 check_budget: Default::default(),
                 sharing: Default::default(),
+                sealing_permit: Default::default(),
+                needs_checkpoint: false,
             },
             early_calls: Vec::new(),
             early_call_bytes: 0,
@@ -199,6 +212,15 @@ impl ShardHost {
         self.replica_active_until = context.now + ACTIVITY_DURATION;
         self.replicas.handle_message(context, &mut *self.environment.storage, from, message);
         self.handle_events(context);
+    }
+
+    /// Handles a message for the primary of a shard from a holder of sealed segments.
+    pub fn handle_segment_message(&mut self, context: &Context, from: Endpoint, message: SegmentMessage) {
+        if let Role::Primary(shard) = message.receiver
+            && let Some(mut server) = self.open_server(context, get_first_hash(shard))
+        {
+            server.handle_segment_message(from, message);
+        }
     }
 
     /// Handles assignments. The directory must have reached their versions.
@@ -279,10 +301,13 @@ impl ShardHost {
             while let Some((read_id, result)) = storage.poll_read() {
                 self.replicas.handle_read(context, storage, read_id, result);
             }
+            if std::mem::take(&mut self.environment.needs_checkpoint) {
+                self.replicas.request_checkpoint();
+            }
             self.replicas.flush(context, storage);
             self.handle_events(context);
             self.run_touched_services(context);
-            if !self.replicas.needs_flush() {
+            if !self.replicas.needs_flush() && !self.environment.needs_checkpoint {
                 return;
             }
         }
@@ -404,6 +429,22 @@ impl ShardHost {
         if is_full { StorageHealth::Full } else { StorageHealth::Healthy }
     }
 
+    /// Returns how much the storage holds, and may hold.
+    pub fn get_space(&self) -> listcast_storage::Space {
+        self.environment.storage.get_space()
+    }
+
+    /// Returns the sealed segments of each shard that this host leads.
+    pub fn list_led_segments(&self) -> Vec<(ShardId, crate::SegmentList)> {
+        let copies = self.replicas.iter_copies().filter(|&(.., is_primary)| is_primary);
+        copies.map(|(shard, state, _)| (shard, crate::audit::list_segments(state))).collect()
+    }
+
+    /// Panics if a segment table is inconsistent.
+    pub fn check_segment_invariants(&self) {
+        self.replicas.iter_copies().for_each(|(shard, state, _)| state.segments.check_invariants(shard));
+    }
+
     /// Returns the counters.
     pub fn statistics(&self) -> ShardStatistics {
         let replication = self.replicas.statistics();
@@ -413,10 +454,12 @@ impl ShardHost {
             installed_copy_count: replication.installed_snapshot_count,
             received_copy_bytes: replication.received_copy_bytes,
             checkpoint_count: replication.checkpoint_count,
+            under_replicated_segments: self.services.values().map(|next| next.count_under_replicated_segments()).sum(),
             ..self.environment.statistics
         };
         for (_, state, is_primary) in self.replicas.iter_copies() {
             statistics.primaries += u64::from(is_primary);
+            statistics.segments += if is_primary { state.segments.len() as u64 } else { 0 };
             statistics.replicas += 1;
             statistics.groups += state.groups.len() as u64;
             statistics.retained_messages += state.sizes.message_count;

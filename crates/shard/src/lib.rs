@@ -3,12 +3,14 @@
 //! Whatever a primary tells a member waits until the log, as it was at that moment, is committed. Refusals and reads
 //! follow a log entry too, so a deposed primary cannot give them.
 
+mod audit;
 mod host;
 mod import;
 mod outbox;
 mod service;
 mod state;
 
+pub use audit::{SegmentList, audit_segments};
 pub use host::{ShardActivity, ShardHost, ShardStatistics};
 pub use import::import_shards;
 pub use listcast_replication::{Continuity, EvacuationProgress, ReplicaMessage};

@@ -32,6 +32,8 @@ pub enum ShardOutput {
         /// The message.
         message: ReplicaMessage,
     },
+    /// A message to a holder of sealed segments.
+    Segment(listcast_holder::Output),
     /// A message to the controllers.
     ToController(ShardReport),
     /// A message to many members.
@@ -85,6 +87,10 @@ pub(crate) struct Environment {
     pub overload_time: Option<Time>,
     pub check_budget: CheckBudget,
     pub sharing: SharingDetector,
+    /// The shard that has a clone may build a segment, which it holds in memory.
+    pub sealing_permit: std::sync::Arc<()>,
+    /// Whether a shard waits for its messages to become rows.
+    pub needs_checkpoint: bool,
 }
 
 impl Environment {

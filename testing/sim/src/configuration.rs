@@ -192,6 +192,12 @@ impl RunConfiguration {
         }
     }
 
+    /// Makes every shard seal its messages once it has `seal_bytes` of them, with small blocks and short intervals.
+    pub fn enable_sealing(&mut self, seal_bytes: u64) {
+        self.settings.seal_bytes = Some(seal_bytes);
+        self.lowered_thresholds.push(ThresholdKind::Segment);
+    }
+
     /// Draws every parameter from `seed`. Each run omits some fault kinds, so that rare combinations get their turn.
     pub fn from_seed(seed: u64) -> Self {
         let random = &mut Random::seed_from_u64(!seed);
@@ -271,6 +277,10 @@ impl RunConfiguration {
         // A destructive fault waits for every replica, for which a small disk may have no room.
         if !configuration.fault_kinds.iter().any(|kind| kind.is_destructive()) && random.random_bool(0.5) {
             configuration.fault_kinds.push(FaultKind::UnequalDisks);
+        }
+        if random.random_bool(0.4) {
+            configuration.enable_sealing(choose_value(random, &[256, 2048, 16_384]));
+            configuration.settings.segment_copy_count = choose_value(random, &[None, None, Some(1), Some(3), Some(6)]);
         }
         configuration
     }

@@ -123,7 +123,8 @@ impl Simulation {
         let groups = self.list_groups();
         // A new group, because a send to an old one would repair a notification that the cluster has forgotten.
         self.probe_new_group(groups.last().map_or(0, |group| group + 1).max(self.cluster.configuration.group_count))?;
-        self.wait_for_deliveries(&groups)
+        self.wait_for_deliveries(&groups)?;
+        self.wait_until_segments_settle()
     }
 
     /// Fails if a peer that has confirmed every event gets `long_absence` when the last leaves become old enough for it.

@@ -89,12 +89,14 @@ impl Simulation {
                 self.set_application_hung(peer, false);
             }
             Fault::BackUpDisk(peer) => {
-                self.cluster.machines[peer].volumes.iter_mut().for_each(|volume| volume.save_backup())
+                self.cluster.machines[peer].volumes.iter_mut().for_each(|volume| volume.save_backup());
+                self.cluster.machines[peer].segment_volume.save_backup();
             }
             Fault::DamageDisk(peer, damage) => self.damage_disk(peer, damage),
             Fault::DamageFiles(peer, fault) => {
                 let volumes = self.cluster.machines[peer].volumes.iter_mut();
                 volumes.for_each(|volume| volume.damage_file(&mut self.cluster.random, fault));
+                self.cluster.machines[peer].segment_volume.damage_file(&mut self.cluster.random, fault);
             }
             Fault::Scrub(peer) => {
                 self.cluster.machines[peer].volumes.iter().for_each(|volume| volume.scrub_files());
@@ -174,6 +176,7 @@ impl Simulation {
         self.lose_marker(peer);
         let machine = &mut self.cluster.machines[peer];
         machine.volumes.iter_mut().for_each(|volume| volume.apply_damage(&mut self.cluster.random, damage));
+        machine.segment_volume.apply_damage(damage);
         if damage == DiskDamage::Erase {
             (machine.cluster_file, machine.caught_up_mark) = (ClusterFile::default(), None);
             self.history.record_observation(self.cluster.now, peer, Observation::DiskErased);
@@ -188,6 +191,7 @@ impl Simulation {
         let machine = &mut self.cluster.machines[peer];
         machine.disk_condition = condition;
         machine.volumes.iter().for_each(|volume| volume.set_condition(condition));
+        machine.segment_volume.set_condition(condition);
         self.cluster.request_flush(peer);
     }
 }

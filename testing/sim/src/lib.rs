@@ -27,6 +27,8 @@ mod operator;
 mod queue;
 mod restore;
 mod run;
+mod segment_volume;
+mod segments;
 mod shortages;
 mod simulation;
 mod socket;

@@ -65,6 +65,7 @@ pub struct Machine {
     /// What the marker of a node proves. A power loss or a change of the disk ends it.
     pub first_incarnation: Option<Incarnation>,
     pub volumes: [Volume; 2],
+    pub segment_volume: crate::segment_volume::SegmentVolume,
     pub disk_condition: DiskCondition,
     /// Counts the starts, so that an event of an earlier process is ignored.
     pub run_count: u32,
@@ -105,6 +106,7 @@ impl Machine {
             caught_up_mark: Some(CaughtUpMark::default()),
             first_incarnation: None,
             volumes: Default::default(),
+            segment_volume: Default::default(),
             disk_condition: DiskCondition::Healthy,
             run_count: 0,
             process: None,

@@ -66,6 +66,8 @@ impl Summary {
             ("long absences", report.absence_count as u64),
             ("deliveries", report.delivery_count as u64),
             ("gap notices", report.gap_count as u64),
+            ("sealed messages compared", report.compared_message_count as u64),
+            ("sealed segments", report.segment_count as u64),
             ("shard splits", report.split_count as u64),
             ("simulated seconds", report.duration.as_secs()),
             ("unknown calls", report.unknown_count as u64),

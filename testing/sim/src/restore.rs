@@ -19,6 +19,7 @@ const RECOVERY_STEP_INTERVAL: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct MachineImage {
     volumes: [DiskImage; 2],
+    segments: listcast_holder::SegmentImage,
     cluster_file: ClusterFile,
 }
 
@@ -44,6 +45,7 @@ impl Simulation {
         let cluster_file = machine.process.as_ref().and_then(|process| machine.create_cluster_file(&process.peer));
         MachineImage {
             volumes: machine.volumes.each_ref().map(|volume| volume.copy_image()),
+            segments: machine.segment_volume.copy_image(),
             cluster_file: cluster_file.unwrap_or_else(|| machine.cluster_file.clone()),
         }
     }
@@ -55,6 +57,8 @@ impl Simulation {
         self.lose_marker(peer);
         let machine = &mut self.cluster.machines[peer];
         machine.volumes.iter_mut().zip(&image.volumes).for_each(|(volume, image)| volume.image = image.clone());
+        machine.segment_volume.image = image.segments.clone();
+        self.segment_checker.has_restored_image = true;
         machine.cluster_file = image.cluster_file.clone();
         Ok(())
     }

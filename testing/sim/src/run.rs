@@ -37,6 +37,10 @@ pub struct RunReport {
     pub decommission_count: usize,
     /// The number of shards beyond the initial ones.
     pub split_count: usize,
+    /// The number of sealed segments.
+    pub segment_count: usize,
+    /// The number of comparisons of a sealed message with its row.
+    pub compared_message_count: usize,
     /// The number of datagrams sent.
     pub datagram_count: u64,
     /// A hash of the times of all results and deliveries.
@@ -118,6 +122,8 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
         absence_count: records.iter().filter(|record| record.observation == Observation::LongAbsence).count(),
         decommission_count: simulation.history.decommissions.len(),
         split_count: shard_count.saturating_sub(initial_shard_count),
+        segment_count: simulation.segment_checker.known_segments.len(),
+        compared_message_count: simulation.segment_checker.compared_message_count,
         datagram_count: simulation.get_datagram_count(),
         fingerprint: hasher.finish(),
     }

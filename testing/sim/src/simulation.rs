@@ -32,6 +32,7 @@ pub struct Simulation {
     pub(crate) feature_workload: FeatureWorkload,
     pub(crate) scheduled_faults: EventQueue<Fault>,
     pub(crate) limited_disks: LimitedDisks,
+    pub(crate) segment_checker: crate::segments::SegmentChecker,
     /// The time up to which the history has the disks' shortages.
     pub(crate) shortage_sample_time: Time,
     /// The token of the last status query, and its answer.
@@ -65,6 +66,7 @@ impl Simulation {
             scheduled_call_indexes: Vec::new(),
             scheduled_faults: EventQueue::default(),
             limited_disks: LimitedDisks::new(),
+            segment_checker: Default::default(),
             shortage_sample_time: Time(0),
             status_query: (0, None),
             operator_command: (1 << 32, None),
@@ -156,6 +158,7 @@ impl Simulation {
             self.merge_entries(entries);
             self.record_shortages();
             result?;
+            self.check_segments()?;
             if let Some((_, fault)) = self.scheduled_faults.pop_due(limit) {
                 self.apply_fault(fault)?;
             } else if self.workload.next_step_time == Some(limit) {

@@ -39,6 +39,7 @@ pub enum IoEvent {
     Datagram(Datagram),
     Wake,
     WriteCompleted { run_count: u32, volume: usize, write: Write },
+    SegmentOperationsCompleted { run_count: u32 },
     Command(Box<Command>),
 }
 

@@ -178,6 +178,11 @@ impl Peer {
         add_counters(&mut counters, "cluster", self.cluster.statistics());
         add_counters(&mut counters, "controller", self.controller.statistics());
         add_counters(&mut counters, "shard", self.shards.statistics());
+        add_counters(
+            &mut counters,
+            "holder",
+            self.holder.as_ref().map(|holder| holder.statistics()).unwrap_or_default(),
+        );
         add_counters(&mut counters, "member", self.member.statistics());
         counters
     }

@@ -8,6 +8,7 @@ mod receive;
 mod report_queue;
 mod reports;
 mod route;
+mod segments;
 mod shedding;
 mod subscription;
 mod succession;
@@ -56,14 +57,19 @@ pub struct Peer {
     report_queue: report_queue::ReportQueue,
     member: Member,
     shards: ShardHost,
+    /// Present on a peer that has a store for sealed segments.
+    holder: Option<Box<listcast_holder::Holder>>,
     controller: Controller,
     unflushed: UnflushedRoles,
     has_status_input: bool,
     /// The timeouts as of each role's last flush. Most wake-ups then need not touch the memory of these roles.
     shard_timeout: Option<Time>,
+    holder_timeout: Option<Time>,
     controller_timeout: Option<Time>,
     /// Before this time, only an input makes the shards flush.
     shards_idle_until: Time,
+    /// Whether only a message can give the holder work.
+    is_holder_idle: bool,
     /// Set if the last flush stopped at its round limit.
     resume_time: Option<Time>,
     evacuation: evacuation::Evacuation,
@@ -82,6 +88,7 @@ pub struct Peer {
 struct UnflushedRoles {
     member: bool,
     shards: bool,
+    holder: bool,
     controller: bool,
 }
 
@@ -138,12 +145,15 @@ impl Peer {
             report_queue: report_queue::ReportQueue::default(),
             member: Member::new(member_seed),
             shards: ShardHost::open(shard_storage)?,
+            holder: None,
             controller,
-            unflushed: UnflushedRoles { member: true, shards: true, controller: true },
+            unflushed: UnflushedRoles { member: true, shards: true, holder: true, controller: true },
             has_status_input: true,
             shard_timeout: None,
+            holder_timeout: None,
             controller_timeout: None,
             shards_idle_until: Time::default(),
+            is_holder_idle: false,
             resume_time: None,
             evacuation: evacuation::Evacuation::default(),
             drain_phase: DrainPhase::Serving,
@@ -354,6 +364,7 @@ impl Peer {
             self.report_merger.poll_timeout(),
             self.member.poll_timeout().filter(|_| is_admitted),
             self.shard_timeout.filter(|_| is_admitted),
+            self.holder_timeout.filter(|_| is_admitted),
             self.drain_phase.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()

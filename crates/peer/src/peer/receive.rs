@@ -153,6 +153,9 @@ impl Peer {
                 }
                 self.unflushed.member = true;
             }
+            (Message::Segment(message), Source::Admitted { endpoint }, _) => {
+                self.dispatch_segment_message(now, endpoint, message)
+            }
             (Message::ReportsToRelay(envelopes), Source::Admitted { endpoint }, _) => {
                 self.merge_reports(now, endpoint, envelopes)
             }
@@ -192,6 +195,7 @@ impl Peer {
             Message::ToShard(_)
             | Message::ToMember(_)
             | Message::Replica(_)
+            | Message::Segment(_)
             | Message::ReportsToRelay(_)
             | Message::MergedReports(_) => {}
         }

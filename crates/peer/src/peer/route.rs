@@ -33,6 +33,7 @@ impl Peer {
         let is_draining = self.drain_phase != DrainPhase::Serving;
         self.unflushed.member = true;
         self.unflushed.shards |= is_draining || now >= self.shards_idle_until;
+        self.unflushed.holder |= !self.is_holder_idle;
         // The role has a timeout whenever this peer is one of the controllers.
         self.unflushed.controller |= is_draining
             || self.controller_timeout.is_some_and(|timeout| timeout <= now || self.controller.has_disk_progress());
@@ -62,6 +63,9 @@ impl Peer {
         self.dispatch_inputs(now, sink);
         if take(&mut self.unflushed.shards) {
             self.flush_shards(now);
+        }
+        if take(&mut self.unflushed.holder) {
+            self.flush_holder(now);
         }
         self.advance_drain(now);
         self.flush_cluster(now);
@@ -139,6 +143,9 @@ impl Peer {
                 }
                 ShardOutput::Multicast { destinations, lane, body } => {
                     self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body);
+                }
+                ShardOutput::Segment(listcast_holder::Output { to, lane, message }) => {
+                    self.network.send_to_endpoint(&context, to, lane, Message::Segment(message));
                 }
                 ShardOutput::ToController(report) => reports.push(report),
             }

@@ -46,6 +46,7 @@ pub struct LogHandle<'a> {
     batcher: &'a mut Batcher,
     space: &'a mut QuorumSpace,
     assignment: &'a Assignment,
+    staged_index: u64,
 }
 
 impl Primary {
@@ -53,8 +54,18 @@ impl Primary {
         &'a mut self,
         copy: &'a mut ShardCopy<M>,
     ) -> (LogHandle<'a>, &'a mut M) {
+        let staged_index = copy.staged_index;
         let (writer, state) = copy.split_writer(self.assignment.epoch);
-        (LogHandle { writer, batcher: &mut self.batcher, space: &mut self.space, assignment: &self.assignment }, state)
+        (
+            LogHandle {
+                writer,
+                batcher: &mut self.batcher,
+                space: &mut self.space,
+                staged_index,
+                assignment: &self.assignment,
+            },
+            state,
+        )
     }
 }
 
@@ -67,6 +78,16 @@ impl LogHandle<'_> {
     /// Returns the index of the last committed entry.
     pub fn get_commit_index(&self) -> u64 {
         self.writer.commit_index
+    }
+
+    /// Returns the index up to which the storage has this log's live rows, apart from holes.
+    pub fn get_staged_index(&self) -> u64 {
+        self.staged_index
+    }
+
+    /// Returns whether this log has the entry at `position`, which was committed in some history.
+    pub fn descends_from(&self, position: listcast_directory::LogPosition) -> bool {
+        self.writer.descends_from(position)
     }
 
     /// Returns the size of the entries that are not committed.

@@ -12,6 +12,7 @@ mod quorum;
 mod reconciler;
 mod restores;
 mod scans;
+mod segments;
 mod sharing;
 
 use crate::outbox::{Environment, ShardOutput};
@@ -50,6 +51,7 @@ pub(crate) struct Service {
     decommissions: decommissions::Decommissions,
     load: load::LoadMeter,
     scans: scans::Scans,
+    segments: segments::Segments,
     key_counter: earlier_keys::KeyCounter,
 }
 
@@ -70,6 +72,7 @@ impl Service {
             self.key_counter.retry_time,
             self.decommissions.deadline,
             self.scans.poll_timeout(),
+            self.segments.poll_timeout(),
         ];
         deadlines.into_iter().flatten().chain(self.reconciler.poll_timeout()).chain(self.notices.poll_timeout()).min()
     }
@@ -79,9 +82,11 @@ impl Server<'_> {
     /// Moves the last sequences of the deleted names out of their rows, which are about to be given up.
     pub fn handle_accepted_loss(&mut self) {
         self.append_entry(Entry::FoldNames);
+        self.give_up_unreachable_segments();
     }
 
     pub fn handle_activation(&mut self) {
+        self.activate_segments();
         if !self.state.header.is_upgraded() {
             self.append_untimed_entry(Entry::Upgrade);
         }
@@ -130,6 +135,7 @@ impl Server<'_> {
         self.run_decommissions();
         self.run_scans();
         self.count_earlier_keys();
+        self.run_segments();
         self.run_restores();
         self.send_notices();
         self.run_reconciler();
@@ -142,6 +148,12 @@ impl Server<'_> {
 
     /// Passes the result of [`Self::start_read`] to the part that waits for it.
     pub fn handle_read(&mut self, id: ReadId, result: ReadResult) {
+        if let Some(result) = self.handle_segment_read(id, result) {
+            self.deliver_read(id, result);
+        }
+    }
+
+    fn deliver_read(&mut self, id: ReadId, result: ReadResult) {
         self.handle_batch_read(id, result)
             .and_then(|result| self.handle_call_read(id, result))
             .and_then(|result| self.handle_key_read(id, result))

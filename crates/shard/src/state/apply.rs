@@ -86,6 +86,7 @@ impl ShardState {
                     group.record_idleness((peer, incarnation), idle_millis, header.clock);
                 });
             }
+            Entry::Segments(entry) => self.apply_segment_entry(storage, index, entry),
             Entry::FoldNames => self.header.generations.fold_names(index),
             Entry::DropLocators(locators) => self.drop_locators((storage, index), locators),
             Entry::Upgrade => self.apply_upgrade((storage, index)),
@@ -201,6 +202,9 @@ impl ShardState {
                 }
             }
             _ => {}
+        }
+        if let Effect::Send { payload, key: None, .. } = &effect {
+            self.header.sealing.record_send(payload);
         }
         let changes_settings = matches!(effect, Effect::Configure(_));
         self.update_group((storage, index), &name, |group, header| {

@@ -104,6 +104,8 @@ pub(crate) enum Entry {
     },
     /// Moves recipients back to memory.
     Restore(#[serde(with = "as_tagged")] Vec<(Locator, ArchivedRecipient)>),
+    /// Changes the sealed segments.
+    Segments(#[serde(with = "as_tagged")] super::segments::SegmentEntry),
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.

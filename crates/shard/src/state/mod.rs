@@ -9,6 +9,7 @@ pub(crate) mod archive;
 pub(crate) mod call_history;
 pub(crate) mod entry;
 pub(crate) mod entry_parts;
+pub(crate) mod extents;
 mod generations;
 #[cfg(test)]
 mod golden;
@@ -19,6 +20,7 @@ pub(crate) mod member_page;
 pub(crate) mod notices;
 mod records;
 pub(crate) mod rows;
+pub(crate) mod segments;
 mod sorted_set;
 mod span_boundaries;
 #[cfg(test)]
@@ -77,6 +79,8 @@ pub(crate) struct Header {
     /// The index to which the log has last skipped after a possible rollback. Every later message has a higher sequence.
     #[cbor(n(12), default)]
     pub skip_index: u64,
+    #[cbor(n(13), default)]
+    pub sealing: segments::Sealing,
 }
 
 impl Header {
@@ -110,6 +114,7 @@ enum RecordKey {
     Caller(PeerId),
     Locators(Bucket),
     Notice(NoticeKey),
+    Segment(segments::SegmentKey),
 }
 
 pub(crate) struct ShardState {
@@ -120,6 +125,7 @@ pub(crate) struct ShardState {
     pub history: CallHistory,
     pub archive: Archive,
     pub notices: Notices,
+    pub segments: segments::SegmentTable,
     /// The sum over `groups`.
     pub sizes: Sizes,
     /// The groups and callers that were changed or removed since they were last stored.

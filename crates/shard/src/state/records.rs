@@ -54,6 +54,7 @@ impl ShardState {
             RecordKey::Group(name) => rows::create_key(name.get_hash(), kind::GROUP, &[name.as_str().as_bytes()]),
             RecordKey::Caller(peer) => rows::create_key(*self.shard.get_hash_range().start(), kind::CALLER, &[&peer.0]),
             RecordKey::Notice((peer, hash)) => rows::create_key(*hash, kind::NOTICE, &[&peer.0]),
+            RecordKey::Segment((hash, index)) => rows::create_key(*hash, kind::SEGMENT, &[&index.to_be_bytes()]),
             RecordKey::Locators(bucket) => {
                 rows::create_key(*self.shard.get_hash_range().start(), kind::LOCATORS, &[&bucket.to_be_bytes(), &[0]])
             }
@@ -67,6 +68,9 @@ impl ShardState {
             }
             (_, kind::CALLER, peer) => Some(RecordKey::Caller(PeerId(peer.try_into().ok()?))),
             (hash, kind::NOTICE, peer) => Some(RecordKey::Notice((PeerId(peer.try_into().ok()?), hash))),
+            (hash, kind::SEGMENT, index) => {
+                Some(RecordKey::Segment((hash, u64::from_be_bytes(index.try_into().ok()?))))
+            }
             (_, kind::LOCATORS, &[high, low, 0]) => Some(RecordKey::Locators(u16::from_be_bytes([high, low]))),
             _ => None,
         }
@@ -99,7 +103,18 @@ impl ShardState {
 impl StateMachine for ShardState {
     fn new(shard: ShardId) -> Self {
         let (header, groups, history, archive, notices, sizes, dirty_keys, trimmed_messages) = Default::default();
-        Self { shard, header, groups, history, archive, notices, sizes, dirty_keys, trimmed_messages }
+        Self {
+            shard,
+            header,
+            groups,
+            history,
+            archive,
+            notices,
+            segments: Default::default(),
+            sizes,
+            dirty_keys,
+            trimmed_messages,
+        }
     }
 
     fn apply_encoded_entry(
@@ -129,10 +144,11 @@ impl StateMachine for ShardState {
         let mut other =
             Self { header, groups, history, archive, notices: self.notices.extract_shard(high), ..Self::new(high) };
         other.groups.iter_mut().for_each(|(_, group)| other.sizes.replace_part(Sizes::default(), group.get_sizes()));
+        other.segments = self.segments.split_off([low, high]);
         self.sizes.replace_part(other.sizes, Sizes::default());
         (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
             RecordKey::Group(name) => high.contains_hash(name.get_hash()),
-            RecordKey::Caller(_) | RecordKey::Locators(_) | RecordKey::Notice(_) => false,
+            RecordKey::Caller(_) | RecordKey::Locators(_) | RecordKey::Notice(_) | RecordKey::Segment(_) => false,
         });
         (other.trimmed_messages, self.trimmed_messages) =
             self.trimmed_messages.drain(..).partition(|(_, name, _)| high.contains_hash(name.get_hash()));
@@ -171,6 +187,7 @@ impl StateMachine for ShardState {
             (keys.collect(), Some(FIRST_CALLER_CURSOR + u64::from(range.end)))
         } else if cursor < FIRST_NOTICE_CURSOR {
             let keys = self.archive.list_buckets().into_iter().map(RecordKey::Locators);
+            let keys = keys.chain(self.segments.iter_keys(self.shard).map(RecordKey::Segment));
             (keys.collect(), (self.notices.len() > 0).then_some(FIRST_NOTICE_CURSOR))
         } else {
             let (keys, next_cursor) = self.notices.list_keys((cursor - FIRST_NOTICE_CURSOR) as u32);
@@ -187,6 +204,7 @@ impl StateMachine for ShardState {
                 self.history.callers.get(&peer).map(|stored| stored.load_caller().encode_record())
             }
             RecordKey::Locators(bucket) => self.archive.get_record(bucket).as_ref().map(encode),
+            RecordKey::Segment((_, index)) => self.segments.get_segment(index).map(encode_tagged),
             RecordKey::Notice(key) => self.notices.get_notice(key).map(encode_tagged),
         });
         value.unwrap_or_default()
@@ -212,6 +230,10 @@ impl StateMachine for ShardState {
             RecordKey::Notice(key) => self
                 .notices
                 .restore_record(key, decode_record(value, |value| decode_stored(value, legacy::convert_notice))?),
+            RecordKey::Segment((_, index)) => {
+                self.segments
+                    .replace_segment(index, decode_record(value, |value| listcast_wire::decode_tagged(value))?);
+            }
             RecordKey::Locators(bucket) => (self
                 .archive
                 .restore_record(bucket, decode_record(value, |value| decode(value))?.unwrap_or_default()))
@@ -221,7 +243,10 @@ impl StateMachine for ShardState {
     }
 
     fn get_dirty_count(&self) -> usize {
-        self.dirty_keys.len() + self.archive.dirty_buckets.len() + self.notices.dirty_keys.len()
+        self.dirty_keys.len()
+            + self.archive.dirty_buckets.len()
+            + self.notices.dirty_keys.len()
+            + self.segments.dirty_keys.len()
     }
 
     fn pop_dirty_record(&mut self, storage: &mut dyn Storage) -> Option<Bytes> {
@@ -229,6 +254,7 @@ impl StateMachine for ShardState {
             .dirty_keys
             .pop_front()
             .or_else(|| self.archive.dirty_buckets.pop_first().map(RecordKey::Locators))
+            .or_else(|| self.segments.dirty_keys.pop_first().map(RecordKey::Segment))
             .or_else(|| self.notices.dirty_keys.pop_first().map(RecordKey::Notice))?;
         if self.dirty_keys.is_empty() {
             self.dirty_keys.shrink_to(1024);
@@ -264,6 +290,7 @@ impl StateMachine for ShardState {
         self.dirty_keys.extend(groups.chain(callers));
         self.archive.mark_all_dirty();
         self.notices.mark_all_dirty();
+        self.segments.mark_all_dirty(self.shard);
     }
 
     fn get_unstaged_bytes(&self) -> u64 {

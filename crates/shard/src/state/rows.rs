@@ -24,12 +24,16 @@ pub(super) mod kind {
     pub const LOCATORS: u8 = b'l';
     /// A record of an owed `long_absence`. The suffix is the peer ID.
     pub const NOTICE: u8 = b'n';
+    /// A record of a sealed segment, at its first hash in the shard. The suffix is the index of the entry that added it.
+    pub const SEGMENT: u8 = b's';
     /// A row with an archived former member. The suffix is a hash of the peer.
     pub const FORMER_MEMBER: u8 = b'a';
     /// A row with archived members. The suffix is a zero byte.
     pub const MEMBER_PAGE: u8 = b'p';
     /// A row. The suffix is the name's length, the name and the sequence.
     pub const MESSAGE: u8 = b'm';
+    /// A row with the location of an extent in a sealed segment. The suffix is that of its last message.
+    pub const LOCATION: u8 = b'x';
     /// A row with the last sequence of a name whose group has left memory. The suffix is the name and its length.
     pub const DELETED_NAME: u8 = b'd';
     /// A row. The suffix is a 128-bit hash of the name, the sender and the idempotency key.
@@ -147,8 +151,19 @@ pub(crate) fn get_key_region(name: &GroupName, indexes: std::ops::RangeInclusive
 }
 
 pub(crate) fn get_message_key(name: &GroupName, sequence: Sequence) -> Vec<u8> {
+    get_sequence_key(kind::MESSAGE, name, sequence)
+}
+
+pub(super) fn get_sequence_key(kind: u8, name: &GroupName, sequence: Sequence) -> Vec<u8> {
     let text = name.as_str().as_bytes();
-    create_key(name.get_hash(), kind::MESSAGE, &[&[text.len() as u8], text, &sequence.to_be_bytes()])
+    create_key(name.get_hash(), kind, &[&[text.len() as u8], text, &sequence.to_be_bytes()])
+}
+
+/// Returns the group and the sequence, if `key` is that of a message.
+pub(crate) fn parse_message_key(key: &[u8]) -> Option<(GroupName, Sequence)> {
+    let (_, _, suffix) = parse_key(key).filter(|&(_, kind, _)| kind == kind::MESSAGE)?;
+    let (name, &sequence) = suffix.get(1..)?.split_last_chunk()?;
+    Some((parse_name(name)?, u64::from_be_bytes(sequence)))
 }
 
 /// Puts the row of the message that the entry at `index` saved.
@@ -200,12 +215,10 @@ impl ShardState {
 
     /// Returns whether the row with `key`, which the entry at `index` put, can still be needed.
     pub fn is_row_live(&self, key: &[u8], index: u64) -> bool {
-        let is_retained = |suffix: &[u8]| {
-            let (name, &sequence) = suffix.get(1..)?.split_last_chunk()?;
-            Some(self.groups.get(&parse_name(name)?)?.is_retained(u64::from_be_bytes(sequence)))
-        };
+        let is_retained = |(name, sequence)| self.groups.get(&name).is_some_and(|group| group.is_retained(sequence));
         parse_key(key).is_some_and(|(hash, kind, suffix)| match kind {
-            kind::MESSAGE => is_retained(suffix) == Some(true),
+            kind::MESSAGE => parse_message_key(key).is_some_and(is_retained),
+            kind::LOCATION => self.segments.get_segment(index).is_some(),
             kind::IDEMPOTENCY_KEY => self.is_key_row_live(hash, index),
             kind::DELETED_NAME => index >= self.header.generations.first_name_index,
             kind::MEMBER_PAGE => self.archive.is_page_live(hash, index),

@@ -74,6 +74,8 @@ pub enum Promise {
     ExactReads,
     /// A member of a compact group receives each key's last value within each of its memberships.
     LastValuesAreDelivered,
+    /// A sealed message is in a listed segment, with the bytes of its row, and a listed copy is durable and not deleted.
+    SealedIsStored,
     /// After the faults end, the cluster serves, restores its replicas and drains its backlogs.
     Progress,
     /// No state machine panics, spins, or stops with an error.

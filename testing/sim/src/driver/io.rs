@@ -111,6 +111,11 @@ impl Driver<'_> {
             DiskCondition::Full | DiskCondition::Stalled => return,
             _ => (sync_latency / 2, sync_latency * 2),
         };
+        if self.machine.segment_volume.poll_operations() {
+            let completion = self.now + draw_duration(self.random, min_latency, max_latency);
+            let event = IoEvent::SegmentOperationsCompleted { run_count: self.machine.run_count };
+            self.output.events.push(completion, (self.peer, event));
+        }
         for (index, volume) in self.machine.volumes.iter_mut().enumerate() {
             while let Some(write) = volume.poll_write(self.machine.disk_condition) {
                 let sync_count = if matches!(write, Write::Checkpoint) { 3 } else { 1 };

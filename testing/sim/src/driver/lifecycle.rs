@@ -37,6 +37,9 @@ impl Driver<'_> {
             .map(|volume| volume.open_storage(machine.disk_condition, configuration.storage_size_shift));
         let mut state_machine = Peer::new(self.now + clock_offset, options, shard_storage, controller_storage)
             .or_else(|error| Promise::NoCrash.fail(format!("peer {peer} failed to start: {error}")))?;
+        if machine.is_storage {
+            state_machine.set_segment_store(machine.segment_volume.open_store(machine.disk_condition));
+        }
         if configuration.has_primary_multicast && !peer.is_multiple_of(3) {
             state_machine.set_multicast_source(MulticastSource::Primary);
         }
@@ -76,6 +79,7 @@ impl Driver<'_> {
         }
         let heap_bytes = size_of::<Peer>() + crate::heap::measure_freed_bytes(peer);
         machine.volumes.iter_mut().for_each(|volume| volume.close_storage(self.random, outcome));
+        machine.segment_volume.close_store(self.random);
         Some(heap_bytes)
     }
 

@@ -58,6 +58,11 @@ impl Driver<'_> {
                 self.machine.volumes[volume].complete_write(write);
                 true
             }
+            IoEvent::SegmentOperationsCompleted { run_count } if run_count != self.machine.run_count => false,
+            IoEvent::SegmentOperationsCompleted { .. } => {
+                self.machine.segment_volume.complete_operations();
+                true
+            }
             IoEvent::Command(command) => self.apply_command(*command).map(|()| true)?,
             IoEvent::Wake => {
                 let process = self.machine.get_active_process();

@@ -1,0 +1,48 @@
+//! Connects the holder of sealed segments to the shards and to the transport.
+
+use super::Peer;
+use crate::SegmentList;
+use crate::message::Message;
+use listcast_directory::ShardId;
+use listcast_holder::{Holder, Output, Role, SegmentMessage, SegmentStore};
+use listcast_wire::{Endpoint, Time};
+
+impl Peer {
+    /// Lets this peer hold copies of sealed segments in `store`. It must precede the first flush.
+    pub fn set_segment_store(&mut self, store: Box<dyn SegmentStore>) {
+        self.holder = Some(Holder::open(store).into());
+    }
+
+    /// Returns the sealed segments of each shard that this peer leads.
+    pub fn list_led_segments(&self) -> Vec<(ShardId, SegmentList)> {
+        self.shards.list_led_segments()
+    }
+
+    /// Panics if the state of the holder or a segment table is inconsistent.
+    pub fn check_segment_invariants(&self) {
+        self.holder.iter().for_each(|holder| holder.check_invariants());
+        self.shards.check_segment_invariants();
+    }
+
+    pub(super) fn dispatch_segment_message(&mut self, now: Time, from: Endpoint, message: SegmentMessage) {
+        let Some(context) = self.cluster.get_context(now) else { return };
+        if message.receiver != Role::Holder {
+            self.shards.handle_segment_message(&context, from, message);
+            self.unflushed.shards = true;
+        } else if let Some(holder) = &mut self.holder {
+            holder.handle_message(&context, from, message);
+            self.unflushed.holder = true;
+        }
+    }
+
+    #[inline(never)]
+    pub(super) fn flush_holder(&mut self, now: Time) {
+        let Some(context) = self.cluster.get_context(now) else { return };
+        let Some(holder) = &mut self.holder else { return self.is_holder_idle = true };
+        holder.flush(&context, self.shards.get_space());
+        while let Some(Output { to, lane, message }) = holder.poll_output() {
+            self.network.send_to_endpoint(&context, to, lane, Message::Segment(message));
+        }
+        (self.holder_timeout, self.is_holder_idle) = (holder.poll_timeout(), holder.is_idle());
+    }
+}

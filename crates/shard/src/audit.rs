@@ -1,0 +1,98 @@
+//! Compares a stopped replica's rows with its sealed segments.
+
+use crate::state::extents::{self, Location};
+use crate::state::segments::{Segment, SegmentIndex, get_shard_keys};
+use crate::state::{ShardState, rows};
+use bytes::Bytes;
+use listcast_directory::ShardId;
+use listcast_group::{GroupName, Sequence};
+use listcast_holder::{CopyId, SegmentId};
+use listcast_replication::ReplicaHost;
+use listcast_storage::{Read, Region, Row, Storage};
+use listcast_wire::PeerId;
+use std::collections::BTreeMap;
+
+/// The segments that one copy of a shard lists, each with its copies.
+pub type SegmentList = Vec<(SegmentId, Vec<(PeerId, CopyId)>)>;
+
+pub(crate) fn list_segments(state: &ShardState) -> SegmentList {
+    let list_copies = |segment: &Segment| {
+        segment.placements.iter().map(|placement| (placement.peer, placement.get_copy_id(segment.id))).collect()
+    };
+    state.segments.iter_segments().map(|(_, segment)| (segment.id, list_copies(segment))).collect()
+}
+
+/// Loads the copy of `shard` from `storage`, whose reads must complete at once, and checks that every sealed row is in a
+/// listed segment with the same bytes. `read_segment` returns a segment's data, if any holder has it.
+///
+/// Returns the number of compared messages. That is 0 if the copy has holes, or if it does not list `expected`.
+pub fn audit_segments(
+    storage: &mut dyn Storage,
+    (shard, expected): (ShardId, &SegmentList),
+    read_segment: &dyn Fn(SegmentId) -> Option<Vec<u8>>,
+) -> Result<usize, String> {
+    let replicas = ReplicaHost::<ShardState>::open(storage).map_err(|error| error.to_string())?;
+    let state = replicas.iter_copies().find(|(id, state, _)| *id == shard && list_segments(state) == *expected);
+    let (Some((_, state, _)), Some(rows)) = (state, scan_rows(storage, get_shard_keys(shard).into())) else {
+        return Ok(0);
+    };
+    let data: BTreeMap<_, _> =
+        state.segments.iter_segments().map(|(index, next)| (index, read_segment(next.id))).collect();
+    let mut compared_count = 0;
+    for row in rows.values() {
+        let Some((name, sequence)) = rows::parse_message_key(&row.key) else { continue };
+        if !state.is_row_sealed(row) || !state.groups.get(&name).is_some_and(|group| group.is_sealable(sequence)) {
+            continue;
+        }
+        let Some((index, location)) = find_location(state, &rows, &name, sequence) else {
+            // An accepted loss may have taken the location, and left the message.
+            match state.header.sealing.loss_index {
+                0 => return Err(format!("message {sequence} of {name:?} at index {} is in no segment", row.index)),
+                _ => continue,
+            }
+        };
+        let Some(data) = &data[&index] else { continue };
+        let extent = data.get(location.range.start as usize..location.range.end as usize).unwrap_or_default();
+        let messages = extents::decode_extent(&name, &location, extent).unwrap_or_default();
+        if !messages.contains(&(sequence, row.value.clone())) {
+            return Err(format!("segment {index} differs from the row of message {sequence} of {name:?}"));
+        }
+        compared_count += 1;
+    }
+    Ok(compared_count)
+}
+
+/// Returns the newest row of each key, unless `region` has a hole.
+fn scan_rows(storage: &mut dyn Storage, region: Region) -> Option<BTreeMap<Bytes, Row>> {
+    let (mut regions, mut rows) = (vec![region], Vec::new());
+    while let Some(region) = regions.pop() {
+        storage.start_read(Read::Scan(region.clone()), usize::MAX);
+        let (_, result) = storage.poll_read().filter(|(_, result)| result.is_complete)?;
+        regions.extend(region.subtract(&result.covered));
+        rows.extend(result.rows);
+    }
+    rows.sort_by_key(|row| row.index);
+    Some(rows.into_iter().map(|row| (row.key.clone(), row)).collect())
+}
+
+fn find_location(
+    state: &ShardState,
+    rows: &BTreeMap<Bytes, Row>,
+    name: &GroupName,
+    sequence: Sequence,
+) -> Option<(SegmentIndex, Location)> {
+    let keys = extents::get_location_read(name, sequence).get_region().keys;
+    rows.range(keys.start..keys.end).find_map(|(_, row)| {
+        let (location, _) = extents::decode_location(row).filter(|(location, _)| location.first <= sequence)?;
+        state.segments.get_segment(row.index).map(|_| (row.index, location))
+    })
+}
+
+impl ShardState {
+    /// Returns whether a run has passed `row`.
+    fn is_row_sealed(&self, row: &Row) -> bool {
+        let sealing = &self.header.sealing;
+        row.index <= sealing.sealed_index
+            || sealing.run.as_ref().is_some_and(|run| row.index <= run.last_index && row.key < run.next_key)
+    }
+}

@@ -1,0 +1,310 @@
+//! Follows the copies of the listed segments, and repairs those with the fewest first.
+//!
+//! A copy counts only once its holder's current process has confirmed it, because a disk may be old or empty. The copy of
+//! a holder that is down stays listed for some further repairs, so that it counts again if the holder returns.
+
+use super::placement::Holder;
+use crate::service::Server;
+use crate::state::segments::{Placement, Segment, SegmentEntry, SegmentIndex};
+use itertools::Itertools;
+use listcast_holder::{Address, Body, CopyId, CopyState, SegmentId};
+use listcast_wire::{Endpoint, Threshold, ThresholdKind, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A segment lists at most this many copies beyond its target.
+const EXTRA_PLACEMENT_COUNT: usize = 3;
+/// A copy whose holder has not answered within this time needs a repair. The query is then repeated.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A holder reports damage and evictions only once, so each copy is queried again at this interval.
+const QUERY_INTERVAL: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Segment, Duration::from_secs(3600), Duration::from_secs(10));
+/// The copies that one review queries. Each holder may need a key agreement.
+const MAX_QUERY_COUNT: usize = 256;
+const MAX_REPAIR_COUNT: usize = 4;
+/// A repair takes the higher rate if a segment is down to this many copies.
+const URGENT_COPY_COUNT: usize = 2;
+const REPAIR_BYTES_PER_SECOND: u64 = 8 << 20;
+const URGENT_BYTES_PER_SECOND: u64 = 64 << 20;
+
+/// What one process has said of a listed copy.
+struct Confirmation {
+    endpoint: Endpoint,
+    state: Option<CopyState>,
+    /// Whether a query has timed out since its last answer.
+    is_silent: bool,
+    is_queried: bool,
+    next_query_time: Time,
+}
+
+/// What is known of a listed copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Status {
+    Intact,
+    /// The holder is live, and has yet to answer.
+    Expected,
+    Damaged,
+    Silent,
+    Down,
+    /// The holder has denied it, or is decommissioned.
+    Gone,
+}
+
+/// A listed copy, and its holder if that is live.
+#[derive(Clone, Copy)]
+struct ListedCopy {
+    placement: Placement,
+    holder: Option<Holder>,
+    status: Status,
+}
+
+#[derive(Default)]
+pub(super) struct Copies {
+    confirmations: BTreeMap<CopyId, Confirmation>,
+    /// The holders with an unlisted copy of a segment that lacks copies.
+    spare_holders: BTreeMap<SegmentId, Vec<Holder>>,
+    /// The segments whose last repair has failed.
+    failed_repairs: BTreeSet<SegmentId>,
+    /// The segments that lacked copies at the last review.
+    pub under_replicated_count: usize,
+}
+
+/// Returns one holder for each host that has a copy with one of `statuses` and is not draining.
+fn list_counted_holders(copies: &[ListedCopy], statuses: &[Status]) -> Vec<Holder> {
+    let holders = copies.iter().filter(|copy| statuses.contains(&copy.status)).filter_map(|copy| copy.holder);
+    holders.filter(|holder| !holder.is_draining).fold(Vec::new(), |mut counted, holder| {
+        counted.extend(counted.iter().all(|other: &Holder| other.host != holder.host).then_some(holder));
+        counted
+    })
+}
+
+fn has_usable_copy(copies: &[ListedCopy]) -> bool {
+    copies.iter().any(|copy| matches!(copy.status, Status::Intact | Status::Expected))
+}
+
+impl Server<'_> {
+    fn list_copies(&self, segment: &Segment) -> Vec<ListedCopy> {
+        let (directory, confirmations) = (self.context.directory, &self.service.segments.copies.confirmations);
+        let describe_copy = |&placement: &Placement| {
+            let holder = Holder::find_by_peer(directory, placement.peer);
+            let confirmation = confirmations.get(&placement.get_copy_id(segment.id));
+            let confirmation =
+                confirmation.filter(|next| holder.is_some_and(|holder| holder.endpoint == next.endpoint));
+            let status = match confirmation {
+                None if holder.is_some() => Status::Expected,
+                None if directory.is_decommissioned(&placement.peer) => Status::Gone,
+                None => Status::Down,
+                Some(Confirmation { is_silent: true, .. }) => Status::Silent,
+                Some(Confirmation { state: None | Some(CopyState::Pending), .. }) => Status::Expected,
+                Some(Confirmation { state: Some(CopyState::Intact), .. }) => Status::Intact,
+                Some(Confirmation { state: Some(CopyState::Damaged), .. }) => Status::Damaged,
+                Some(Confirmation { state: Some(CopyState::Absent), .. }) => Status::Gone,
+            };
+            ListedCopy { placement, holder, status }
+        };
+        segment.placements.iter().map(describe_copy).collect()
+    }
+
+    /// Returns the live holders that may have blocks of `segment`: the confirmed ones first, and then the nearest.
+    pub(super) fn list_sources(&self, segment: &Segment) -> Vec<Address> {
+        let copies = self.list_copies(segment).into_iter().filter(|copy| copy.status != Status::Gone);
+        let spares = self.service.segments.copies.spare_holders.get(&segment.id).into_iter().flatten();
+        let holders = copies.filter_map(|copy| Some((copy.status as u8, copy.holder?)));
+        let holders = holders.chain(spares.map(|holder| (Status::Damaged as u8, *holder)));
+        let get_distance = |holder: &Holder| {
+            let round_trip = self.context.get_round_trip(holder.endpoint).get_timeout();
+            (round_trip, self.draw_number(holder.endpoint.index.0.into()))
+        };
+        let holders = holders.sorted_by_cached_key(|(rank, holder)| (*rank, get_distance(holder)));
+        holders.map(|(_, holder)| Address::for_holder(holder.endpoint)).collect()
+    }
+
+    /// Returns whether `holder` is listed with `copy`.
+    pub(super) fn record_listed_copy_state(&mut self, holder: &Holder, copy: CopyId, state: CopyState) -> bool {
+        let placement = Placement { peer: holder.peer, id: copy.placement, is_evictable: copy.is_evictable };
+        let segment = self.state.segments.find_segment(copy.segment);
+        let is_listed = segment.is_some_and(|(_, segment)| segment.placements.contains(&placement));
+        if is_listed {
+            let (endpoint, next_query_time) = (holder.endpoint, self.context.now + QUERY_INTERVAL.get());
+            let confirmation =
+                Confirmation { endpoint, state: Some(state), is_silent: false, is_queried: false, next_query_time };
+            self.service.segments.copies.confirmations.insert(copy, confirmation);
+        }
+        is_listed
+    }
+
+    /// Returns whether `segment` is listed and lacks confirmed copies. The unlisted copy of `holder` then serves its repair.
+    pub(super) fn record_spare_copy(&mut self, holder: &Holder, segment: SegmentId) -> bool {
+        let Some((_, listed)) = self.state.segments.find_segment(segment) else { return false };
+        let (copies, target) = (self.list_copies(listed), self.get_copy_target());
+        let has_listed_copy = copies.iter().any(|copy| copy.holder == Some(*holder) && copy.status == Status::Intact);
+        if has_listed_copy || list_counted_holders(&copies, &[Status::Intact]).len() >= target {
+            return false;
+        }
+        let spares = self.service.segments.copies.spare_holders.entry(segment).or_default();
+        spares.retain(|other| other.peer != holder.peer);
+        spares.extend((spares.len() < target + EXTRA_PLACEMENT_COUNT).then_some(*holder));
+        true
+    }
+
+    /// Queries, unlists and repairs copies. Returns a segment that only its rows can replace.
+    pub(super) fn review_copies(&mut self) -> Option<SegmentIndex> {
+        let (directory, target) = (self.context.directory, self.get_copy_target());
+        self.service.segments.copies.spare_holders.retain(|_, holders| {
+            holders.retain(|holder| directory.is_live(holder.endpoint));
+            !holders.is_empty()
+        });
+        let (mut queries, mut repairs, mut lost_index) = (Vec::new(), Vec::new(), None);
+        for (index, id) in self.state.segments.iter_segments().map(|(index, next)| (index, next.id)).collect_vec() {
+            let copies = self.list_copies(self.state.segments.get_segment(index)?);
+            self.collect_queries(id, &copies, &mut queries);
+            let is_complete = list_counted_holders(&copies, &[Status::Intact]).len() >= target;
+            let is_needless =
+                |copy: &ListedCopy| copy.status == Status::Gone || (is_complete && copy.status == Status::Damaged);
+            if copies.iter().any(is_needless) {
+                self.set_holders(
+                    index,
+                    copies.iter().filter(|copy| !is_needless(copy)).map(|copy| copy.placement).collect(),
+                );
+            }
+            let holders = list_counted_holders(&copies, &[Status::Intact, Status::Expected]);
+            if is_complete {
+                self.service.segments.copies.spare_holders.remove(&id);
+            } else if holders.len() < target {
+                repairs.push((index, holders));
+                lost_index =
+                    lost_index.or_else(|| (!has_usable_copy(&copies) && self.is_replaceable(index)).then_some(index));
+            }
+        }
+        queries.sort_unstable();
+        for part in queries.chunk_by(|first, second| first.0 == second.0) {
+            self.send_segment_message(
+                Address::for_holder(part[0].0),
+                Body::Query(part.iter().map(|next| next.1).collect()),
+            );
+        }
+        self.service.segments.copies.under_replicated_count = repairs.len();
+        repairs.sort_by_key(|(_, holders)| holders.len());
+        self.start_repairs(repairs);
+        lost_index
+    }
+
+    /// Adds those `copies` of `segment` to `queries` that are due for one.
+    fn collect_queries(&mut self, segment: SegmentId, copies: &[ListedCopy], queries: &mut Vec<(Endpoint, CopyId)>) {
+        let (now, confirmations) = (self.context.now, &mut self.service.segments.copies.confirmations);
+        for (endpoint, id) in
+            copies.iter().filter_map(|copy| Some((copy.holder?.endpoint, copy.placement.get_copy_id(segment))))
+        {
+            let previous = confirmations.get(&id).filter(|confirmation| confirmation.endpoint == endpoint);
+            if queries.len() < MAX_QUERY_COUNT && previous.is_none_or(|previous| previous.next_query_time <= now) {
+                let (state, is_silent) =
+                    previous.map_or((None, false), |previous| (previous.state, previous.is_queried));
+                let next_query_time = now + QUERY_TIMEOUT;
+                confirmations
+                    .insert(id, Confirmation { endpoint, state, is_silent, is_queried: true, next_query_time });
+                queries.push((endpoint, id));
+            }
+        }
+    }
+
+    /// Orders one further copy of each of the first segments, given the holders that count for it.
+    fn start_repairs(&mut self, repairs: Vec<(SegmentIndex, Vec<Holder>)>) {
+        let mut candidates = None;
+        for (index, holders) in repairs {
+            let Some(segment) = self.state.segments.get_segment(index) else { continue };
+            let (id, segments) = (segment.id, &self.service.segments);
+            let repaired_ids =
+                segments.orders.iter_segments().filter(|&id| self.state.segments.find_segment(id).is_some());
+            let repaired_ids = repaired_ids.collect_vec();
+            if repaired_ids.len() >= MAX_REPAIR_COUNT {
+                return;
+            }
+            let spares = segments.copies.spare_holders.get(&id).into_iter().flatten().copied();
+            let spares = spares.filter(|holder| self.can_order_from(holder)).collect_vec();
+            let candidates = candidates.get_or_insert_with(|| self.list_candidates());
+            let holder = self.choose_holder(&spares, &holders).or_else(|| self.choose_holder(candidates, &holders));
+            let Some(holder) = holder.filter(|_| !repaired_ids.contains(&id)) else { continue };
+            let sources = self.list_sources(segment);
+            if !sources.is_empty() {
+                // The next repair gets other candidates first.
+                candidates.sort_by_key(|candidate| *candidate == holder);
+                let is_urgent = holders.len() <= URGENT_COPY_COUNT;
+                self.start_order(
+                    holder,
+                    id,
+                    sources,
+                    if is_urgent { URGENT_BYTES_PER_SECOND } else { REPAIR_BYTES_PER_SECOND },
+                );
+            }
+        }
+    }
+
+    /// Handles the end of an order for the listed segment at `index`. A failed one has no `placement`.
+    pub(super) fn finish_repair(&mut self, index: SegmentIndex, holder: Holder, placement: Option<Placement>) {
+        let Some(segment) = self.state.segments.get_segment(index) else { return };
+        let (id, mut copies) = (segment.id, self.list_copies(segment));
+        let Copies { spare_holders, failed_repairs, .. } = &mut self.service.segments.copies;
+        let Some(placement) = placement else {
+            failed_repairs.insert(id);
+            return;
+        };
+        failed_repairs.remove(&id);
+        spare_holders.entry(id).and_modify(|holders| holders.retain(|other| other.peer != holder.peer));
+        copies.retain(|copy| copy.placement.peer != holder.peer);
+        while copies.len() >= self.get_copy_target() + EXTRA_PLACEMENT_COUNT {
+            let get_rank = |copy: &ListedCopy| std::cmp::Reverse(copy.status as u8);
+            copies.remove(copies.iter().position_min_by_key(|copy| get_rank(copy)).unwrap_or(0));
+        }
+        self.set_holders(index, copies.iter().map(|copy| copy.placement).chain([placement]).collect());
+        self.record_listed_copy_state(&holder, placement.get_copy_id(id), CopyState::Intact);
+        self.environment.statistics.segment_repair_count += 1;
+        self.service.segments.review_time = Some(self.context.now);
+    }
+
+    /// Logs the copies of the segment at `index`, and releases its other ones.
+    fn set_holders(&mut self, index: SegmentIndex, placements: Vec<Placement>) {
+        let Some(segment) = self.state.segments.get_segment(index) else { return };
+        let (id, removed) =
+            (segment.id, segment.placements.iter().filter(|old| !placements.contains(old)).copied().collect_vec());
+        self.append_segment_entry(SegmentEntry::SetHolders { index, placements });
+        self.release_unlisted_placements(id, &removed);
+    }
+
+    fn release_unlisted_placements(&mut self, segment: SegmentId, placements: &[Placement]) {
+        for placement in placements {
+            self.service.segments.copies.confirmations.remove(&placement.get_copy_id(segment));
+        }
+        self.release_placements(segment, placements.iter());
+    }
+
+    /// Releases the copies of `segment`, whose removal has been appended, and forgets it.
+    pub(super) fn release_segment(&mut self, segment: &Segment) {
+        let segments = &mut self.service.segments;
+        segments.orders.cancel_orders(segment.id);
+        segments.copies.spare_holders.remove(&segment.id);
+        segments.copies.failed_repairs.remove(&segment.id);
+        self.release_unlisted_placements(segment.id, &segment.placements);
+    }
+
+    /// Returns whether the segment at `index` has no usable copy, and its rows may replace it. If rows have been given up,
+    /// a silent or absent holder may have the only copy of some messages, so their readers wait for it.
+    pub(super) fn is_replaceable(&self, index: SegmentIndex) -> bool {
+        let Some(segment) = self.state.segments.get_segment(index) else { return false };
+        let (copies, known) = (self.list_copies(segment), &self.service.segments.copies);
+        let is_beyond_repair = copies.iter().all(|copy| matches!(copy.status, Status::Damaged | Status::Gone))
+            && (known.failed_repairs.contains(&segment.id) || self.list_sources(segment).is_empty());
+        !has_usable_copy(&copies) && (self.state.header.sealing.loss_index < index || is_beyond_repair)
+    }
+
+    /// Gives up the segments without a live holder, together with the rows that no live replica has.
+    pub(in crate::service) fn give_up_unreachable_segments(&mut self) {
+        let is_unreachable = |segment: &Segment| self.list_copies(segment).iter().all(|copy| copy.holder.is_none());
+        let segments = self.state.segments.iter_segments().filter(|(_, segment)| is_unreachable(segment));
+        for index in segments.map(|(index, _)| index).collect_vec() {
+            self.set_holders(index, Vec::new());
+        }
+        if self.state.segments.len() > 0 {
+            self.append_segment_entry(SegmentEntry::RecordLoss);
+        }
+    }
+}

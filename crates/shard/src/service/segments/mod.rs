@@ -1,0 +1,175 @@
+//! What a primary does for sealed segments: builds and places them, repairs their copies, reads them where rows are
+//! missing, and removes them once nothing in them is retained. See `journal/backlog-tier.md`.
+//!
+//! Only the log changes the table, and a release waits for a commit like any other answer. So a deposed primary can leave
+//! orphans, and can do nothing else to the holders.
+
+mod copies;
+mod expiry;
+mod orders;
+mod orphans;
+mod placement;
+mod reads;
+mod row_scan;
+mod sealing;
+
+use super::{Server, Service};
+use crate::outbox::ShardOutput;
+use crate::state::entry::Entry;
+use crate::state::segments::{SegmentEntry, SegmentIndex};
+use listcast_directory::LogPosition;
+use listcast_holder::{Address, Body, FinishedRead, Output, RangeReadId, RangeReader, Role, SegmentId, SegmentMessage};
+use listcast_holder::{CopyId, CopyState, UniqueId};
+use listcast_storage::{ReadId, ReadResult};
+use listcast_wire::{Endpoint, Threshold, ThresholdKind, Time};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+/// A shard with segments, or with enough unsealed messages, reviews them at this interval.
+const REVIEW_INTERVAL: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Segment, Duration::from_secs(1), Duration::from_millis(250));
+
+/// Why data of a segment is being read.
+enum ReadPurpose {
+    Extent(reads::ExtentRead),
+    ExtentList(SegmentIndex),
+}
+
+#[derive(Default)]
+pub(super) struct Segments {
+    review_time: Option<Time>,
+    /// The last entry at the activation. IDs are issued once it is committed.
+    activation_index: u64,
+    issued_id_count: u64,
+    sealer: sealing::Sealer,
+    orders: orders::Orders,
+    copies: copies::Copies,
+    reads: reads::SealedReads,
+    expiry: expiry::Expiry,
+    reader: RangeReader,
+    /// The segment and the range of data of each running read of `reader`.
+    range_reads: BTreeMap<RangeReadId, (ReadPurpose, SegmentId, Range<u32>)>,
+}
+
+impl Segments {
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.review_time.into_iter().chain(self.reader.poll_timeout()).min()
+    }
+}
+
+impl Service {
+    pub fn count_under_replicated_segments(&self) -> u64 {
+        self.segments.copies.under_replicated_count as u64
+    }
+}
+
+impl Server<'_> {
+    pub(super) fn activate_segments(&mut self) {
+        self.service.segments.activation_index = self.log.get_last_index();
+    }
+
+    /// Does the work that is due.
+    pub(super) fn run_segments(&mut self) {
+        let (now, segments) = (self.context.now, &mut self.service.segments);
+        segments.reader.run_timers(self.context);
+        segments.review_time.take_if(|time| *time <= now);
+        let has_work = self.state.segments.len() > 0 || segments.copies.under_replicated_count > 0;
+        if self.service.segments.review_time.is_none() && (has_work || self.is_sealing_due()) {
+            self.service.segments.review_time = Some(now + REVIEW_INTERVAL.get());
+            if self.service.segments.activation_index <= self.log.get_commit_index() {
+                self.review_segments();
+            }
+        }
+        self.poll_range_reads();
+    }
+
+    fn review_segments(&mut self) {
+        self.repeat_orders();
+        if !self.is_backlogged() {
+            let lost_index = self.review_copies();
+            self.review_expiry();
+            self.review_sealing(lost_index);
+        }
+    }
+
+    /// Handles a message for this primary from the storage peer `from`.
+    pub fn handle_segment_message(&mut self, from: Endpoint, message: SegmentMessage) {
+        let from = Address { endpoint: from, role: message.sender };
+        match message.body {
+            Body::Read { segment, blocks } => self.serve_new_segment(from, segment, blocks),
+            Body::Blocks { segment, first_block, sealed } => {
+                self.service.segments.reader.handle_blocks(self.context, from, (segment, first_block), sealed);
+            }
+            Body::Report(states) => self.handle_copy_report(from.endpoint, states),
+            Body::Place(_) | Body::Query(_) | Body::Release { .. } => {}
+        }
+    }
+
+    fn handle_copy_report(&mut self, from: Endpoint, mut states: Vec<(CopyId, CopyState)>) {
+        let Some(holder) = placement::Holder::find_live(self.context.directory, from) else { return };
+        states.retain(|&(copy, state)| {
+            let is_known = self.record_order_state(&holder, copy, state)
+                || self.record_new_copy_state(&holder, copy, state)
+                || self.record_listed_copy_state(&holder, copy, state);
+            !is_known
+        });
+        self.handle_unlisted_copies(&holder, states);
+    }
+
+    /// Returns `result` unless it belongs to sealing, or lacks messages that segments may have.
+    pub(super) fn handle_segment_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
+        self.handle_scan_read(id, result)
+            .and_then(|result| self.handle_location_read(id, result))
+            .and_then(|result| self.complete_from_segments(id, result))
+    }
+
+    /// Starts reading `range` of the data of the listed segment at `index`.
+    fn start_range_read(&mut self, index: SegmentIndex, range: Range<u32>, purpose: ReadPurpose) {
+        let segment = self.state.segments.get_segment(index).expect("the caller has just found the segment");
+        let (sources, segments) = (self.list_sources(segment), &mut self.service.segments);
+        let id = segments.reader.start_read(self.context, segment.id, segment.id.find_blocks(&range), sources);
+        segments.range_reads.insert(id, (purpose, segment.id, range));
+    }
+
+    fn poll_range_reads(&mut self) {
+        while let Some(FinishedRead { id, sealed, .. }) = self.service.segments.reader.poll_result() {
+            let (purpose, segment, range) = self.service.segments.range_reads.remove(&id).expect("each read ends once");
+            let data = sealed.map(|sealed| segment.extract_data(&range, &sealed));
+            match purpose {
+                ReadPurpose::Extent(read) => self.handle_extent(read, data),
+                ReadPurpose::ExtentList(index) => self.handle_extent_list(index, data),
+            }
+        }
+        while let Some((to, body)) = self.service.segments.reader.poll_request() {
+            self.send_segment_message(to, body);
+        }
+    }
+
+    fn issue_id(&mut self) -> UniqueId {
+        let position = LogPosition { epoch: self.log.get_assignment().epoch, index: self.log.get_commit_index() };
+        self.service.segments.issued_id_count += 1;
+        UniqueId { shard: self.state.shard, position, counter: self.service.segments.issued_id_count - 1 }
+    }
+
+    /// Returns a number that differs between processes and over time, and for each `salt`.
+    fn draw_number(&self, salt: u64) -> u64 {
+        let inputs =
+            [self.context.now.0, self.service.segments.issued_id_count, u32::from(self.state.shard).into(), salt];
+        let seed = xxhash_rust::xxh3::xxh3_64(&self.context.local_id.0);
+        xxhash_rust::xxh3::xxh3_64_with_seed(inputs.map(u64::to_le_bytes).as_flattened(), seed)
+    }
+
+    fn append_segment_entry(&mut self, entry: SegmentEntry) {
+        self.append_entry(Entry::Segments(entry));
+    }
+
+    fn create_segment_output(&self, to: Address, body: Body) -> ShardOutput {
+        ShardOutput::Segment(Output::new(Role::Primary(self.state.shard), to, body))
+    }
+
+    fn send_segment_message(&mut self, to: Address, body: Body) {
+        let output = self.create_segment_output(to, body);
+        self.environment.outputs.push_back(output);
+    }
+}

@@ -1,0 +1,53 @@
+//! Releases the copies that the shard does not list. Every release waits for the commit of an entry of this epoch, after
+//! which no other primary of this history can list them.
+
+use super::placement::Holder;
+use crate::service::Server;
+use crate::state::segments::Placement;
+use listcast_directory::is_loss_between;
+use listcast_holder::{Address, Body, CopyId, CopyState, SegmentId};
+use listcast_wire::Endpoint;
+use std::time::Duration;
+
+/// A copy that another history may list is kept for this many retention periods.
+const QUARANTINE_PERIOD_COUNT: u32 = 7;
+
+impl Server<'_> {
+    /// Handles the reported copies that are neither listed nor being placed.
+    pub(super) fn handle_unlisted_copies(&mut self, holder: &Holder, states: Vec<(CopyId, CopyState)>) {
+        let stored = states.into_iter().filter(|(_, state)| matches!(state, CopyState::Intact | CopyState::Damaged));
+        let orphans: Vec<_> =
+            stored.map(|(id, _)| id).filter(|id| !self.record_spare_copy(holder, id.segment)).collect();
+        if self.is_backlogged() {
+            return;
+        }
+        let epoch = self.log.get_assignment().epoch;
+        let (own_ids, foreign_ids) = orphans.into_iter().partition(|id: &CopyId| {
+            self.log.descends_from(id.placement.position) && !is_loss_between(id.placement.position.epoch, epoch)
+        });
+        let quarantine = self.context.directory.settings().retention.saturating_mul(QUARANTINE_PERIOD_COUNT);
+        self.hold_release(holder.endpoint, own_ids, Duration::ZERO);
+        self.hold_release(holder.endpoint, foreign_ids, quarantine);
+    }
+
+    /// Releases copies that the last entry does not list. A holder that is down reports its copy when it returns.
+    pub(super) fn release_placements<'a>(
+        &mut self,
+        segment: SegmentId,
+        placements: impl Iterator<Item = &'a Placement>,
+    ) {
+        for placement in placements {
+            if let Some(holder) = Holder::find_by_peer(self.context.directory, placement.peer) {
+                self.hold_release(holder.endpoint, vec![placement.get_copy_id(segment)], Duration::ZERO);
+            }
+        }
+    }
+
+    fn hold_release(&mut self, holder: Endpoint, copies: Vec<CopyId>, quarantine: Duration) {
+        if !copies.is_empty() {
+            self.append_barrier();
+            let output = self.create_segment_output(Address::for_holder(holder), Body::Release { copies, quarantine });
+            self.hold_output(output, None);
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! The data of a sealed segment, and the location rows that point into it.
+//!
+//! The data is a series of *extents* in key order, and then their list. An extent has the rows of consecutive messages of
+//! one group, within one lookup prefix. So it never spans a skip of the sequences.
+
+use super::rows::{self, kind};
+use bytes::Bytes;
+use listcast_directory::ShardId;
+use listcast_group::{GroupName, Sequence};
+use listcast_storage::{Read, Row, Storage};
+use listcast_wire::{Threshold, ThresholdKind, as_positional, decode_tagged, encode_tagged, encode_tagged_into};
+use minicbor::{Decode, Encode};
+use std::ops::Range;
+
+/// An extent ends with the message that reaches this size, because a read transfers all of it.
+const MAX_EXTENT_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Segment, 256 << 10, 512);
+/// A segment ends once its list has about this size, because one entry replicates that ahead of the later sends.
+const MAX_LIST_BYTES: usize = 64 << 10;
+/// The size of an element of the list without its group's name.
+const LISTED_EXTENT_BYTES: usize = 16;
+
+/// An element of a segment's list. An extent starts where the previous one ends.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct Extent {
+    #[cbor(n(0), with = "as_positional")]
+    pub group: GroupName,
+    #[n(1)]
+    pub first: Sequence,
+    /// The number of messages after the first.
+    #[n(2)]
+    later_count: u8,
+    #[n(3)]
+    byte_count: u32,
+}
+
+/// The stored form of an extent.
+#[derive(Encode, Decode)]
+struct ExtentData {
+    #[cbor(n(0), with = "as_positional")]
+    group: GroupName,
+    #[n(1)]
+    first: Sequence,
+    /// The values of the messages' rows.
+    #[cbor(n(2), with = "as_positional")]
+    values: Vec<Bytes>,
+}
+
+/// The value of a location row. The key has the extent's group and last sequence.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Location {
+    #[n(0)]
+    pub first: Sequence,
+    /// The extent's part of the segment's data.
+    #[n(1)]
+    pub range: Range<u32>,
+}
+
+impl Extent {
+    pub fn get_last_sequence(&self) -> Sequence {
+        self.first.saturating_add(self.later_count.into())
+    }
+}
+
+/// Builds the data of one segment from message rows in key order.
+pub(crate) struct SegmentPacker {
+    data: Vec<u8>,
+    extents: Vec<Extent>,
+    list_bytes: usize,
+    /// The extent that can still grow, and the size of its values.
+    open_extent: Option<ExtentData>,
+    open_bytes: usize,
+}
+
+/// The result of a [`SegmentPacker`].
+pub(crate) struct PackedSegment {
+    pub data: Vec<u8>,
+    pub list_offset: u32,
+    pub extents: Vec<Extent>,
+}
+
+impl SegmentPacker {
+    /// Reserves memory for `expected_bytes`, so that growing copies nothing.
+    pub fn new(expected_bytes: usize) -> Self {
+        let data = Vec::with_capacity(expected_bytes + expected_bytes / 8);
+        Self { data, extents: Vec::new(), list_bytes: 0, open_extent: None, open_bytes: 0 }
+    }
+
+    /// Returns whether the data has reached `max_bytes`, or the list its limit.
+    pub fn is_full(&self, max_bytes: usize) -> bool {
+        self.data.len() + self.open_bytes >= max_bytes || self.list_bytes >= MAX_LIST_BYTES
+    }
+
+    pub fn add_message(&mut self, group: GroupName, sequence: Sequence, value: Bytes) {
+        let is_continued = self.open_extent.as_ref().is_some_and(|open| {
+            sequence.checked_sub(open.first) == Some(open.values.len() as u64)
+                && sequence <= rows::get_last_readable(open.first)
+                && open.group == group
+        });
+        if !is_continued || self.open_bytes >= MAX_EXTENT_BYTES.get() {
+            self.close_extent();
+        }
+        self.open_bytes += value.len();
+        self.open_extent.get_or_insert(ExtentData { group, first: sequence, values: Vec::new() }).values.push(value);
+    }
+
+    fn close_extent(&mut self) {
+        let Some(extent) = self.open_extent.take() else { return };
+        let offset = self.data.len();
+        encode_tagged_into(&extent, &mut self.data);
+        (self.open_bytes, self.list_bytes) = (0, self.list_bytes + LISTED_EXTENT_BYTES + extent.group.as_str().len());
+        let (later_count, byte_count) = ((extent.values.len() - 1) as u8, (self.data.len() - offset) as u32);
+        self.extents.push(Extent { group: extent.group, first: extent.first, later_count, byte_count });
+    }
+
+    /// Returns `None` if no message was added.
+    pub fn finish_segment(mut self) -> Option<PackedSegment> {
+        self.close_extent();
+        let list_offset = self.data.len() as u32;
+        encode_tagged_into(&self.extents, &mut self.data);
+        (!self.extents.is_empty()).then_some(PackedSegment { data: self.data, list_offset, extents: self.extents })
+    }
+}
+
+/// Decodes the data of a segment from its list's offset on.
+pub(crate) fn decode_extent_list(data: &[u8]) -> Option<Vec<Extent>> {
+    decode_tagged(data).ok()
+}
+
+/// Returns the sequences and the row values of the extent `data`, if that is the one of `name` that `location` describes.
+pub(crate) fn decode_extent(name: &GroupName, location: &Location, data: &[u8]) -> Option<Vec<(Sequence, Bytes)>> {
+    let extent =
+        decode_tagged::<ExtentData>(data).ok().filter(|next| next.group == *name && next.first == location.first)?;
+    Some((extent.first..=Sequence::MAX).zip(extent.values).collect())
+}
+
+/// Returns each of a segment's `extents` with its location.
+pub(crate) fn iter_locations(extents: &[Extent]) -> impl Iterator<Item = (&Extent, Location)> {
+    extents.iter().scan(0u32, |offset, extent| {
+        let start = std::mem::replace(offset, offset.saturating_add(extent.byte_count));
+        Some((extent, Location { first: extent.first, range: start..*offset }))
+    })
+}
+
+/// Puts the location rows of those `extents` that belong to `shard`, for the segment that the entry at `index` adds.
+pub(super) fn put_locations(storage: &mut dyn Storage, shard: ShardId, index: u64, extents: &[Extent]) {
+    for (extent, location) in iter_locations(extents).filter(|(next, _)| shard.contains_hash(next.group.get_hash())) {
+        let key = rows::get_sequence_key(kind::LOCATION, &extent.group, extent.get_last_sequence());
+        storage.put_row(&key, index, &encode_tagged(&location));
+    }
+}
+
+/// Returns the read of the locations of the messages from `first` to [`rows::get_last_readable`].
+pub(crate) fn get_location_read(name: &GroupName, first: Sequence) -> Read {
+    Read::Lookup { first_key: rows::get_sequence_key(kind::LOCATION, name, first).into(), last_byte: u8::MAX }
+}
+
+/// Returns the location in `row`, and the last sequence of its extent.
+pub(crate) fn decode_location(row: &Row) -> Option<(Location, Sequence)> {
+    Some((decode_tagged(&row.value).ok()?, u64::from_be_bytes(*row.key.last_chunk()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extent_ends_at_a_skip_a_lookup_prefix_another_group_and_its_size_limit() {
+        let [room, other]: [GroupName; 2] = ["room", "other"].map(|name| name.parse().unwrap());
+        let small_sequences = (1..=600).chain([602, 1 << 47]).map(|sequence| (&room, sequence, 3));
+        let messages: Vec<_> =
+            small_sequences.chain((1..=5).map(|next| (&other, (1 << 47) + next, 100 << 10))).collect();
+        let mut packer = SegmentPacker::new(0);
+        for &(name, sequence, byte_count) in &messages {
+            packer.add_message(name.clone(), sequence, vec![sequence as u8; byte_count].into());
+        }
+        let PackedSegment { data, list_offset, .. } = packer.finish_segment().unwrap();
+        let extents = decode_extent_list(&data[list_offset as usize..]).unwrap();
+        let lengths: Vec<_> = extents.iter().map(|extent| extent.get_last_sequence() - extent.first + 1).collect();
+        assert_eq!(lengths, [255, 256, 89, 1, 1, 3, 2]);
+        let decoded = iter_locations(&extents).flat_map(|(extent, location)| {
+            let bytes = &data[location.range.start as usize..location.range.end as usize];
+            assert!(decode_extent(&"third".parse().unwrap(), &location, bytes).is_none());
+            decode_extent(&extent.group, &location, bytes).unwrap()
+        });
+        let expected = messages.iter().map(|&(_, sequence, size)| (sequence, Bytes::from(vec![sequence as u8; size])));
+        assert!(decoded.eq(expected));
+        assert!(SegmentPacker::new(0).finish_segment().is_none());
+    }
+}

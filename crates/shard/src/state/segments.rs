@@ -1,0 +1,280 @@
+//! The sealed segments of a shard: the progress of sealing, the table of segments and their holders, and the entries
+//! that change both. See `journal/backlog-tier.md`.
+//!
+//! A *run* seals the retained messages whose rows have a range of log indexes, in key order. A segment has those of one
+//! [`Region`], and each of its extents has a *location row* with the index of the entry that added the segment.
+
+use super::ShardState;
+use super::extents::{self, Extent};
+use super::group::{Group, get_retained_size};
+use bytes::Bytes;
+use itertools::Itertools;
+use listcast_directory::ShardId;
+use listcast_group::Sequence;
+use listcast_holder::{CopyId, SegmentId, UniqueId};
+use listcast_storage::{KeyRange, Region, Storage};
+use listcast_wire::{PeerId, as_positional};
+use minicbor::{Decode, Encode};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The index of the entry that added a segment. It names the segment within its shard.
+pub(crate) type SegmentIndex = u64;
+
+/// The part of the header that belongs to sealing.
+#[derive(Clone, Default, Encode, Decode)]
+pub(crate) struct Sealing {
+    /// Each retained message without a compact key whose row has at most this index is in a listed segment.
+    #[n(0)]
+    pub sealed_index: u64,
+    #[n(1)]
+    pub run: Option<Run>,
+    /// The size of the messages that were saved since the last run started. It differs among the replicas after a split.
+    #[n(2)]
+    pub saved_bytes: u64,
+    /// Rows were last given up after this entry. An earlier segment may have messages that no replica has.
+    #[n(3)]
+    pub loss_index: u64,
+}
+
+#[derive(Clone, Encode, Decode)]
+pub(crate) struct Run {
+    /// The run has the rows after [`Sealing::sealed_index`] and up to this index.
+    #[n(0)]
+    pub last_index: u64,
+    /// Its rows before this key are sealed.
+    #[cbor(n(1), with = "as_positional")]
+    pub next_key: Bytes,
+}
+
+/// One copy of a segment. It counts only while the holder's current process has confirmed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Placement {
+    #[cbor(n(0), with = "as_positional")]
+    pub peer: PeerId,
+    #[cbor(n(1), with = "as_positional")]
+    pub id: UniqueId,
+    /// See [`CopyId::is_evictable`].
+    #[n(2)]
+    pub is_evictable: bool,
+}
+
+/// The record of a segment.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct Segment {
+    #[cbor(n(0), with = "as_positional")]
+    pub id: SegmentId,
+    /// The rows that it was built from. After a split, some of them may be of the other half.
+    #[cbor(n(1), with = "as_positional")]
+    pub region: Region,
+    /// Where its list of extents starts.
+    #[n(2)]
+    pub list_offset: u32,
+    /// Oldest first.
+    #[n(3)]
+    pub placements: Vec<Placement>,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) enum SegmentEntry {
+    /// Starts a run of the rows before this entry.
+    #[n(0)]
+    StartRun,
+    /// Adds the next segment of the run or, with `replaced`, one that has all retained messages of those.
+    #[n(1)]
+    AddSegment {
+        #[n(0)]
+        segment: Box<Segment>,
+        #[n(1)]
+        extents: Vec<Extent>,
+        #[n(2)]
+        replaced: Vec<SegmentIndex>,
+    },
+    /// Ends the run, whose remaining rows have no retained message.
+    #[n(2)]
+    FinishRun,
+    #[n(3)]
+    SetHolders {
+        #[n(0)]
+        index: SegmentIndex,
+        #[n(1)]
+        placements: Vec<Placement>,
+    },
+    /// Removes a segment that has no retained message of this shard.
+    #[n(4)]
+    RemoveSegment(#[n(0)] SegmentIndex),
+    /// Sets [`Sealing::loss_index`].
+    #[n(5)]
+    RecordLoss,
+}
+
+/// The hash and the index in the key of a segment's record.
+pub(super) type SegmentKey = (u64, SegmentIndex);
+
+#[derive(Default)]
+pub(crate) struct SegmentTable {
+    segments: BTreeMap<SegmentIndex, Segment>,
+    indexes: BTreeMap<SegmentId, SegmentIndex>,
+    /// The segments that were added or removed in this run of the process.
+    pub change_count: u64,
+    pub(super) dirty_keys: BTreeSet<SegmentKey>,
+}
+
+pub(crate) fn get_shard_keys(shard: ShardId) -> KeyRange {
+    KeyRange::from_hashes(shard.get_hash_range())
+}
+
+impl Sealing {
+    /// Returns whether a run has ever started. Until then every retained message is unsealed, and none is counted.
+    fn has_started(&self) -> bool {
+        self.sealed_index > 0 || self.run.is_some()
+    }
+
+    /// Counts a saved message without a compact key.
+    pub(super) fn record_send(&mut self, payload: &[u8]) {
+        if self.has_started() {
+            self.saved_bytes = self.saved_bytes.saturating_add(get_retained_size(None, payload));
+        }
+    }
+}
+
+impl Group {
+    /// Returns whether `sequence` is retained and belongs in a segment. The values of a compact group stay in rows, because
+    /// they are replaced at random.
+    pub fn is_sealable(&self, sequence: Sequence) -> bool {
+        let span = self.backlog.get_spans_after(sequence.saturating_sub(1)).first();
+        span.is_some_and(|span| span.first <= sequence && span.byte_count > 0)
+    }
+}
+
+impl Placement {
+    pub fn get_copy_id(&self, segment: SegmentId) -> CopyId {
+        CopyId { segment, placement: self.id, is_evictable: self.is_evictable }
+    }
+}
+
+impl Segment {
+    /// Returns the first hash that `shard` shares with this segment. So a split changes only the keys of the upper half,
+    /// for the segments that overlap both.
+    fn get_record_hash(&self, shard: ShardId) -> u64 {
+        let first_hash = self.region.keys.start.first_chunk().map_or(0, |&bytes| u64::from_be_bytes(bytes));
+        first_hash.max(*shard.get_hash_range().start())
+    }
+
+    fn overlaps_shard(&self, shard: ShardId) -> bool {
+        self.region.keys.overlaps(&get_shard_keys(shard))
+    }
+}
+
+impl SegmentTable {
+    pub fn len(&self) -> usize {
+        self.segments.len()
+    }
+
+    pub fn get_segment(&self, index: SegmentIndex) -> Option<&Segment> {
+        self.segments.get(&index)
+    }
+
+    pub fn find_segment(&self, id: SegmentId) -> Option<(SegmentIndex, &Segment)> {
+        self.indexes.get(&id).and_then(|index| Some((*index, self.segments.get(index)?)))
+    }
+
+    /// Returns the segments in the order in which they were added.
+    pub fn iter_segments(&self) -> impl Iterator<Item = (SegmentIndex, &Segment)> + Clone {
+        self.segments.iter().map(|(index, segment)| (*index, segment))
+    }
+
+    pub(super) fn iter_keys(&self, shard: ShardId) -> impl Iterator<Item = SegmentKey> {
+        self.iter_segments().map(move |(index, segment)| (segment.get_record_hash(shard), index))
+    }
+
+    /// Inserts, replaces or removes a segment, and returns the previous one.
+    pub(super) fn replace_segment(&mut self, index: SegmentIndex, segment: Option<Segment>) -> Option<Segment> {
+        let previous = self.segments.remove(&index).inspect(|previous| _ = self.indexes.remove(&previous.id));
+        self.indexes.extend(segment.as_ref().map(|segment| (segment.id, index)));
+        self.segments.extend(segment.map(|segment| (index, segment)));
+        self.change_count += 1;
+        previous
+    }
+
+    pub(super) fn mark_all_dirty(&mut self, shard: ShardId) {
+        let keys: Vec<_> = self.iter_keys(shard).collect();
+        self.dirty_keys.extend(keys);
+    }
+
+    pub fn check_invariants(&self, shard: ShardId) {
+        assert_eq!(self.indexes.len(), self.segments.len(), "two segments of shard {shard} have one ID");
+        for (index, segment) in self.iter_segments() {
+            assert!(segment.overlaps_shard(shard), "segment {index} has no key of shard {shard}");
+            assert!(*segment.region.indexes.end() < index && segment.list_offset < segment.id.data_bytes);
+            assert!(segment.placements.iter().map(|placement| placement.peer).all_unique(), "{segment:?}");
+        }
+    }
+
+    fn remove_segment(&mut self, shard: ShardId, index: SegmentIndex) {
+        let removed = self.replace_segment(index, None);
+        self.dirty_keys.extend(removed.map(|segment| (segment.get_record_hash(shard), index)));
+    }
+
+    /// Keeps the segments of `low`, and returns those of `high`. Both have the ones that overlap both.
+    pub(super) fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
+        let dirty_keys = self.dirty_keys.split_off(&(*high.get_hash_range().start(), 0));
+        let mut other = Self { dirty_keys, ..Self::default() };
+        for (index, segment) in std::mem::take(&mut self.segments) {
+            if segment.overlaps_shard(high) {
+                other.dirty_keys.insert((segment.get_record_hash(high), index));
+                other.replace_segment(index, Some(segment.clone()));
+            }
+            self.indexes.remove(&segment.id);
+            self.replace_segment(index, segment.overlaps_shard(low).then_some(segment));
+        }
+        other
+    }
+}
+
+impl ShardState {
+    /// Returns the rows that the run has yet to seal. Its keys are empty if the rest belongs to another half.
+    pub fn find_unsealed_region(&self) -> Option<Region> {
+        let (Sealing { sealed_index, run, .. }, keys) = (&self.header.sealing, get_shard_keys(self.shard));
+        let Run { last_index, next_key } = run.as_ref()?;
+        let keys = KeyRange { start: keys.start.max(next_key.clone()), end: keys.end };
+        Some(Region { keys, indexes: sealed_index.saturating_add(1)..=*last_index })
+    }
+
+    /// Estimates the size of the retained messages that no run has started with.
+    pub fn estimate_unsealed_bytes(&self) -> u64 {
+        let sealing = &self.header.sealing;
+        self.sizes.retained_bytes.min(if sealing.has_started() { sealing.saved_bytes } else { u64::MAX })
+    }
+
+    pub(super) fn apply_segment_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: SegmentEntry) {
+        let (sealing, table, shard) = (&mut self.header.sealing, &mut self.segments, self.shard);
+        match entry {
+            SegmentEntry::StartRun => {
+                sealing.run.get_or_insert(Run { last_index: index, next_key: Bytes::new() });
+                sealing.saved_bytes = 0;
+            }
+            SegmentEntry::AddSegment { segment, extents, replaced } => {
+                if let Some(run) = sealing.run.as_mut().filter(|_| replaced.is_empty()) {
+                    run.next_key = segment.region.keys.end.clone();
+                }
+                replaced.into_iter().for_each(|replaced_index| table.remove_segment(shard, replaced_index));
+                if segment.overlaps_shard(shard) {
+                    extents::put_locations(storage, shard, index, &extents);
+                    table.dirty_keys.insert((segment.get_record_hash(shard), index));
+                    table.replace_segment(index, Some(*segment));
+                }
+            }
+            SegmentEntry::FinishRun => {
+                sealing.sealed_index = sealing.run.take().map_or(sealing.sealed_index, |run| run.last_index);
+            }
+            SegmentEntry::SetHolders { index, placements } => {
+                if let Some(segment) = table.segments.get_mut(&index) {
+                    segment.placements = placements;
+                    table.dirty_keys.insert((segment.get_record_hash(shard), index));
+                }
+            }
+            SegmentEntry::RemoveSegment(index) => table.remove_segment(shard, index),
+            SegmentEntry::RecordLoss => sealing.loss_index = index,
+        }
+    }
+}

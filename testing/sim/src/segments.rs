@@ -1,0 +1,199 @@
+//! Checks the sealed segments while a run goes on. No application can see them, because the replicas keep their rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use listcast_directory::{Directory, ShardId};
+use listcast_holder::{CopyId, SegmentId, SegmentImage};
+use listcast_peer::{SegmentList, audit_segments};
+use listcast_storage::{CrashOutcome, KeyRange, LogItem, MemoryStorage, Storage};
+use listcast_wire::{DirectoryVersion, Time};
+
+use crate::check::{Promise, Violation};
+use crate::client::format_group_name;
+use crate::convergence::CONVERGENCE_TIMEOUT;
+use crate::history::{GroupNumber, PeerNumber};
+use crate::machine::SHARD_VOLUME;
+use crate::{FaultKind, Simulation};
+
+/// The rows of the primaries are compared with their segments at this interval.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(3);
+/// The ninth byte of the key of a message's row.
+const MESSAGE_KIND: u8 = b'm';
+
+#[derive(Default)]
+pub(crate) struct SegmentChecker {
+    newest_version: DirectoryVersion,
+    /// Every segment that a primary has listed.
+    pub known_segments: BTreeSet<SegmentId>,
+    next_audit_time: Time,
+    pub has_restored_image: bool,
+    pub compared_message_count: usize,
+}
+
+impl Simulation {
+    /// Returns the segments of each shard whose primary, according to `directory`, is serving.
+    fn list_primary_segments(&self, directory: &Directory) -> Vec<(PeerNumber, ShardId, SegmentList)> {
+        let mut lists = Vec::new();
+        for (peer, machine) in self.cluster.machines.iter().enumerate() {
+            let Some(process) = &machine.process else { continue };
+            let is_primary = |shard| {
+                let record = directory.get_primary_index(shard).and_then(|index| directory.get_peer(index));
+                record.is_some_and(|record| record.peer_id == machine.peer_id)
+            };
+            let own_lists = process.peer.list_led_segments().into_iter().filter(|(shard, _)| is_primary(*shard));
+            lists.extend(own_lists.map(|(shard, segments)| (peer, shard, segments)));
+        }
+        lists
+    }
+
+    /// Returns the listed segments, each with the peers that are listed as its holders.
+    pub fn list_sealed_segments(&self) -> BTreeMap<SegmentId, BTreeSet<PeerNumber>> {
+        let lists = self.find_newest_directory().map(|directory| self.list_primary_segments(directory));
+        let mut segments = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, copies) in lists.into_iter().flatten().flat_map(|(.., segments)| segments) {
+            segments.entry(id).or_default().extend(copies.iter().map(|(peer_id, _)| self.find_peer_number(*peer_id)));
+        }
+        segments
+    }
+
+    /// Returns the copies of sealed segments on the disk of `peer`.
+    pub fn list_stored_copies(&self, peer: PeerNumber) -> Vec<CopyId> {
+        self.copy_segment_image(peer).iter_copies().collect()
+    }
+
+    /// Kills `peer`, and turns its rows of the messages of `group` into a hole, as the loss of their blocks does.
+    pub fn lose_message_rows(&mut self, peer: PeerNumber, group: GroupNumber) {
+        self.drive_machine(peer, |driver| driver.stop_process(Some(CrashOutcome::KEEP_ALL)));
+        let image = &mut self.cluster.machines[peer].volumes[SHARD_VOLUME].image;
+        let mut storage = MemoryStorage::open_automatic(std::mem::take(image));
+        let mut records = Vec::new();
+        let mut collect_record = |_: &mut dyn Storage, item: LogItem| {
+            if let LogItem::Record(record) = item {
+                records.push(record.to_vec());
+            }
+        };
+        storage
+            .load_state(&mut |_| {})
+            .and(storage.replay_log(&mut collect_record))
+            .expect("memory has no read errors");
+        let prefix = [&format_group_name(group).get_hash().to_be_bytes()[..], &[MESSAGE_KIND]].concat();
+        storage.discard_rows(KeyRange::from_prefix(&prefix).into());
+        storage.add_hole(KeyRange::from_prefix(&prefix).into());
+        // The checkpoint discards the log.
+        storage.start_checkpoint();
+        records.iter().for_each(|record| _ = storage.append_record(record));
+        *image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
+    }
+
+    fn copy_segment_image(&self, peer: PeerNumber) -> SegmentImage {
+        self.cluster.machines[peer].segment_volume.copy_image()
+    }
+
+    fn find_peer_number(&self, peer_id: listcast_wire::PeerId) -> PeerNumber {
+        self.history.peer_ids.iter().position(|id| *id == peer_id).expect("only a machine can be a holder")
+    }
+
+    /// Returns whether the history of a shard may fork, so that an earlier table returns.
+    fn may_fork_history(&self) -> bool {
+        let configuration = &self.cluster.configuration;
+        self.segment_checker.has_restored_image
+            || configuration.overlaps_destructive_faults
+            || configuration.fault_kinds.contains(&FaultKind::LostHistory)
+    }
+
+    /// Checks what the primaries list now against what the disks have had.
+    pub(crate) fn check_segments(&mut self) -> Result<(), Violation> {
+        if self.cluster.configuration.settings.seal_bytes.is_none() {
+            return Ok(());
+        }
+        let processes = self.cluster.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes.for_each(|process| process.peer.check_segment_invariants());
+        let is_newest = |directory: &&Directory| directory.version() >= self.segment_checker.newest_version;
+        let Some(directory) = self.find_newest_directory().filter(is_newest).cloned() else { return Ok(()) };
+        self.segment_checker.newest_version = directory.version();
+        let is_audit_due = self.segment_checker.next_audit_time <= self.cluster.now;
+        for (primary, shard, segments) in self.list_primary_segments(&directory) {
+            self.segment_checker.known_segments.extend(segments.iter().map(|(id, _)| *id));
+            for (peer_id, copy) in segments.iter().flat_map(|(_, copies)| copies) {
+                self.check_listed_copy(shard, self.find_peer_number(*peer_id), copy)?;
+            }
+            if is_audit_due {
+                self.segment_checker.compared_message_count += self.audit_primary(primary, shard, &segments)?;
+            }
+        }
+        if is_audit_due {
+            self.segment_checker.next_audit_time = self.cluster.now + AUDIT_INTERVAL;
+        }
+        Ok(())
+    }
+
+    fn check_listed_copy(&self, shard: ShardId, holder: PeerNumber, copy: &CopyId) -> Result<(), Violation> {
+        let volume = &self.cluster.machines[holder].segment_volume;
+        // A limited disk may evict a copy.
+        let may_be_removed = self.limited_disks.contains_key(&holder) || self.may_fork_history();
+        let problem = match volume.find_fate(copy) {
+            None => "was never durable",
+            Some(crate::segment_volume::Fate::Removed) if !may_be_removed => "has been deleted",
+            Some(_) => return Ok(()),
+        };
+        Promise::SealedIsStored.fail(format!("shard {shard} lists the copy {copy}, which {problem} at peer {holder}"))
+    }
+
+    fn audit_primary(&self, primary: PeerNumber, shard: ShardId, segments: &SegmentList) -> Result<usize, Violation> {
+        let images: Vec<_> = (0..self.cluster.machines.len()).map(|peer| self.copy_segment_image(peer)).collect();
+        let read_segment = |id: SegmentId| {
+            let mut copies = images.iter().flat_map(|image| image.iter_copies().map(move |copy| (image, copy)));
+            copies
+                .find_map(|(image, copy)| (copy.segment == id).then(|| image.read_data(&copy, &(0..id.data_bytes)))?)
+        };
+        let mut storage =
+            MemoryStorage::open_automatic(self.cluster.machines[primary].volumes[SHARD_VOLUME].copy_image());
+        audit_segments(&mut storage, (shard, segments), &read_segment)
+            .or_else(|error| Promise::SealedIsStored.fail(format!("shard {shard} at peer {primary}: {error}")))
+    }
+
+    /// Returns a listed segment that lacks intact copies, or a stored copy that should have been deleted.
+    fn find_segment_problem(&self) -> Option<String> {
+        let directory = self.find_newest_directory()?;
+        let peers = self.cluster.list_current_peers();
+        let storage_peers = peers.iter().map(|&peer| &self.cluster.machines[peer]).filter(|machine| machine.is_storage);
+        let host_count = storage_peers.map(|machine| machine.host).collect::<BTreeSet<_>>().len();
+        let target = directory.settings().get_segment_copy_count().min(host_count);
+        let mut listed = BTreeSet::new();
+        for (id, copies) in self.list_primary_segments(directory).into_iter().flat_map(|(.., segments)| segments) {
+            let copies: Vec<_> =
+                copies.iter().map(|(peer_id, copy)| (self.find_peer_number(*peer_id), *copy)).collect();
+            let is_intact = |(peer, copy): &&(PeerNumber, CopyId)| {
+                peers.contains(peer) && self.copy_segment_image(*peer).read_data(copy, &(0..id.data_bytes)).is_some()
+            };
+            let hosts: BTreeSet<_> =
+                copies.iter().filter(is_intact).map(|(peer, _)| self.cluster.machines[*peer].host).collect();
+            if hosts.len() < target {
+                return Some(format!("segment {id} is intact on the hosts {hosts:?}, expected {target} hosts"));
+            }
+            listed.extend(copies);
+        }
+        let get_retained_count = |&peer: &PeerNumber| self.get_counter(peer, "shard_retained_messages");
+        if let Some((_, copy)) = listed.first().filter(|_| peers.iter().map(get_retained_count).sum::<u64>() == 0) {
+            return Some(format!("segment {} is listed, although no message is retained", copy.segment));
+        }
+        // The copies of another history are in quarantine.
+        let mut stored =
+            peers.iter().flat_map(|&peer| self.list_stored_copies(peer).into_iter().map(move |copy| (peer, copy)));
+        let (peer, copy) = stored.find(|stored| !listed.contains(stored) && !self.may_fork_history())?;
+        Some(format!("peer {peer} keeps the orphan {copy}"))
+    }
+
+    /// Lets time pass until every listed segment has its copies, and every other copy is deleted.
+    pub fn wait_until_segments_settle(&mut self) -> Result<(), Violation> {
+        let (start, may_seal) = (self.cluster.now, self.cluster.configuration.settings.seal_bytes.is_some());
+        while may_seal && let Some(problem) = self.find_segment_problem() {
+            if self.cluster.now - start > CONVERGENCE_TIMEOUT {
+                return Promise::Progress.fail(problem);
+            }
+            self.advance_time(Duration::from_millis(500))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,377 @@
+//! Sealed segments: sealing, repair, reads, release and the room that they take.
+
+use std::collections::BTreeSet;
+
+use listcast_directory::control::OperatorCommand;
+use listcast_group::{DEFAULT_TIMEOUT, GapReason};
+use listcast_sim::check::Violation;
+use listcast_sim::history::{Action, CallResult, Observation, PeerNumber};
+use listcast_sim::{DiskCondition, DiskDamage, Fault, Partition, RunConfiguration, Simulation};
+use listcast_storage::FileFault;
+
+use crate::support::*;
+
+const PAYLOAD_BYTES: usize = 1000;
+/// The peers beyond the replicas and the members, which [`start_with_spare_hosts`] adds.
+const SPARE_PEERS: std::ops::Range<PeerNumber> = 7..12;
+
+/// Every message starts a run, and has a segment of its own.
+fn seal_every_message(configuration: &mut RunConfiguration) {
+    configuration.enable_sealing(PAYLOAD_BYTES as u64);
+}
+
+fn save_messages(simulation: &mut Simulation, message_count: usize) -> TestResult {
+    (0..message_count).try_for_each(|_| {
+        let send = simulation.create_send(SENDER, PAYLOAD_BYTES, false);
+        acknowledge_call(simulation, SENDER, send)
+    })
+}
+
+#[track_caller]
+fn wait_for_segments(simulation: &mut Simulation, segment_count: usize) -> TestResult {
+    let is_sealed = |simulation: &Simulation| simulation.list_sealed_segments().len() == segment_count;
+    assert!(simulation.wait_until(SECOND * 30, is_sealed)?, "{:?}", simulation.list_sealed_segments());
+    simulation.wait_until_segments_settle()
+}
+
+/// Starts a cluster whose `RECEIVER` is offline and owed `message_count` sealed messages.
+fn start_with_segments(message_count: usize) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(1, 2, seal_every_message)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    save_messages(&mut simulation, message_count)?;
+    wait_for_segments(&mut simulation, message_count).map(|()| simulation)
+}
+
+/// Starts a cluster with three replicas, `SPARE_PEERS` and two copies of each segment, which no replica then holds.
+fn start_with_spare_hosts(message_count: usize) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        seal_every_message(configuration);
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2);
+        configuration.settings.segment_copy_count = Some(2);
+        configuration.storage_size_shift = 14;
+    })?;
+    SPARE_PEERS.into_iter().try_for_each(|_| simulation.add_peer(true).map(drop))?;
+    simulation.wait_until_healthy()?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    save_messages(&mut simulation, message_count)?;
+    wait_for_segments(&mut simulation, message_count).map(|()| simulation)
+}
+
+fn iter_storage_peers() -> impl Iterator<Item = PeerNumber> {
+    STORAGE_PEERS.chain(SPARE_PEERS)
+}
+
+fn list_replica_peers(simulation: &Simulation) -> Vec<PeerNumber> {
+    iter_storage_peers().filter(|&peer| simulation.get_counter(peer, "shard_groups") > 0).collect()
+}
+
+fn list_first_holders(simulation: &Simulation) -> BTreeSet<PeerNumber> {
+    simulation.list_sealed_segments().pop_first().unwrap().1
+}
+
+fn count_gaps(simulation: &Simulation, expected_reason: GapReason) -> usize {
+    let is_gap = |observation: &Observation| matches!(observation, Observation::Gap { reason, .. } if *reason == expected_reason);
+    simulation
+        .get_history()
+        .records
+        .iter()
+        .filter(|record| record.peer == RECEIVER && is_gap(&record.observation))
+        .count()
+}
+
+/// Makes every replica lose the blocks with the messages of `GROUP`.
+fn lose_message_rows(simulation: &mut Simulation) -> TestResult {
+    // The backups turn their last messages into rows at a deferred checkpoint.
+    simulation.advance_time(SECOND * 20)?;
+    let replicas = list_replica_peers(simulation);
+    replicas.iter().for_each(|&peer| simulation.lose_message_rows(peer, GROUP));
+    apply_faults(simulation, replicas.into_iter().map(Fault::Start))?;
+    simulation.advance_time(SECOND * 30)
+}
+
+/// Runs `listcast shard recover`, which gives up the rows that no replica has.
+fn accept_row_loss(simulation: &mut Simulation) -> TestResult {
+    let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
+    let (epoch, wall_time) = (outage.recoverable_epoch.unwrap(), simulation.get_wall_time());
+    simulation.submit_command(SENDER, OperatorCommand::RecoverShard { shard: outage.shard, epoch, wall_time });
+    simulation.advance_time(SECOND * 10)
+}
+
+#[test]
+fn backlog_is_sealed_and_collected_on_two_three_and_many_hosts() -> TestResult {
+    for host_count in [2, 3, 5, 9] {
+        let mut configuration = RunConfiguration::new(1, host_count, 1);
+        configuration.enable_sealing(16 * 4 * PAYLOAD_BYTES as u64);
+        let mut simulation = Simulation::start(configuration)?;
+        simulation.wait_until_healthy()?;
+        acknowledge_call(&mut simulation, 0, Action::Create { members: vec![host_count], is_open: true })?;
+        simulation.apply_fault(Fault::Kill(host_count))?;
+        for _ in 0..200 {
+            let send = simulation.create_send(0, PAYLOAD_BYTES, false);
+            acknowledge_call(&mut simulation, 0, send)?;
+        }
+        simulation.advance_time(SECOND * 20)?;
+        let segments = simulation.list_sealed_segments();
+        assert!((35..=55).contains(&segments.len()), "{} segments", segments.len());
+        assert!(segments.values().all(|holders| holders.len() == host_count.min(5)), "{segments:?}");
+        simulation.check_convergence()?;
+        assert!((0..host_count).all(|peer| simulation.list_stored_copies(peer).is_empty()));
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_cluster_with_a_host_beyond_the_replicas_seals() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| configuration.settings.seal_bytes = Some(16_000))?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    save_messages(&mut simulation, 20)?;
+    simulation.advance_time(SECOND * 20)?;
+    assert!(simulation.list_sealed_segments().is_empty());
+    simulation.add_peer(true)?;
+    simulation.advance_time(SECOND * 40)?;
+    assert!(!simulation.list_sealed_segments().is_empty());
+    Ok(())
+}
+
+#[test]
+fn new_primaries_continue_a_run_and_its_orphans_are_deleted() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| configuration.enable_sealing(16 * PAYLOAD_BYTES as u64))?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    (0..5).try_for_each(|peer| {
+        simulation.apply_fault(Fault::SetDiskCondition(peer, DiskCondition::Delayed(MILLISECOND * 10)))
+    })?;
+    for _ in 0..64 {
+        let send = simulation.create_send(SENDER, PAYLOAD_BYTES, false);
+        simulation.start_call(SENDER, GROUP, send, DEFAULT_TIMEOUT).unwrap();
+    }
+    for segment_count in [5, 20, 40] {
+        assert!(
+            simulation
+                .wait_until(SECOND * 30, |simulation| simulation.list_sealed_segments().len() >= segment_count)?
+        );
+        let primary = simulation.find_primary(GROUP).unwrap();
+        simulation.advance_time(MILLISECOND * 70)?;
+        simulation.apply_fault(Fault::Kill(primary))?;
+        simulation.advance_time(SECOND * 2)?;
+        simulation.apply_fault(Fault::Start(primary))?;
+    }
+    wait_for_segments(&mut simulation, 64)?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn copies_are_repaired_after_a_departure_an_empty_disk_a_rollback_and_damage() -> TestResult {
+    let mut simulation = start_with_spare_hosts(1)?;
+    apply_faults(&mut simulation, iter_storage_peers().map(Fault::BackUpDisk))?;
+    save_messages(&mut simulation, 19)?;
+    wait_for_segments(&mut simulation, 20)?;
+    let segment_ids = Vec::from_iter(simulation.list_sealed_segments().into_keys());
+    let list_faults: [fn(PeerNumber) -> Vec<Fault>; 4] = [
+        |peer| vec![Fault::DamageDisk(peer, DiskDamage::RollBack), Fault::Start(peer)],
+        |peer| vec![Fault::DamageDisk(peer, DiskDamage::Erase), Fault::Start(peer)],
+        |peer| vec![Fault::DamageFiles(peer, FileFault::LostWrite)],
+        |peer| vec![Fault::Retire(peer)],
+    ];
+    for list_faults in list_faults {
+        let holder = *simulation.list_sealed_segments().pop_last().unwrap().1.last().unwrap();
+        apply_faults(&mut simulation, list_faults(holder))?;
+        simulation.wait_until_segments_settle()?;
+        assert!(simulation.list_sealed_segments().keys().eq(&segment_ids));
+    }
+    simulation.check_convergence()
+}
+
+/// No hourly query and no scrub may be what finds the missing copies.
+#[test]
+fn restarted_holder_counts_only_once_it_has_confirmed_its_copies() -> TestResult {
+    let mut simulation = start_with_segments(3)?;
+    let holder = list_replicas(&simulation)[1];
+    simulation.advance_time(SECOND)?;
+    apply_faults(&mut simulation, [Fault::DamageDisk(holder, DiskDamage::RollBack), Fault::Start(holder)])?;
+    assert!(simulation.wait_until(SECOND * 4, |simulation| simulation.list_stored_copies(holder).len() == 3)?);
+    Ok(())
+}
+
+#[test]
+fn returning_holder_counts_again_without_a_transfer() -> TestResult {
+    let mut simulation = start_with_segments(5)?;
+    let holder = list_replicas(&simulation)[1];
+    let copies = simulation.list_stored_copies(holder);
+    simulation.apply_fault(Fault::Kill(holder))?;
+    simulation.advance_time(SECOND * 20)?;
+    assert_eq!(simulation.get_counter(simulation.find_primary(GROUP).unwrap(), "shard_under_replicated_segments"), 5);
+    simulation.apply_fault(Fault::Start(holder))?;
+    simulation.advance_time(SECOND * 20)?;
+    assert_eq!(simulation.get_counter(simulation.find_primary(GROUP).unwrap(), "shard_under_replicated_segments"), 0);
+    assert_eq!(
+        (simulation.list_stored_copies(holder), simulation.get_counter(holder, "holder_pulled_bytes")),
+        (copies, 0)
+    );
+    Ok(())
+}
+
+#[test]
+fn segment_without_a_live_holder_is_built_again_from_the_rows() -> TestResult {
+    let mut simulation = start_with_spare_hosts(1)?;
+    let (old_id, holders) = simulation.list_sealed_segments().pop_first().unwrap();
+    apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill))?;
+    let is_replaced = |simulation: &Simulation| simulation.list_sealed_segments().keys().any(|id| *id != old_id);
+    assert!(simulation.wait_until(SECOND * 30, is_replaced)?);
+    simulation.heal_faults()?;
+    wait_for_segments(&mut simulation, 1)?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn segment_needs_a_write_quorum_of_holders() -> TestResult {
+    let mut simulation = start_cluster(1, 2, seal_every_message)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    let backups = list_replicas(&simulation).split_off(3);
+    // These quotas leave room for the rows, and none for a copy.
+    apply_faults(&mut simulation, backups.iter().map(|&peer| Fault::SetQuota(peer, 9000)))?;
+    let send = simulation.create_send(SENDER, 4000, false);
+    acknowledge_call(&mut simulation, SENDER, send)?;
+    assert!(!simulation.wait_until(SECOND * 10, |simulation| !simulation.list_sealed_segments().is_empty())?);
+    simulation.apply_fault(Fault::SetQuota(backups[0], 1 << 30))?;
+    assert!(simulation.wait_until(SECOND * 10, |simulation| !simulation.list_sealed_segments().is_empty())?);
+    assert_eq!(list_first_holders(&simulation).len(), 4);
+    Ok(())
+}
+
+#[test]
+fn member_gets_the_messages_that_only_segments_have() -> TestResult {
+    for is_loss_accepted in [false, true] {
+        let mut simulation = start_with_spare_hosts(300)?;
+        lose_message_rows(&mut simulation)?;
+        if is_loss_accepted {
+            accept_row_loss(&mut simulation)?;
+        }
+        simulation.apply_fault(Fault::Start(RECEIVER))?;
+        simulation.advance_time(SECOND * 10)?;
+        assert_eq!((count_messages(&simulation, RECEIVER), count_gaps(&simulation, GapReason::Lost)), (300, 0));
+        let read_count = simulation.get_counter(simulation.find_primary(GROUP).unwrap(), "shard_sealed_read_count");
+        assert!(read_count >= 300, "{read_count}");
+        listcast_sim::check::check_history(simulation.get_history(), &[RECEIVER])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn unreachable_segment_delays_its_reader_and_gives_no_gap() -> TestResult {
+    let mut simulation = start_with_spare_hosts(3)?;
+    lose_message_rows(&mut simulation)?;
+    accept_row_loss(&mut simulation)?;
+    let holders = list_first_holders(&simulation);
+    apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill).chain([Fault::Start(RECEIVER)]))?;
+    simulation.advance_time(SECOND * 60)?;
+    assert_eq!((count_messages(&simulation, RECEIVER), count_gaps(&simulation, GapReason::Lost)), (0, 0));
+    simulation.check_convergence()?;
+    assert_eq!(count_messages(&simulation, RECEIVER), 3);
+    Ok(())
+}
+
+#[test]
+fn forced_recovery_gives_up_a_segment_without_a_live_holder() -> TestResult {
+    let mut simulation = start_with_spare_hosts(1)?;
+    lose_message_rows(&mut simulation)?;
+    let holders = list_first_holders(&simulation);
+    apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill).chain([Fault::Start(RECEIVER)]))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert_eq!(count_gaps(&simulation, GapReason::Lost), 0);
+    accept_row_loss(&mut simulation)?;
+    assert!(simulation.wait_until(SECOND * 20, |simulation| count_gaps(simulation, GapReason::Lost) == 1)?);
+    Ok(())
+}
+
+#[test]
+fn deposed_primary_releases_nothing() -> TestResult {
+    let mut simulation = start_with_spare_hosts(1)?;
+    let (holders, primary) = (list_first_holders(&simulation), simulation.find_primary(GROUP).unwrap());
+    // The primary applies the purge, and reads the segment's list, but reaches no other replica.
+    let partition = Partition { is_symmetric: true, ..block_links(primary, list_replica_peers(&simulation)) };
+    let replicas = list_replica_peers(&simulation).into_iter().filter(|peer| *peer != primary);
+    apply_faults(&mut simulation, replicas.map(Fault::Pause).chain([Fault::AddPartition(partition)]))?;
+    simulation.start_call(SENDER, GROUP, Action::Purge { is_operator: false }, SECOND).unwrap();
+    assert!(simulation.wait_until(SECOND, |simulation| simulation.get_counter(primary, "shard_segments") == 0)?);
+    simulation.advance_time(MILLISECOND * 500)?;
+    assert!(holders.iter().all(|&holder| simulation.list_stored_copies(holder).len() == 1));
+    simulation.apply_fault(Fault::Kill(primary))?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn both_halves_of_a_split_keep_a_segment_until_neither_needs_it() -> TestResult {
+    const GROUP_COUNT: usize = 16;
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        configuration.enable_sealing(1 << 20);
+        configuration.settings.peers_per_shard = 5;
+    })?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    let shard_count = simulation.find_newest_directory().unwrap().shard_count();
+    for group in 1..=GROUP_COUNT {
+        simulation.complete_call(SENDER, group, Action::Create { members: vec![RECEIVER], is_open: true })?;
+    }
+    for index in 0..600 * shard_count {
+        let send = simulation.create_send(SENDER, 2000, false);
+        simulation.complete_call(SENDER, 1 + index % GROUP_COUNT, send)?;
+    }
+    simulation.advance_time(SECOND * 20)?;
+    let segment_ids = Vec::from_iter(simulation.list_sealed_segments().into_keys());
+    (0..15).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert!(simulation.find_newest_directory().unwrap().shard_count() > shard_count);
+    assert!(segment_ids.iter().all(|id| simulation.list_sealed_segments().contains_key(id)));
+    for group in 1..=GROUP_COUNT {
+        simulation.complete_call(SENDER, group, Action::Purge { is_operator: false })?;
+        simulation.advance_time(SECOND * 2)?;
+    }
+    simulation.check_convergence()
+}
+
+#[test]
+fn copy_of_another_history_stays_for_seven_retention_periods() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        seal_every_message(configuration);
+        configuration.settings.retention = SECOND * 20;
+    })?;
+    simulation.advance_time(SECOND * 2)?;
+    let old_images = Vec::from_iter(STORAGE_PEERS.map(|peer| simulation.copy_image(peer)));
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    save_messages(&mut simulation, 1)?;
+    wait_for_segments(&mut simulation, 1)?;
+    for (peer, old_image) in STORAGE_PEERS.zip(old_images) {
+        let image = simulation.capture_image(peer).with_shards_of(&old_image);
+        simulation.restore_image(peer, &image)?;
+    }
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Start))?;
+    simulation.advance_time(SECOND * 10)?;
+    assert!(simulation.find_primary(GROUP).is_some() && simulation.list_sealed_segments().is_empty());
+    for (duration, expected_count) in [(SECOND * 120, 1), (SECOND * 60, 0)] {
+        simulation.advance_time(duration)?;
+        assert!(STORAGE_PEERS.into_iter().all(|peer| simulation.list_stored_copies(peer).len() == expected_count));
+    }
+    Ok(())
+}
+
+#[test]
+fn segments_make_a_full_cluster_refuse_no_send_earlier() -> TestResult {
+    let count_saved_messages = |adjust: fn(&mut RunConfiguration)| {
+        let mut simulation = start_cluster(1, 2, adjust)?;
+        simulation.apply_fault(Fault::Kill(RECEIVER))?;
+        apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetQuota(peer, 1 << 20)))?;
+        for saved_count in 0.. {
+            let send = simulation.create_send(SENDER, 4000, false);
+            if !matches!(simulation.complete_call(SENDER, GROUP, send)?, CallResult::Acknowledged(_)) {
+                let eviction_count = simulation.get_counter(0, "holder_eviction_count");
+                assert_eq!(simulation.get_counter(0, "holder_stored_bytes"), 0);
+                return Ok((saved_count, eviction_count));
+            }
+            simulation.advance_time(MILLISECOND * 100)?;
+        }
+        unreachable!("the quota ends the loop")
+    };
+    let (unsealed_count, _) = count_saved_messages(|_| {})?;
+    let (sealed_count, eviction_count) = count_saved_messages(|configuration| configuration.enable_sealing(64 << 10))?;
+    assert!(sealed_count * 100 >= unsealed_count * 99 && eviction_count > 0, "{sealed_count} of {unsealed_count}");
+    Ok(())
+}
