@@ -18,6 +18,9 @@ const UNFINISHED_INIT_FILE: &str = "init.unfinished";
 const MAX_INITIAL_SHARD_COUNT: u32 = 65_536;
 /// A log entry must fit a transport frame, and several must fit the bounds of the queues on its path.
 const MAX_PAYLOAD_BYTES: u32 = 1 << 20;
+/// A segment is a sixteenth of `seal_bytes`, and each one takes memory on every replica.
+const MIN_SEAL_BYTES: u64 = 1 << 20;
+const MAX_SEGMENT_COPY_COUNT: u8 = 16;
 
 /// What [`init_cluster`] created.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -88,6 +91,10 @@ fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {
         ("--shards", format!("expected 1 to {MAX_INITIAL_SHARD_COUNT}, got {initial_shard_count}"))
     } else if max_payload_bytes > MAX_PAYLOAD_BYTES {
         ("--max-payload-bytes", format!("expected at most {MAX_PAYLOAD_BYTES}, got {max_payload_bytes}"))
+    } else if let Some(count) = settings.segment_copy_count.filter(|&count| count > MAX_SEGMENT_COPY_COUNT) {
+        ("--segment-copies", format!("expected at most {MAX_SEGMENT_COPY_COUNT}, got {count}"))
+    } else if settings.get_seal_bytes() < MIN_SEAL_BYTES {
+        ("--seal-size", format!("expected at least {MIN_SEAL_BYTES} bytes, got {}", settings.get_seal_bytes()))
     } else if settings.retention.is_zero() {
         ("--retention", "expected a positive duration".into())
     } else {

@@ -18,8 +18,6 @@ use crate::{FaultKind, Simulation};
 
 /// The rows of the primaries are compared with their segments at this interval.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(3);
-/// The ninth byte of the key of a message's row.
-const MESSAGE_KIND: u8 = b'm';
 
 #[derive(Default)]
 pub(crate) struct SegmentChecker {
@@ -62,8 +60,8 @@ impl Simulation {
         self.copy_segment_image(peer).iter_copies().collect()
     }
 
-    /// Kills `peer`, and turns its rows of the messages of `group` into a hole, as the loss of their blocks does.
-    pub fn lose_message_rows(&mut self, peer: PeerNumber, group: GroupNumber) {
+    /// Kills `peer`, and turns its rows of `group` whose keys have the byte `kind` into a hole, as the loss of their blocks does.
+    pub fn lose_rows(&mut self, peer: PeerNumber, group: GroupNumber, kind: u8) {
         self.drive_machine(peer, |driver| driver.stop_process(Some(CrashOutcome::KEEP_ALL)));
         let image = &mut self.cluster.machines[peer].volumes[SHARD_VOLUME].image;
         let mut storage = MemoryStorage::open_automatic(std::mem::take(image));
@@ -77,7 +75,7 @@ impl Simulation {
             .load_state(&mut |_| {})
             .and(storage.replay_log(&mut collect_record))
             .expect("memory has no read errors");
-        let prefix = [&format_group_name(group).get_hash().to_be_bytes()[..], &[MESSAGE_KIND]].concat();
+        let prefix = [&format_group_name(group).get_hash().to_be_bytes()[..], &[kind]].concat();
         storage.discard_rows(KeyRange::from_prefix(&prefix).into());
         storage.add_hole(KeyRange::from_prefix(&prefix).into());
         // The checkpoint discards the log.

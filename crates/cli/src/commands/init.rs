@@ -31,6 +31,12 @@ pub struct InitArguments {
     /// The largest payload of a message, at most 1048576
     #[arg(long, env = "LISTCAST_MAX_PAYLOAD_BYTES", default_value_t = ClusterSettings::default().max_payload_bytes)]
     max_payload_bytes: u32,
+    /// The number of hosts that hold each sealed segment; 0 turns sealing off [default: --replicas]
+    #[arg(long, env = "LISTCAST_SEGMENT_COPIES")]
+    segment_copies: Option<u8>,
+    /// The size of unsealed retained messages at which a shard seals them, at least 1MiB [default: 512MiB]
+    #[arg(long, env = "LISTCAST_SEAL_SIZE", value_name = "SIZE")]
+    seal_size: Option<bytesize::ByteSize>,
     /// The seeds of the first node; no cluster is created if one of them already belongs to a cluster
     #[arg(long = "seed", env = "LISTCAST_SEED", value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Vec<String>,
@@ -47,6 +53,8 @@ pub async fn run_init(arguments: InitArguments, output: Output) -> anyhow::Resul
         retention: arguments.retention,
         initial_shard_count: arguments.shards,
         max_payload_bytes: arguments.max_payload_bytes,
+        segment_copy_count: arguments.segment_copies,
+        seal_bytes: arguments.seal_size.map(|size| size.as_u64()),
         ..ClusterSettings::default()
     };
     if !belongs_to_cluster(&data_directory)

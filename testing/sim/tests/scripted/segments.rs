@@ -12,6 +12,9 @@ use listcast_storage::FileFault;
 use crate::support::*;
 
 const PAYLOAD_BYTES: usize = 1000;
+/// The ninth byte of the key of a message's row, and of a location row.
+const MESSAGE_KIND: u8 = b'm';
+const LOCATION_KIND: u8 = b'x';
 /// The peers beyond the replicas and the members, which [`start_with_spare_hosts`] adds.
 const SPARE_PEERS: std::ops::Range<PeerNumber> = 7..12;
 
@@ -79,12 +82,12 @@ fn count_gaps(simulation: &Simulation, expected_reason: GapReason) -> usize {
         .count()
 }
 
-/// Makes every replica lose the blocks with the messages of `GROUP`.
-fn lose_message_rows(simulation: &mut Simulation) -> TestResult {
+/// Makes every replica lose the blocks with the rows of `GROUP` and `kind`.
+fn lose_rows(simulation: &mut Simulation, kind: u8) -> TestResult {
     // The backups turn their last messages into rows at a deferred checkpoint.
     simulation.advance_time(SECOND * 20)?;
     let replicas = list_replica_peers(simulation);
-    replicas.iter().for_each(|&peer| simulation.lose_message_rows(peer, GROUP));
+    replicas.iter().for_each(|&peer| simulation.lose_rows(peer, GROUP, kind));
     apply_faults(simulation, replicas.into_iter().map(Fault::Start))?;
     simulation.advance_time(SECOND * 30)
 }
@@ -242,7 +245,7 @@ fn segment_needs_a_write_quorum_of_holders() -> TestResult {
 fn member_gets_the_messages_that_only_segments_have() -> TestResult {
     for is_loss_accepted in [false, true] {
         let mut simulation = start_with_spare_hosts(300)?;
-        lose_message_rows(&mut simulation)?;
+        lose_rows(&mut simulation, MESSAGE_KIND)?;
         if is_loss_accepted {
             accept_row_loss(&mut simulation)?;
         }
@@ -259,7 +262,7 @@ fn member_gets_the_messages_that_only_segments_have() -> TestResult {
 #[test]
 fn unreachable_segment_delays_its_reader_and_gives_no_gap() -> TestResult {
     let mut simulation = start_with_spare_hosts(3)?;
-    lose_message_rows(&mut simulation)?;
+    lose_rows(&mut simulation, MESSAGE_KIND)?;
     accept_row_loss(&mut simulation)?;
     let holders = list_first_holders(&simulation);
     apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill).chain([Fault::Start(RECEIVER)]))?;
@@ -271,9 +274,58 @@ fn unreachable_segment_delays_its_reader_and_gives_no_gap() -> TestResult {
 }
 
 #[test]
+fn hole_among_the_locations_gives_no_gap() -> TestResult {
+    let mut simulation = start_with_spare_hosts(3)?;
+    lose_rows(&mut simulation, MESSAGE_KIND)?;
+    accept_row_loss(&mut simulation)?;
+    lose_rows(&mut simulation, LOCATION_KIND)?;
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert_eq!((count_messages(&simulation, RECEIVER), count_gaps(&simulation, GapReason::Lost)), (0, 0));
+    accept_row_loss(&mut simulation)?;
+    assert!(simulation.wait_until(SECOND * 20, |simulation| count_gaps(simulation, GapReason::Lost) > 0)?);
+    Ok(())
+}
+
+#[test]
+fn rows_with_a_hole_replace_no_segment() -> TestResult {
+    let mut simulation = start_with_spare_hosts(3)?;
+    lose_rows(&mut simulation, MESSAGE_KIND)?;
+    let holders = list_first_holders(&simulation);
+    apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill))?;
+    simulation.advance_time(SECOND * 30)?;
+    simulation.heal_faults()?;
+    assert!(simulation.wait_until(SECOND * 30, |simulation| count_messages(simulation, RECEIVER) == 3)?);
+    Ok(())
+}
+
+#[test]
+fn unlisted_copy_of_a_segment_that_lacks_copies_is_readmitted_without_a_transfer() -> TestResult {
+    let mut simulation = start_with_segments(3)?;
+    let holder = list_replicas(&simulation)[1];
+    let old_copies = simulation.list_stored_copies(holder);
+    // The empty disk denies the copies, and takes no new ones.
+    let faults = [
+        Fault::BackUpDisk(holder),
+        Fault::DamageDisk(holder, DiskDamage::Erase),
+        Fault::SetDiskCondition(holder, DiskCondition::FailingWrites),
+        Fault::Start(holder),
+    ];
+    apply_faults(&mut simulation, faults)?;
+    assert!(simulation.wait_until(SECOND * 20, |simulation| !list_first_holders(simulation).contains(&holder))?);
+    apply_faults(&mut simulation, [Fault::DamageDisk(holder, DiskDamage::RollBack)])?;
+    apply_faults(&mut simulation, [Fault::SetDiskCondition(holder, DiskCondition::Healthy), Fault::Start(holder)])?;
+    simulation.advance_time(SECOND * 30)?;
+    let copies = simulation.list_stored_copies(holder);
+    assert!(copies.len() == 3 && copies.iter().all(|copy| !old_copies.contains(copy)), "{copies:?}");
+    assert_eq!(simulation.get_counter(holder, "holder_pulled_bytes"), 0);
+    Ok(())
+}
+
+#[test]
 fn forced_recovery_gives_up_a_segment_without_a_live_holder() -> TestResult {
     let mut simulation = start_with_spare_hosts(1)?;
-    lose_message_rows(&mut simulation)?;
+    lose_rows(&mut simulation, MESSAGE_KIND)?;
     let holders = list_first_holders(&simulation);
     apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill).chain([Fault::Start(RECEIVER)]))?;
     simulation.advance_time(SECOND * 30)?;
