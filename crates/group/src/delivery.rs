@@ -12,6 +12,8 @@ use std::time::Duration;
 pub const MIN_RELAYED_PEER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Cluster, 32, 5);
 /// The time for which a relay collects reports.
 pub const REPORT_MERGE_DELAY: Duration = Duration::from_millis(250);
+/// The length limit of [`Fetch::missing_ranges`].
+pub const MAX_MISSING_RANGE_COUNT: usize = 16;
 
 /// The committed state of one peer in one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub struct Report {
     pub is_ignored: bool,
     /// For how long a subscriber with room has waited for the group's next message. `idle_millis` then proves nothing.
     pub wait_millis: Option<u64>,
+    /// Whether the member has a backlog in this group and no room for live messages, so that they would cross its link twice.
+    pub declines_multicasts: bool,
 }
 
 impl Report {
@@ -88,10 +92,13 @@ pub struct Fetch {
     /// The size at which the answer ends. With 0 it has no message.
     pub max_bytes: u32,
     /// Whether the answer must follow a commit, which saves the report and shows that the primary is not deposed.
-    /// Otherwise a [`Broadcast::Repair`] or a [`Broadcast::SharedAnswer`] may take the place of the answer.
+    /// Otherwise a [`Broadcast::Repair`] may take the place of the answer.
     pub needs_commit: bool,
-    /// Whether the member has a backlog in this group and no room for live messages, so that they would cross its link twice.
-    pub declines_multicasts: bool,
+    /// Whether the answer is one of many, and yields to live traffic.
+    pub is_backlog: bool,
+    /// If the range is a part of a longer one, the first and last sequence of the next ranges that the member lacks, up to
+    /// [`MAX_MISSING_RANGE_COUNT`]. The answers to other members of its site then bring it these too.
+    pub missing_ranges: Vec<(Sequence, Sequence)>,
 }
 
 /// The answer to a [`Fetch`].
@@ -105,6 +112,8 @@ pub struct FetchAnswer {
     pub batch: MessageBatch,
     /// The first and the last sequence of the messages after `batch` that no replica has.
     pub lost_range: Option<(Sequence, Sequence)>,
+    /// The other members that lack `batch`, to which the receiver multicasts it as a [`Broadcast::Repair`].
+    pub other_readers: Option<DestinationSet>,
 }
 
 /// All messages after `after` and up to `through`. Skipped sequences and replaced values are absent.
@@ -201,10 +210,8 @@ pub enum Broadcast<'a> {
     },
     /// The status of every destination, after the creation or deletion of a large group.
     Status(Box<GroupStatus>, SizeClass),
-    /// Saved messages that many members of a large group lack.
+    /// Saved messages that several members lack.
     Repair(GroupName, MessageBatch),
-    /// The answer to the fetches of the members that are equally far behind. Each confirms it with its next fetch.
-    SharedAnswer(GroupName, MessageBatch),
 }
 
 /// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.

@@ -15,6 +15,6 @@ mod member;
 mod outbox;
 mod queries;
 
-pub use inbox::{AbsenceState, Notice};
+pub use inbox::{AbsenceState, BlockId, MemorySpool, Notice, Spool};
 pub use member::{Member, MemberStatistics};
 pub use outbox::MemberOutput;

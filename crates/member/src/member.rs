@@ -2,7 +2,7 @@
 
 use crate::ack_calls::AckCalls;
 use crate::calls::Calls;
-use crate::inbox::{AbsenceState, Inbox, Notice};
+use crate::inbox::{AbsenceState, Inbox, Notice, Spool};
 use crate::outbox::{MemberOutput, Outbox};
 use crate::queries::Queries;
 use documented::DocumentedFields;
@@ -39,6 +39,10 @@ pub struct MemberStatistics {
     pub pending_calls: u64,
     /// Groups tracked now.
     pub groups: u64,
+    /// Bytes of messages that wait in memory for their delivery now.
+    pub buffered_bytes: u64,
+    /// Bytes of messages that wait in the spool for their delivery now.
+    pub spooled_bytes: u64,
 }
 
 /// The member role of one incarnation. Call [`Member::flush`] after each batch of inputs and at
@@ -70,6 +74,16 @@ impl Member {
             destination_requests: VecDeque::new(),
             destination_results: VecDeque::new(),
         }
+    }
+
+    /// Gives the member a place for the live messages that exceed its memory while it is behind. It may be called once.
+    pub fn set_spool(&mut self, spool: Box<dyn Spool>) {
+        self.inbox.set_spool(spool);
+    }
+
+    /// Panics if the state is inconsistent. It holds after each flush.
+    pub fn check_invariants(&self) {
+        self.inbox.check_invariants();
     }
 
     /// Starts an operation. [`Member::poll_completion`] returns its result with `token`, within its timeout.
@@ -190,7 +204,7 @@ impl Member {
                 self.require_directory(context, from, directory_version);
                 self.outbox.set_hint(context, &group, primary);
                 self.calls.handle_redirect(context, &group);
-                self.inbox.handle_redirect(context, &group);
+                self.inbox.handle_redirect(context, &self.outbox, &group);
             }
             ToMember::Busy { group, credit } => self.calls.handle_busy(context, &mut self.outbox, &group, credit),
             ToMember::Serving(group) => self.calls.handle_serving(context, &mut self.outbox, &group),
@@ -201,7 +215,7 @@ impl Member {
                 statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status))
             }
             ToMember::Answers(answers) => {
-                answers.into_iter().for_each(|answer| self.inbox.handle_answer(context, answer))
+                answers.into_iter().for_each(|answer| self.inbox.handle_answer(context, &mut self.outbox, answer))
             }
             ToMember::Destinations { token, result } => {
                 let index = self.destination_requests.iter().position(|(_, requested, _)| *requested == token);
@@ -321,7 +335,7 @@ impl Member {
         self.calls.get_pending_count() > 0
     }
 
-    /// Returns whether a backlog is being fetched at a rate that the round-trip time limits.
+    /// Returns whether a backlog is being fetched.
     pub fn is_catching_up(&self) -> bool {
         self.inbox.is_catching_up()
     }
@@ -329,6 +343,13 @@ impl Member {
     /// Returns the counters.
     pub fn statistics(&self) -> MemberStatistics {
         let (pending_calls, groups) = (self.calls.get_pending_count() as u64, self.inbox.get_group_count() as u64);
-        MemberStatistics { pending_calls, groups, ..self.outbox.statistics }
+        let (buffered_bytes, spooled_bytes) = self.inbox.get_buffered_bytes();
+        MemberStatistics {
+            pending_calls,
+            groups,
+            buffered_bytes: buffered_bytes as u64,
+            spooled_bytes: spooled_bytes as u64,
+            ..self.outbox.statistics
+        }
     }
 }

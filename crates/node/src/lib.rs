@@ -59,6 +59,7 @@ mod rotation;
 mod secret;
 mod seed_check;
 mod socket;
+mod spool;
 mod stream;
 mod subscription;
 mod supervisor;
@@ -78,7 +79,7 @@ pub use listcast_peer::{
 };
 pub use listcast_wire::PeerId;
 pub use moderation::MIN_MODERATED_PEER_COUNT;
-pub use options::{DEFAULT_RUNTIME_DIRECTORY, DEFAULT_SITE, InitOptions, NodeOptions};
+pub use options::{DEFAULT_RUNTIME_DIRECTORY, DEFAULT_SITE, DEFAULT_SPOOL_BYTES, InitOptions, NodeOptions};
 pub use rotation::SecretFingerprints;
 pub use secret::{create_successor_secret, load_api_token, load_tokens, read_api_token};
 pub use seed_check::find_seed_in_cluster;

@@ -10,6 +10,8 @@ use std::path::PathBuf;
 pub const DEFAULT_SITE: &str = "default";
 /// The default of [`NodeOptions::runtime_directory`].
 pub const DEFAULT_RUNTIME_DIRECTORY: &str = "/dev/shm";
+/// The size of the spool of a node that names none.
+pub const DEFAULT_SPOOL_BYTES: u64 = 1 << 30;
 const MAX_NAME_BYTES: usize = 255;
 
 /// The arguments of [`crate::init_cluster`].
@@ -48,6 +50,8 @@ pub struct NodeOptions {
     pub is_storage: bool,
     /// The size of the stored shard data, in bytes, from which new sends are refused.
     pub disk_quota: Option<u64>,
+    /// The most bytes of temporary files for the live messages that wait while this node's subscriber is behind or absent.
+    pub spool_bytes: u64,
     /// Who multicasts the messages of the shards that this node leads.
     pub multicast_source: MulticastSource,
     /// Give the same cache to all nodes of one cluster in one process, and they hold one directory between them.
@@ -68,6 +72,7 @@ impl NodeOptions {
             host: None,
             is_storage: true,
             disk_quota: None,
+            spool_bytes: DEFAULT_SPOOL_BYTES,
             multicast_source: MulticastSource::default(),
             directory_cache: None,
         }

@@ -13,6 +13,7 @@ use crate::poller::{Poller, Readiness};
 use crate::rotation::Secrets;
 use crate::secret::generate_random_bytes;
 use crate::socket::Socket;
+use crate::spool::FileSpool;
 use crate::stream::{QueryHandler, SocketStream};
 use crate::{DirectoryCache, NodeError, NodeOptions};
 use listcast_connection::Dispatcher;
@@ -71,6 +72,7 @@ pub(crate) struct Supervisor {
     pub(crate) restart_count: u64,
     runtime_directory: PathBuf,
     disk_quota: Option<u64>,
+    spool_bytes: u64,
     multicast_source: MulticastSource,
     directory_cache: Option<DirectoryCache>,
 }
@@ -127,6 +129,7 @@ impl Supervisor {
             restart_count: 0,
             runtime_directory: options.runtime_directory,
             disk_quota: options.disk_quota,
+            spool_bytes: options.spool_bytes,
             multicast_source: options.multicast_source,
             directory_cache: options.directory_cache,
         })
@@ -148,6 +151,8 @@ impl Supervisor {
         let mut instance = run_blocking(recover).await?;
         self.secrets.apply_to_peer(&mut instance.peer);
         instance.peer.set_port_checker(crate::port_check::check_local_port);
+        let (path, inbox) = (self.data_directory.path.clone(), self.inbox.clone());
+        instance.peer.set_spool(Box::new(FileSpool::new(path, self.spool_bytes, move || inbox.wake_event_loop())));
         instance.peer.set_multicast_source(self.multicast_source);
         if let Some(cache) = &self.directory_cache {
             instance.peer.set_directory_cache(cache.clone());

@@ -22,7 +22,7 @@ pub use counters::{add_counters, get_counter_help};
 pub use listcast_cluster::FatalError;
 pub use listcast_directory::control::ClusterStatus;
 pub use listcast_forward::{Trace, TraceHop};
-pub use listcast_member::Notice;
+pub use listcast_member::{BlockId, MemorySpool, Notice, Spool};
 pub use listcast_shard::{Continuity, MulticastSource, SegmentList, ShardActivity, audit_segments, import_shards};
 pub use listcast_transport::{ClusterSecret, Transmit};
 pub use options::PeerOptions;

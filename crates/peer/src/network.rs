@@ -246,7 +246,13 @@ mod tests {
         let payload = vec![0; 256 << 10].into();
         let messages = vec![protocol::Message { sequence: 1, sender: PeerId([0; 16]), key: None, payload }];
         let batch = MessageBatch { after: 0, through: 1, messages };
-        Message::ToMember(ToMember::Answers(vec![FetchAnswer { id, status, batch, lost_range: None }]))
+        Message::ToMember(ToMember::Answers(vec![FetchAnswer {
+            id,
+            status,
+            batch,
+            lost_range: None,
+            other_readers: None,
+        }]))
     }
 
     #[test]

@@ -54,6 +54,8 @@ pub struct ShardStatistics {
     pub notification_count: u64,
     /// Messages that the primary multicast itself.
     pub repair_multicast_count: u64,
+    /// Answers to fetches that their receivers multicast to other members.
+    pub shared_answer_count: u64,
     /// Configurations activated as a primary.
     pub activation_count: u64,
     /// Snapshots that this host started to send.

@@ -7,7 +7,9 @@ use crate::packet::BASE_DATAGRAM_SIZE;
 use listcast_wire::Time;
 use std::time::Duration;
 
+/// The window starts at this size or, once the round trip is known, at this rate if that is more.
 const INITIAL_BYTES: f32 = (8 << 10) as f32;
+const INITIAL_BYTES_PER_SECOND: f32 = (256 << 10) as f32;
 /// Nearly all segments that a link may have in flight.
 const MAX_BYTES: f32 = (2560 << 10) as f32;
 /// The window keeps this rate, whatever the queue. Below one datagram, pacing spaces the datagrams.
@@ -17,8 +19,10 @@ const MIN_BYTES_PER_SECOND: f32 = (8 << 10) as f32;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(8);
 /// A delay that varies less at the smallest window is that of a longer route.
 const MAX_ROUTE_VARIATION: Duration = Duration::from_millis(2);
-/// The queue is the least delay among this many round trips and over this time. Jitter lets some packets pass sooner.
+/// The queue is the least delay among this many round trips and over this time, because jitter and the bursts of live traffic let
+/// some packets pass sooner. Slow start, which doubles the queue meanwhile, takes the shorter time.
 const MIN_SAMPLE_COUNT: u32 = 4;
+const SAMPLE_DURATION: Duration = Duration::from_millis(50);
 const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(20);
 /// A reduction leaves this part of the window that has no queue, so that the shortest round trip is measured again.
 const DRAIN_FACTOR: f32 = 0.9;
@@ -112,6 +116,7 @@ impl BacklogWindow {
         self.base_round_trip = self.base_round_trip.min(round_trip);
         if self.round_trip.is_zero() {
             (self.round_trip, self.base_time) = (round_trip, now);
+            self.size = self.size.max(INITIAL_BYTES_PER_SECOND * round_trip.as_secs_f32().min(0.25));
         }
         if now < self.recovery_end_time || acked_bytes == 0 {
             return;
@@ -127,7 +132,8 @@ impl BacklogWindow {
         self.sample.count += 1;
         self.sample.min_round_trip = self.sample.min_round_trip.min(round_trip);
         self.sample.max_round_trip = self.sample.max_round_trip.max(round_trip);
-        if self.sample.count >= MIN_SAMPLE_COUNT && now - self.sample.start_time >= MIN_SAMPLE_DURATION {
+        let duration = if self.is_slow_start { MIN_SAMPLE_DURATION } else { SAMPLE_DURATION };
+        if self.sample.count >= MIN_SAMPLE_COUNT && now - self.sample.start_time >= duration {
             self.finish_sample(now);
         }
     }

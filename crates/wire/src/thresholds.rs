@@ -14,6 +14,8 @@ pub enum ThresholdKind {
     Snapshot,
     /// The cluster sizes from which reports, directory changes and admissions take other paths.
     Cluster,
+    /// The buffers, spool blocks and fetches of a member that is behind.
+    CatchUp,
     /// The blocks and extents of sealed segments, the intervals of their upkeep, and the clusters that seal.
     Segment,
 }
@@ -24,7 +26,7 @@ thread_local! {
 
 impl ThresholdKind {
     /// Every kind but [`Self::Segment`], which has an effect only together with a low `seal_bytes`.
-    pub const ALL: [Self; 4] = [Self::Archive, Self::Scan, Self::Snapshot, Self::Cluster];
+    pub const ALL: [Self; 5] = [Self::Archive, Self::Scan, Self::Snapshot, Self::Cluster, Self::CatchUp];
 
     /// Lowers the thresholds of `kinds` on this thread, and restores all others.
     pub fn set_lowered(kinds: &[Self]) {

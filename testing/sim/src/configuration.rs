@@ -154,6 +154,10 @@ pub struct RunConfiguration {
     pub changes_group_settings: bool,
     /// The thresholds that are lowered, on the thread that creates the simulation. `worker_count` must then be 1.
     pub lowered_thresholds: Vec<ThresholdKind>,
+    /// The size of each process's spool.
+    pub spool_bytes: usize,
+    /// A spool loses one block in this many.
+    pub spool_loss_interval: Option<u64>,
     /// The kinds of fault to draw from.
     pub fault_kinds: Vec<FaultKind>,
     /// The number of faults to draw.
@@ -186,6 +190,8 @@ impl RunConfiguration {
             large_payload_probability: 0.02,
             changes_group_settings: false,
             lowered_thresholds: Vec::new(),
+            spool_bytes: 1 << 30,
+            spool_loss_interval: None,
             fault_kinds: Vec::new(),
             fault_count: 0,
             overlaps_destructive_faults: false,
@@ -267,6 +273,8 @@ impl RunConfiguration {
             changes_group_settings: random.random_bool(0.4),
             lowered_thresholds: ThresholdKind::ALL.into_iter().filter(|_| random.random_bool(0.3)).collect(),
             reads_receipts: seed % 3 == 2,
+            spool_bytes: [0, 16 << 10, 1 << 30][(seed / 3 % 3) as usize],
+            spool_loss_interval: (seed % 7 < 3).then_some(3),
             ..Self::new(seed, 0, 0)
         };
         // An old image is the one rolled-back disk, so it overlaps no other loss.

@@ -156,6 +156,7 @@ pub struct Process {
     /// The datagrams that arrived during a pause.
     pub socket_buffer: Vec<Datagram>,
     pub is_draining: bool,
+    pub checks_invariants: bool,
     /// See [`crate::worker::Command`] for these two.
     pub is_killed_at_acknowledgment: bool,
     pub is_forwarding: bool,
@@ -179,6 +180,7 @@ impl Process {
             is_paused: false,
             socket_buffer: Vec::new(),
             is_draining: false,
+            checks_invariants: false,
             is_killed_at_acknowledgment: false,
             is_forwarding: true,
         }
@@ -223,6 +225,9 @@ impl Process {
         let (now, wall_time) = (self.read_clock(now), read_wall_clock(now));
         self.absence.update_mark(&mut self.peer, now, || wall_time);
         self.dispatcher.flush(&mut self.peer, now);
+        if self.checks_invariants {
+            self.peer.check_member_invariants();
+        }
         self.absence.update_mark(&mut self.peer, now, || wall_time);
         self.dispatcher.write_streams(now);
     }

@@ -54,6 +54,9 @@ pub struct NodeArguments {
     /// The size of stored messages, such as 20GiB, at which this node's shards refuse new sends
     #[arg(long, env = "LISTCAST_DISK_QUOTA", value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
+    /// The most disk space for live messages that wait while the subscriber is behind or absent [default: 1GiB]
+    #[arg(long, env = "LISTCAST_SPOOL_SIZE", value_name = "SIZE")]
+    spool_size: Option<ByteSize>,
     /// Multicast the messages of the shards that this node leads, instead of their senders; saves CPU in a dense cluster
     #[arg(long, env = "LISTCAST_PRIMARY_MULTICAST", value_parser = FalseyValueParser::new())]
     primary_multicast: bool,
@@ -152,6 +155,7 @@ impl NodeArguments {
             host: self.host,
             is_storage: !self.no_storage,
             disk_quota: self.disk_quota.map(|size| size.as_u64()),
+            spool_bytes: self.spool_size.map_or(listcast_node::DEFAULT_SPOOL_BYTES, |size| size.as_u64()),
             multicast_source: if self.primary_multicast { MulticastSource::Primary } else { MulticastSource::Sender },
         }
     }

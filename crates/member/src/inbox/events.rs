@@ -25,8 +25,8 @@ const QUEUEING_DELAY_UNIT: Duration = Duration::from_millis(4);
 const MAX_SLOWDOWN: f32 = 16.0;
 const MEMBERSHIP_BURST_DURATION: Duration = Duration::from_millis(200);
 
-/// What a group that waits for the sink has: only membership events from before the subscription, older
-/// messages, or only live ones.
+/// What a group that waits for the sink has: only membership events from before the subscription, only older
+/// messages, or also live ones.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum BlockedQueue {
     Membership,
@@ -107,6 +107,7 @@ impl Inbox {
     ) {
         self.table.entries[key].record_resumption(context.now);
         self.check_join(context, key);
+        self.buffers.discard_through(key, self.table.entries[key].get_rare_fields().expired_through);
         let was_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full);
         let (old_position, was_ignored) = (self.table.entries[key].delivered, self.is_ignored(key));
         let has_event = self.write_events(context, outbox, sink, key, max_event_count)
@@ -120,7 +121,7 @@ impl Inbox {
         }
         if has_event {
             let sequence = membership.delivered.max(membership.acknowledged).sequence;
-            let is_live = (membership.announced_sequence..membership.head).contains(&sequence);
+            let is_live = membership.announced_sequence.max(sequence) < membership.head;
             let queue = match is_live {
                 true => BlockedQueue::Live,
                 false if self.blocked.has_initial_groups || membership.find_owed_range(0).is_some() => {
@@ -135,6 +136,14 @@ impl Inbox {
             }
         }
         self.buffers.discard_through(key, membership.delivered.max(membership.acknowledged).sequence);
+        if self.buffers.get_spooled_bytes() > 0
+            && self.subscriber.is_some()
+            && membership.can_deliver()
+            && !membership.get_rare_fields().is_paused
+            && let Some((first, _)) = membership.find_owed_range(0)
+        {
+            self.buffers.request_reads(key, first);
+        }
         let has_delivered = membership.delivered != old_position;
         self.update_wait(context.now, key, has_delivered);
         if let Some(ack_time) = self.backpressure.ack_time.filter(|_| has_delivered && !was_ignored) {
@@ -142,7 +151,7 @@ impl Inbox {
             let membership = &mut self.table.entries[key];
             membership.progress_time = membership.progress_time.max(ack_time);
         }
-        self.schedule_fetch(context, key);
+        self.schedule_fetch(context, outbox, key);
     }
 
     /// Pauses a group if the sink has just refused its event but accepts others. Returns whether it did.
@@ -155,7 +164,8 @@ impl Inbox {
         subscriber.is_full = false;
         let holder = self.watch_holder(sink, key);
         self.table.entries[key].update_rare_fields(|fields| (fields.is_paused, fields.awaited_holder) = (true, holder));
-        if !self.can_buffer_multicast() {
+        // One stalled holder must not take the room of the others' groups.
+        if self.buffers.is_full() {
             self.buffers.discard_through(key, u64::MAX);
         }
         true
@@ -228,6 +238,7 @@ impl Inbox {
                         membership.delivered = Position::from_sequence(through.min(last));
                         continue;
                     }
+                    Lookup::Spooled => return false,
                     Lookup::Missing => match membership.find_gap(first, last) {
                         Some(gap) => gap,
                         None => return false,

@@ -32,7 +32,7 @@ pub(super) enum CursorState {
 /// The fields that are seldom set. They share one allocation, which keeps an idle membership small.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct RareFields {
-    expired_through: Sequence,
+    pub expired_through: Sequence,
     purged_ranges: Option<Arc<[(Sequence, Sequence)]>>,
     /// The messages that no replica has, according to the last answer.
     pub lost_range: Option<(Sequence, Sequence)>,

@@ -7,15 +7,17 @@ mod buffers;
 mod events;
 mod fetches;
 mod idleness;
-mod live_priority;
 mod membership;
 mod reports;
 mod skips;
+mod spool;
 mod table;
 
 pub use absence::AbsenceState;
+pub use spool::{BlockId, MemorySpool, Spool};
 
 use crate::outbox::Outbox;
+use buffers::Origin;
 use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_group::delivery::{Broadcast, GroupStatus, MessageBatch, MulticastMessage, ReportMode};
@@ -29,8 +31,9 @@ use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use table::Key;
 
-/// The bound on multicast messages that cannot be delivered yet. Past it, they are fetched later.
-const MAX_BUFFERED_BYTES: usize = 3 << 20;
+/// The cursors of unknown groups whose check one flush starts, and the number of groups with fetches at which none starts.
+const CURSOR_STEP_COUNT: usize = 2048;
+const MAX_CURSOR_FETCH_COUNT: usize = 1 << 15;
 
 /// A result of the receiving side that is not an event.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +75,8 @@ struct Subscriber {
 pub(crate) struct Inbox {
     table: table::MembershipTable,
     subscriber: Option<Subscriber>,
+    /// Whether there has been one. A process that nobody reads from keeps no messages.
+    has_subscribed: bool,
     /// When a subscriber last acknowledged something, or got an event of a group in which it was caught up.
     activity_time: Option<Time>,
     holders: idleness::HolderActivity,
@@ -81,6 +86,11 @@ pub(crate) struct Inbox {
     pub absence: AbsenceState,
     /// The memberships that an input has changed since the last flush.
     changed: VecDeque<Key>,
+    /// The groups that this process knows only from the subscription's cursors. Nothing of them waits for delivery, so they are
+    /// checked behind all other work.
+    unchecked_cursors: VecDeque<Key>,
+    /// Set if the last flush has left work for the next.
+    resume_time: Option<Time>,
     reports: reports::ReportQueue,
     blocked: events::BlockedGroups,
     buffers: buffers::MessageBuffers,
@@ -109,12 +119,15 @@ impl Inbox {
         Self {
             table: Default::default(),
             subscriber: None,
+            has_subscribed: false,
             activity_time: None,
             holders: Default::default(),
             backpressure: Default::default(),
             wait_start_times: FxHashMap::default(),
             absence: AbsenceState::default(),
             changed: VecDeque::new(),
+            unchecked_cursors: VecDeque::new(),
+            resume_time: None,
             reports: reports::ReportQueue::new(rng.random()),
             blocked: Default::default(),
             buffers: Default::default(),
@@ -128,10 +141,20 @@ impl Inbox {
 
     pub fn subscribe(&mut self, id: SubscriberId, cursors: Vec<(GroupName, Sequence)>) {
         self.replace_subscriber(Some(Subscriber { id, is_full: self.acks.is_draining }));
+        self.has_subscribed = true;
+        for (key, membership) in &mut self.table.entries {
+            // Kept messages may have been purged since they arrived.
+            if self.buffers.has_messages(key) {
+                membership.update_rare_fields(|fields| fields.is_outdated = true);
+            }
+        }
+        self.table.reserve_entries(cursors.len().saturating_sub(self.table.entries.len()));
         for (group, cursor) in cursors {
             let key = self.table.find_or_insert_key(&group);
             self.table.entries[key].rewind(Some(cursor));
-            self.mark_changed(key);
+            if !self.table.entries[key].is_changed {
+                self.unchecked_cursors.push_back(key);
+            }
         }
     }
 
@@ -142,8 +165,9 @@ impl Inbox {
     }
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
-        (self.subscriber, self.blocked, self.buffers) = (subscriber, Default::default(), Default::default());
+        (self.subscriber, self.blocked, self.unchecked_cursors) = (subscriber, Default::default(), VecDeque::new());
         (self.holders, self.backpressure.ack_time) = Default::default();
+        self.buffers.discard_values();
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
@@ -163,6 +187,21 @@ impl Inbox {
 
     pub fn has_subscriber(&self) -> bool {
         self.subscriber.is_some()
+    }
+
+    pub fn set_spool(&mut self, spool: Box<dyn Spool>) {
+        assert!(self.buffers.spool.replace(spool).is_none(), "a member has one spool");
+    }
+
+    /// Returns the size of the messages that wait in memory, and of those in the spool.
+    pub fn get_buffered_bytes(&self) -> (usize, usize) {
+        (self.buffers.get_resident_bytes(), self.buffers.get_spooled_bytes())
+    }
+
+    /// Panics if the buffers or the fetches are inconsistent. It holds after each flush.
+    pub fn check_invariants(&self) {
+        self.buffers.check_invariants();
+        self.fetches.check_invariants();
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -235,11 +274,7 @@ impl Inbox {
             Broadcast::Message(message) => self.record_message(context, message),
             Broadcast::Repair(group, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
-                self.buffer_multicast(key, batch);
-            }
-            Broadcast::SharedAnswer(group, batch) => {
-                let key = self.record_sequence(context, &group, batch.through);
-                self.handle_shared_answer(context, key, batch);
+                self.handle_repair(context, key, batch);
             }
             Broadcast::Head { group, size_class, sequence, report_mode } => {
                 let key = self.record_sequence(context, &group, sequence);
@@ -263,9 +298,6 @@ impl Inbox {
         let key = self.record_sequence(context, &group, sequence);
         let membership = &mut self.table.entries[key];
         membership.size_class = size_class;
-        if sequence <= membership.announced_sequence && after <= membership.delivered.sequence {
-            self.fetches.live_priority.record_late_multicast(context);
-        }
         if !self.table.entries[key].has_status()
             && !behind_mask.contains(context.local.index)
             && sequence > self.table.get_watermark(key).sequence
@@ -286,21 +318,27 @@ impl Inbox {
         key
     }
 
-    fn can_buffer_multicast(&self) -> bool {
-        self.buffers.get_byte_count() < MAX_BUFFERED_BYTES + self.fetches.live_priority.get_extra_buffer_bytes()
+    /// Returns whether the live messages of a group are dropped. With full buffers, a group keeps them only once all that it
+    /// lacks is requested, so that it can become current.
+    fn declines_multicasts(&self, key: Key) -> bool {
+        self.buffers.is_full() && self.fetches.is_queued(key)
     }
 
     fn buffer_multicast(&mut self, key: Key, batch: MessageBatch) {
-        // Full buffers must take the repair that they wait for.
+        // Full buffers must take the message that they wait for.
         let is_next = self.table.entries[key].find_owed_range(0).is_some_and(|(first, _)| batch.after < first);
-        if self.can_buffer_multicast() || (is_next && self.subscriber.is_some_and(|subscriber| !subscriber.is_full)) {
-            self.buffer_batch(key, batch);
+        let has_room = match buffers::has_values(&batch) {
+            true => self.subscriber.is_some() && self.buffers.has_room_for_values(),
+            false => self.buffers.has_reserve() && !self.declines_multicasts(key),
+        };
+        if has_room || (is_next && self.subscriber.is_some_and(|subscriber| !subscriber.is_full)) {
+            self.buffer_batch(key, batch, Origin::Multicast);
         }
     }
 
-    fn buffer_batch(&mut self, key: Key, batch: MessageBatch) {
-        if self.subscriber.is_some() {
-            self.buffers.insert_batch(key, self.table.entries[key].delivered.sequence, batch);
+    fn buffer_batch(&mut self, key: Key, batch: MessageBatch, origin: Origin) {
+        if self.has_subscribed {
+            self.buffers.insert_batch(key, self.table.entries[key].delivered.sequence, batch, origin);
         }
     }
 
@@ -350,13 +388,47 @@ impl Inbox {
         if self.acks.is_flushing() {
             self.advance_flushes(context);
         }
+        self.resume_time = None;
+        if !self.unchecked_cursors.is_empty() {
+            self.check_cursors(context.now);
+        }
         if !self.changed.is_empty() || !self.blocked.is_empty() {
             self.deliver_events(context, outbox, sink);
         }
         let is_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full) && !self.acks.is_draining;
         self.backpressure.update_state(context.now, is_full);
+        if !self.buffers.is_empty() {
+            self.advance_spool(context.now);
+        }
         if !self.fetches.is_empty() {
             self.send_fetches(context, outbox);
+        }
+    }
+
+    fn check_cursors(&mut self, now: Time) {
+        if self.fetches.get_group_count() < MAX_CURSOR_FETCH_COUNT {
+            for _ in 0..CURSOR_STEP_COUNT {
+                let Some(key) = self.unchecked_cursors.pop_front() else {
+                    return self.unchecked_cursors.shrink_to_fit();
+                };
+                self.mark_changed_if_present(key);
+            }
+            self.resume_time = Some(now);
+        }
+    }
+
+    fn advance_spool(&mut self, now: Time) {
+        self.buffers.release_memory();
+        self.buffers.start_reads(self.subscriber.is_some_and(|subscriber| subscriber.is_full));
+        while let Some(key) = self.buffers.poll_read() {
+            self.mark_changed_if_present(key);
+            self.resume_time = Some(now);
+        }
+    }
+
+    fn mark_changed_if_present(&mut self, key: Key) {
+        if self.table.entries.contains(key) {
+            self.mark_changed(key);
         }
     }
 
@@ -365,6 +437,7 @@ impl Inbox {
             .into_iter()
             .flatten()
             .chain(self.absence.poll_timeout())
+            .chain(self.resume_time)
             .min()
     }
 }

@@ -99,6 +99,7 @@ impl Inbox {
             idle_millis: idle_duration.map(|duration| duration.as_millis() as u64),
             is_ignored,
             wait_millis: self.find_wait_start(context.now, key).map(get_millis),
+            declines_multicasts: self.declines_multicasts(key),
         }
     }
 

@@ -52,6 +52,11 @@ impl MembershipTable {
         })
     }
 
+    pub fn reserve_entries(&mut self, count: usize) {
+        self.entries.reserve(count);
+        self.keys.reserve(count, |&key| hash_name(self.entries[key as Key].name.as_str()));
+    }
+
     pub fn remove_membership(&mut self, key: Key) {
         let Membership { name, head, status_index, .. } = self.entries.remove(key);
         if let Ok(entry) = self.keys.find_entry(hash_name(name.as_str()), |&found| found as Key == key) {

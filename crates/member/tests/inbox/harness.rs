@@ -8,7 +8,7 @@ use listcast_group::delivery::{
 use listcast_group::protocol::{Call, Interval, Message, ToMember, ToShard};
 use listcast_group::{EventRef, EventSink, GroupName, Position, Sequence, SubscribeOptions, SubscriberId};
 use listcast_member::{Member, MemberOutput, Notice};
-use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, PeerIndex, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -68,6 +68,8 @@ pub struct Harness {
     pub calls: Vec<Call>,
     pub directory: Directory,
     pub network: NetworkConditions,
+    pub multicasts: Vec<(DestinationSet, Lane, bytes::Bytes)>,
+    pub checks_invariants: bool,
     now: Time,
 }
 
@@ -108,6 +110,8 @@ impl Harness {
             calls,
             directory,
             network: NetworkConditions::UNMEASURED,
+            multicasts: Vec::new(),
+            checks_invariants: false,
             now: Time(0),
         };
         harness.subscribe(None);
@@ -132,6 +136,9 @@ impl Harness {
         let context = Context { now: self.now, directory: &self.directory, local, local_id, network };
         input(&mut self.member, &context, &mut self.sink);
         self.member.flush(&context, &mut self.sink);
+        if self.checks_invariants {
+            self.member.check_invariants();
+        }
         while let Some(output) = self.member.poll_output() {
             match output {
                 MemberOutput::ToShard { message: ToShard::Fetches(fetches), .. } => {
@@ -140,6 +147,9 @@ impl Harness {
                 }
                 MemberOutput::ToShard { message: ToShard::Reports(reports), .. } => self.reports.extend(reports),
                 MemberOutput::ToShard { message: ToShard::Call(call), .. } => self.calls.push(call),
+                MemberOutput::Multicast { destinations, lane, body } => {
+                    self.multicasts.push((destinations, lane, body))
+                }
                 _ => {}
             }
         }
@@ -236,7 +246,13 @@ impl Harness {
             });
             let max_count = u64::from(fetch.max_bytes).div_ceil(PAYLOAD.len() as u64);
             let batch = range.map(|(first, last)| create_batch(first - 1, last.min(first - 1 + max_count)));
-            FetchAnswer { id: fetch.id, status: status.clone(), batch: batch.unwrap_or_default(), lost_range: None }
+            FetchAnswer {
+                id: fetch.id,
+                status: status.clone(),
+                batch: batch.unwrap_or_default(),
+                lost_range: None,
+                other_readers: None,
+            }
         };
         let answers: Vec<_> = std::mem::take(&mut self.fetches).into_iter().map(create_answer).collect();
         let message_count = answers.iter().map(|answer| answer.batch.messages.len()).sum();

@@ -2,6 +2,7 @@
 
 mod absence;
 mod acks;
+mod backlogs;
 mod fetches;
 mod harness;
 mod membership_events;

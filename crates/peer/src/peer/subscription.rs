@@ -12,6 +12,16 @@ fn create_admission_error() -> OperationError {
 }
 
 impl Peer {
+    /// Gives the member a place for the live messages that exceed its memory while it is behind. It may be called once.
+    pub fn set_spool(&mut self, spool: Box<dyn listcast_member::Spool>) {
+        self.member.set_spool(spool);
+    }
+
+    /// Panics if the member's buffers or fetches are inconsistent. It holds after each flush.
+    pub fn check_member_invariants(&self) {
+        self.member.check_invariants();
+    }
+
     /// Starts a subscription. An existing one is ended if `options.takeover` is set, and is an error otherwise.
     pub fn add_subscriber(
         &mut self,

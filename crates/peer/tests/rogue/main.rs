@@ -79,6 +79,7 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         idle_millis: Some(0),
         is_ignored: false,
         wait_millis: None,
+        declines_multicasts: false,
     };
     ask_shard(&mut harness, index, true, ToShard::Reports(vec![report.clone()]));
     let fetch = ToShard::Fetches(vec![Fetch {
@@ -88,7 +89,8 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         through: 1,
         max_bytes: 1000,
         needs_commit: true,
-        declines_multicasts: false,
+        is_backlog: false,
+        missing_ranges: Vec::new(),
     }]);
     let answer = ask_shard(&mut harness, index, true, fetch);
     assert!(matches!(&answer, Some(ToMember::Answers(answers)) if answers[0].batch.messages.is_empty()), "{answer:?}");
@@ -111,6 +113,7 @@ fn relay_can_neither_forge_nor_alter_a_report() {
             idle_millis: Some(0),
             is_ignored: false,
             wait_millis: None,
+            declines_multicasts: false,
         }])
     };
     for (author, authenticated_sequence, expected_cursor) in [(relay, 2, 1), (member, 1, 1), (member, 2, 2)] {

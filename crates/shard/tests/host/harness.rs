@@ -195,8 +195,16 @@ impl Harness {
     pub fn fetch_range(&mut self, number: u8, after: u64, through: u64) {
         self.call_count += 1;
         let (id, report) = (self.call_count, create_report(get_group(), Position::default()));
-        let fetch =
-            Fetch { id, report, after, through, max_bytes: 1 << 20, needs_commit: false, declines_multicasts: false };
+        let fetch = Fetch {
+            id,
+            report,
+            after,
+            through,
+            max_bytes: 1 << 20,
+            needs_commit: false,
+            is_backlog: false,
+            missing_ranges: Vec::new(),
+        };
         self.send_as_peer(number, ToShard::Fetches(vec![fetch]));
     }
 
@@ -249,5 +257,13 @@ impl Harness {
 }
 
 pub fn create_report(group: GroupName, acknowledged: Position) -> Report {
-    Report { group, acknowledged, received: None, idle_millis: Some(0), is_ignored: false, wait_millis: None }
+    Report {
+        group,
+        acknowledged,
+        received: None,
+        idle_millis: Some(0),
+        is_ignored: false,
+        wait_millis: None,
+        declines_multicasts: false,
+    }
 }

@@ -1,6 +1,6 @@
 //! The operations and directory changes that the tests of the state use.
 
-use crate::harness::{CALLER, DAY, Harness, create_report, create_send};
+use crate::harness::{CALLER, Harness, create_report};
 use listcast_directory::testing::create_admission;
 use listcast_directory::{Change, DirectoryUpdate};
 use listcast_group::delivery::{Fetch, GroupStatus};
@@ -107,7 +107,8 @@ impl Harness {
                 through: Sequence::MAX,
                 max_bytes: 1 << 20,
                 needs_commit: false,
-                declines_multicasts: false,
+                is_backlog: false,
+                missing_ranges: Vec::new(),
             };
             self.send_as_peer(number, ToShard::Fetches(vec![fetch]));
             self.advance_time(Duration::from_millis(20));
@@ -134,23 +135,5 @@ impl Harness {
 
     pub fn restart_intact_host(&mut self) {
         self.restart_host(self.disk.capture_image(CrashOutcome::KEEP_ALL));
-    }
-}
-
-#[test]
-fn member_that_an_answer_leaves_far_behind_is_omitted_from_multicasts() {
-    let mut harness = Harness::new(DAY);
-    (10..13).for_each(|number| harness.add_member(number));
-    (0..2000).for_each(|_| _ = harness.run_call(create_send(), None).unwrap());
-    for (after, expected) in [(0, false), (1900, true)] {
-        harness.fetch_range(10, after, 2000);
-        harness.run_call(create_send(), None).unwrap();
-        let is_destination = harness.outputs.iter().find_map(|output| match output {
-            ShardOutput::ToMember { message: ToMember::Reply { fan_out: Some(fan_out), .. }, .. } => {
-                Some(fan_out.destinations.indexes().contains(&harness.get_endpoint(10).index))
-            }
-            _ => None,
-        });
-        assert_eq!(is_destination, Some(expected), "after a fetch from sequence {after}");
     }
 }

@@ -35,6 +35,7 @@ fn report_statuses(harness: &mut Harness, number: u8, is_acknowledged: bool, is_
             idle_millis: (!is_stalled).then_some(0),
             is_ignored: false,
             wait_millis: None,
+            declines_multicasts: false,
         }
     });
     harness.send_as_peer(number, ToShard::Reports(reports.collect()));

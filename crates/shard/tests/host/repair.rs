@@ -66,7 +66,8 @@ fn collected_fetch_of_messages_that_are_then_trimmed_is_dropped() {
     let report = create_report(get_group(), Position::from_sequence(20));
     for number in LARGE_GROUP_PEERS.chain([CALLER]) {
         let fetch = listcast_group::delivery::Fetch {
-            declines_multicasts: false,
+            is_backlog: false,
+            missing_ranges: Vec::new(),
             id: 0,
             report: report.clone(),
             after: 0,

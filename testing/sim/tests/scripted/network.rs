@@ -212,8 +212,9 @@ fn check_catch_up_without_copies(extra_faults: Vec<Fault>) -> TestResult {
     send_messages(&mut simulation, 2000)?;
     apply_faults(&mut simulation, extra_faults)?;
     apply_faults(&mut simulation, [Fault::Start(RECEIVER), Fault::SetDelay(RECEIVER, MILLISECOND * 150)])?;
-    send_messages(&mut simulation, 3000)?;
+    send_messages(&mut simulation, 6000)?;
     let message_count = count_messages(&simulation, RECEIVER) as u64;
+    assert!(message_count > 7900, "only {message_count} of 8,000 messages are delivered");
     let bytes_per_message = simulation.get_counter(RECEIVER, "transport_bytes_received") / message_count;
     assert!(bytes_per_message < 4096 * 5 / 4, "{bytes_per_message} bytes for each of {message_count} messages");
     simulation.heal_faults()?;

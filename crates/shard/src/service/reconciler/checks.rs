@@ -154,6 +154,11 @@ impl Server<'_> {
         if let Some(large_group) = &mut watch.large_group {
             large_group.forget_holes();
         }
+        watch.readers.take_if(|readers| readers.remove_expired(now));
+        watch.declining_members.take_if(|members| {
+            members.retain(|&endpoint| self.context.directory.is_live(endpoint));
+            members.is_empty()
+        });
         match is_settled {
             true if watch.reports.is_empty() => drop(reconciler.watches.groups.remove(&name)),
             true => watch.reports.shrink_to_fit(),

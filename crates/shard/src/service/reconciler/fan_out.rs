@@ -6,11 +6,10 @@ use super::watch::{get_report_timeout, get_size_class, is_behind};
 use crate::outbox::{MulticastSource, ShardOutput};
 use crate::service::Server;
 use crate::state::group::Recipient;
-use listcast_group::delivery::{BehindMask, FanOut, Fetch, MessageBatch, SizeClass};
+use listcast_group::delivery::{BehindMask, FanOut, SizeClass};
 use listcast_group::protocol::ToMember;
 use listcast_group::{GroupName, Position, Sequence};
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, PeerIndex, RelaySeed, Time};
-use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// In a smaller group, the members soon have keys for all their neighbors, whichever relays a sender chooses.
@@ -23,21 +22,6 @@ const SHARED_BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// A sender is distant if the round trip to its site exceeds that within the primary's by this much.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(45);
-
-/// A member is omitted for this long after an answer that leaves it far behind. That exceeds its longest backoff.
-const OMISSION_DURATION: Duration = Duration::from_secs(5);
-/// The same after a fetch that declines multicasts. A member with thousands of backlogs fetches each one only in turn.
-const DECLINED_DURATION: Duration = Duration::from_secs(120);
-
-struct Omission {
-    end_time: Time,
-    /// Whether the member has asked for it, because of its lag in all groups together.
-    is_requested: bool,
-}
-
-/// The members that would discard a group's live messages. For them, an omission is a lost multicast.
-#[derive(Default)]
-pub(super) struct OmittedMembers(FxHashMap<PeerIndex, Omission>);
 
 /// The live peers that are owed a range of messages.
 pub(super) struct Destinations {
@@ -101,52 +85,6 @@ impl Server<'_> {
         }
     }
 
-    /// Omits `members` from the live multicasts to `name` while over `max_lag_bytes` follow the `batch` that they have fetched.
-    pub(super) fn update_omissions(
-        &mut self,
-        name: &GroupName,
-        members: &[PeerIndex],
-        batch: &MessageBatch,
-        max_lag_bytes: u64,
-    ) {
-        let Some((group, watch)) =
-            self.state.groups.get(name).zip(self.service.reconciler.watches.groups.get_mut(name))
-        else {
-            return;
-        };
-        let batch_bytes: u64 = batch.messages.iter().map(|message| message.get_size() as u64).sum();
-        let mean_bytes = batch_bytes / batch.through.saturating_sub(batch.after).max(1);
-        if group.last_sequence.saturating_sub(batch.through).saturating_mul(mean_bytes) > max_lag_bytes {
-            let (omitted, end_time) =
-                (watch.omitted_members.get_or_insert_default(), self.context.now + OMISSION_DURATION);
-            for &index in members {
-                let omission = omitted.0.entry(index).or_insert(Omission { end_time, is_requested: false });
-                omission.end_time = omission.end_time.max(end_time);
-            }
-        } else if let Some(omitted) = &mut watch.omitted_members {
-            // A member that is still behind fetches again, and decides then.
-            let is_kept = |omission: &Omission| omission.is_requested && batch.through < group.last_sequence;
-            for index in members {
-                if !omitted.0.get(index).is_some_and(is_kept) {
-                    omitted.0.remove(index);
-                }
-            }
-        }
-    }
-
-    /// Starts or ends the omission that `member` requests with `fetch`.
-    pub(super) fn update_requested_omission(&mut self, member: PeerIndex, fetch: &Fetch) {
-        let Some(watch) = self.service.reconciler.watches.groups.get_mut(&fetch.report.group) else { return };
-        if fetch.declines_multicasts {
-            let omission = Omission { end_time: self.context.now + DECLINED_DURATION, is_requested: true };
-            watch.omitted_members.get_or_insert_default().0.insert(member, omission);
-        } else if let Some(omitted) = &mut watch.omitted_members
-            && omitted.0.get(&member).is_some_and(|omission| omission.is_requested)
-        {
-            omitted.0.remove(&member);
-        }
-    }
-
     /// Must follow the entry of the message `sequence`. Returns what its multicast needs, unless no member is live.
     pub(in crate::service) fn begin_fan_out(&mut self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
         let (now, group) = (self.context.now, self.state.groups.get(name)?);
@@ -167,14 +105,14 @@ impl Server<'_> {
                 fan_out.destinations = share_relays(fan_out.destinations, name, now);
             }
         }
-        if let Some(watch) = reconciler.watches.groups.get_mut(name)
-            && let Some(mut omitted) = watch.omitted_members.take()
+        if let Some(declining) = reconciler.watches.groups.get(name).and_then(|watch| watch.declining_members.as_ref())
         {
-            omitted.0.retain(|_, omission| now < omission.end_time);
-            let listed = fan_out.destinations;
-            let indexes = listed.indexes().iter().copied().filter(|index| !omitted.0.contains_key(index)).collect();
+            // For those members, this is a lost multicast.
+            let (listed, directory) = (fan_out.destinations, self.context.directory);
+            let is_accepting =
+                |&index: &PeerIndex| directory.get_live_endpoint(index).is_none_or(|next| !declining.contains(&next));
+            let indexes = listed.indexes().iter().copied().filter(is_accepting).collect();
             fan_out.destinations = DestinationSet::new(listed.version(), indexes).with_relay_seed(listed.relay_seed());
-            watch.omitted_members = (!omitted.0.is_empty()).then_some(omitted);
         }
         if size_class.get_report_stride() > 1 {
             reconciler.large_group_timers.set(

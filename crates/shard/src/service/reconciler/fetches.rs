@@ -5,24 +5,33 @@ use super::turn_queue::{Process, TurnQueue};
 use super::{FRAME_COST_BYTES, GROUP_COST_BYTES};
 use crate::service::Server;
 use crate::state::entry::{Entry, GroupProgress};
-use listcast_group::delivery::{Fetch, FetchAnswer, MessageBatch};
+use listcast_group::Sequence;
+use listcast_group::delivery::{Fetch, FetchAnswer, GroupStatus, MessageBatch};
 use listcast_group::protocol::{Message, ToMember};
-use listcast_wire::{Endpoint, Lane, PeerId};
+use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId};
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 
-/// Further fetches are dropped, and their members repeat them. One takes at most 400 bytes.
+/// Further fetches are dropped, and their members repeat them. One takes at most 700 bytes.
 const MAX_QUEUED_FETCH_COUNT: usize = 1 << 16;
-/// A member's whole window. It requests more than `TURN_BYTES` only on a long path.
-pub(super) const MAX_ANSWER_BYTES: usize = 1 << 20;
+/// The bound on [`Fetch::max_bytes`].
+const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// A member's turn ends once its started fetches request this much.
-pub(super) const TURN_BYTES: usize = 256 << 10;
-/// A member that is further behind has no room for live messages.
-const MAX_BUFFERED_LAG_BYTES: u64 = 3 << 20;
-/// A larger frame is catch-up, and yields to live traffic.
-const MAX_DATA_LANE_BYTES: usize = 16 << 10;
+const TURN_BYTES: usize = 256 << 10;
+/// A frame ends with the answer that reaches this size. Its receiver can use none of it before all has arrived.
+const FRAME_BYTES: usize = 64 << 10;
 /// The windows of this many members bound the answers in flight well enough, so the budget does not count their bytes.
 const UNMETERED_READER_COUNT: usize = 8;
+
+/// An answer without its messages.
+pub(super) struct PendingAnswer {
+    process: Process,
+    id: u64,
+    is_backlog: bool,
+    /// The member's status at the start of the read.
+    status: GroupStatus,
+    other_readers: Option<DestinationSet>,
+}
 
 #[derive(Default)]
 pub(super) struct QueuedFetches {
@@ -30,7 +39,8 @@ pub(super) struct QueuedFetches {
     /// is dropped.
     open_ids: FxHashSet<(Endpoint, u64)>,
     fetches: TurnQueue<VecDeque<Fetch>>,
-    answers: TurnQueue<Vec<FetchAnswer>>,
+    /// Those for the data lane, and those of backlogs.
+    answers: TurnQueue<[Vec<FetchAnswer>; 2]>,
     answer_bytes: usize,
     /// The members that last got a large answer.
     recent_readers: VecDeque<Endpoint>,
@@ -42,7 +52,7 @@ impl QueuedFetches {
     }
 
     /// Returns whether `member` is one of few that read a backlog.
-    fn record_reader(&mut self, member: Endpoint) -> bool {
+    fn record_recent_reader(&mut self, member: Endpoint) -> bool {
         let is_recent = self.recent_readers.contains(&member);
         if !is_recent {
             self.recent_readers.truncate(UNMETERED_READER_COUNT - 1);
@@ -61,8 +71,8 @@ impl Server<'_> {
         self.environment.statistics.fetch_count += fetches.len() as u64;
         for fetch in fetches {
             self.record_report(process, &fetch.report);
-            self.update_requested_omission(process.0.index, &fetch);
-            let is_collected = self.share_fetch(process, &fetch) || self.collect_hole(process.1, &fetch);
+            self.record_reader(process, &fetch);
+            let is_collected = self.collect_hole(process.1, &fetch);
             let queue = &mut self.service.reconciler.fetches;
             if !is_collected
                 && queue.open_ids.len() < MAX_QUEUED_FETCH_COUNT
@@ -109,48 +119,70 @@ impl Server<'_> {
         }
     }
 
-    fn start_answer(&mut self, process: Process, Fetch { id, report, after, through, max_bytes, .. }: Fetch) {
-        let Some(status) = self.find_status(&report.group, process.1) else {
-            self.service.reconciler.fetches.open_ids.remove(&(process.0, id));
-            return;
-        };
-        let after = after.max(status.acknowledged.sequence).max(status.expired_through);
-        let range =
-            status.intervals.iter().find_map(|interval| interval.get_overlap(after, through.min(status.last_sequence)));
-        match range.filter(|_| max_bytes > 0) {
-            Some(range) => self.read_batch(
-                &report.group,
-                range,
-                MAX_ANSWER_BYTES.min(max_bytes as usize),
-                Purpose::Answer(process, id, status),
-            ),
-            None => {
-                self.queue_answer(process, FetchAnswer { id, status, batch: MessageBatch::default(), lost_range: None })
-            }
+    fn start_answer(&mut self, process: Process, fetch: Fetch) {
+        if self.try_start_answer(process, &fetch).is_none() {
+            self.service.reconciler.fetches.open_ids.remove(&(process.0, fetch.id));
         }
     }
 
-    pub(super) fn queue_answer(&mut self, process: Process, answer: FetchAnswer) {
-        self.update_omissions(&answer.status.group, &[process.0.index], &answer.batch, MAX_BUFFERED_LAG_BYTES);
+    /// Returns `None` if `fetch` gets no answer: the disk has yet to show its status, or a multicast brings its messages.
+    fn try_start_answer(&mut self, process: Process, fetch: &Fetch) -> Option<()> {
+        let (name, status) = (&fetch.report.group, self.find_status(&fetch.report.group, process.1)?);
+        let (after, through) = (
+            fetch.after.max(status.acknowledged.sequence).max(status.expired_through),
+            fetch.through.min(status.last_sequence),
+        );
+        let range = status.intervals.iter().find_map(|interval| interval.get_overlap(after, through));
+        let mut answer =
+            PendingAnswer { process, id: fetch.id, is_backlog: fetch.is_backlog, status, other_readers: None };
+        let Some(mut range) = range.filter(|_| fetch.max_bytes > 0) else {
+            self.queue_answer(answer, MessageBatch::default(), None);
+            return Some(());
+        };
+        // A member that asks for a message that it is no longer owed needs its status.
+        if !fetch.missing_ranges.is_empty() && !fetch.needs_commit && range.0 - 1 == fetch.after {
+            (range, answer.other_readers) = self.share_range(name, process.0.index, range)?;
+        }
+        self.read_batch(name, range, MAX_ANSWER_BYTES.min(fetch.max_bytes as usize), Purpose::Answer(answer.into()));
+        Some(())
+    }
+
+    pub(super) fn queue_answer(
+        &mut self,
+        answer: PendingAnswer,
+        batch: MessageBatch,
+        lost_range: Option<(Sequence, Sequence)>,
+    ) {
+        let PendingAnswer { process, id, is_backlog, status, other_readers } = answer;
+        let other_readers = other_readers.filter(|_| batch.after < batch.through);
+        self.environment.statistics.shared_answer_count += u64::from(other_readers.is_some());
+        let answer = FetchAnswer { id, status, batch, lost_range, other_readers };
         self.service.reconciler.fetches.answer_bytes += get_answer_bytes(&answer);
-        self.service.reconciler.fetches.answers.get_or_insert(process).push(answer);
+        self.service.reconciler.fetches.answers.get_or_insert(process)[usize::from(is_backlog)].push(answer);
     }
 
     /// Sends the finished answers of the member whose turn it is, and returns whether there was one.
     pub(super) fn send_answers(&mut self) -> bool {
-        let queue = &mut self.service.reconciler.fetches;
-        let Some(((to, _), answers)) = queue.answers.pop_work() else { return false };
-        answers.iter().for_each(|answer| _ = queue.open_ids.remove(&(to, answer.id)));
-        let (small, large): (Vec<_>, _) =
-            answers.into_iter().partition(|answer| get_answer_bytes(answer) <= MAX_DATA_LANE_BYTES / 2);
-        for answers in [small, large].into_iter().filter(|answers| !answers.is_empty()) {
-            let byte_count: usize = answers.iter().map(get_answer_bytes).sum();
-            self.service.reconciler.fetches.answer_bytes -= byte_count;
-            let lane = if byte_count <= MAX_DATA_LANE_BYTES { Lane::Data } else { Lane::Bulk };
-            let is_unmetered = lane == Lane::Bulk && self.service.reconciler.fetches.record_reader(to);
-            self.charge_budget(FRAME_COST_BYTES + if is_unmetered { 0 } else { byte_count });
-            self.hold_answer(to, lane, answers[0].status.group.clone(), ToMember::Answers(answers));
+        let Some(((to, _), answers)) = self.service.reconciler.fetches.answers.pop_work() else { return false };
+        for (answers, lane) in answers.into_iter().zip([Lane::Data, Lane::Backlog]) {
+            let (mut answers, mut frame, mut byte_count) = (answers.into_iter().peekable(), Vec::new(), 0);
+            while let Some(answer) = answers.next() {
+                self.service.reconciler.fetches.open_ids.remove(&(to, answer.id));
+                byte_count += get_answer_bytes(&answer);
+                frame.push(answer);
+                if byte_count >= FRAME_BYTES || answers.peek().is_none() {
+                    self.send_frame(to, lane, std::mem::take(&mut frame), std::mem::take(&mut byte_count));
+                }
+            }
         }
         true
+    }
+
+    fn send_frame(&mut self, to: Endpoint, lane: Lane, answers: Vec<FetchAnswer>, byte_count: usize) {
+        let queue = &mut self.service.reconciler.fetches;
+        queue.answer_bytes -= byte_count;
+        let is_unmetered = lane == Lane::Backlog && queue.record_recent_reader(to);
+        self.charge_budget(FRAME_COST_BYTES + if is_unmetered { 0 } else { byte_count });
+        self.hold_answer(to, lane, answers[0].status.group.clone(), ToMember::Answers(answers));
     }
 }

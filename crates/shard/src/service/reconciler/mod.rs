@@ -9,9 +9,9 @@ mod checks;
 mod fan_out;
 mod fetches;
 mod lag_index;
+mod readers;
 mod reads;
 mod repairs;
-mod shared_answers;
 mod statuses;
 mod turn_queue;
 mod watch;
@@ -49,7 +49,6 @@ pub(super) struct Reconciler {
     statuses: TurnQueue<statuses::QueuedStatuses>,
     fetches: fetches::QueuedFetches,
     reads: reads::BatchReads,
-    shared_answers: shared_answers::SharedAnswers,
     large_group_timers: Timers<(repairs::Task, GroupName)>,
     budget: RateBudget,
     overload_reminder_budget: RateBudget,
@@ -59,11 +58,7 @@ pub(super) struct Reconciler {
 
 impl Reconciler {
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadlines = [
-            self.watches.poll_timeout(),
-            self.large_group_timers.get_earliest(),
-            self.shared_answers.timers.get_earliest(),
-        ];
+        let deadlines = [self.watches.poll_timeout(), self.large_group_timers.get_earliest()];
         self.resume_time.or(deadlines.into_iter().flatten().min())
     }
 }
@@ -119,7 +114,6 @@ impl Server<'_> {
                 self.send_statuses(),
                 self.check_groups(),
                 self.repair_large_group(),
-                self.run_shared_answers(),
             ];
             if !turns.contains(&true) {
                 return;

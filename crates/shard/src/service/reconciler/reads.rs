@@ -1,12 +1,10 @@
 //! Collects the messages of an answer or a repair from memory and from the disk, without waiting for the disk.
 
+use super::fetches::PendingAnswer;
 use super::repairs::Repair;
-use super::shared_answers::RateClass;
-use super::turn_queue::Process;
 use crate::service::Server;
 use crate::state::rows;
-use listcast_directory::SiteId;
-use listcast_group::delivery::{FetchAnswer, GroupStatus, MessageBatch};
+use listcast_group::delivery::MessageBatch;
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::{ReadId, ReadResult};
@@ -19,10 +17,8 @@ const MAX_READING_BYTES: usize = 4 << 20;
 const MAX_RANGE_COUNT: usize = 256;
 
 pub(super) enum Purpose {
-    /// The member, the ID of its fetch, and its status at the start of the read.
-    Answer(Process, u64, GroupStatus),
+    Answer(Box<PendingAnswer>),
     Repair(Repair),
-    SharedAnswer(SiteId, RateClass),
 }
 
 struct BatchRead {
@@ -118,13 +114,10 @@ impl Server<'_> {
         lost_range: Option<(Sequence, Sequence)>,
     ) {
         match purpose {
-            Purpose::Answer(process, id, status) => {
-                self.queue_answer(process, FetchAnswer { id, status, batch, lost_range })
-            }
+            Purpose::Answer(answer) => self.queue_answer(*answer, batch, lost_range),
             Purpose::Repair(repair) if batch.through > batch.after => _ = self.multicast_repair(&name, repair, batch),
             Purpose::Repair(_) if lost_range.is_some() => self.mark_hole_lost(&name, batch.after),
             Purpose::Repair(_) => {}
-            Purpose::SharedAnswer(site, class) => self.send_shared_answer((name, site, class), batch),
         }
     }
 

@@ -85,7 +85,8 @@ impl Server<'_> {
     /// Returns whether a multicast will take the place of the answer to `fetch`.
     pub(super) fn collect_hole(&mut self, peer: PeerId, fetch: &Fetch) -> bool {
         let (name, reconciler) = (&fetch.report.group, &mut self.service.reconciler);
-        let group = self.state.groups.get(name).filter(|group| get_size_class(group).is_large() && !fetch.needs_commit);
+        let is_hole = !fetch.needs_commit && fetch.missing_ranges.is_empty();
+        let group = self.state.groups.get(name).filter(|group| is_hole && get_size_class(group).is_large());
         let owed_range = group.and_then(|group| {
             group.find_recipient(peer)?.iter_owed_ranges(fetch.after, fetch.through.min(group.last_sequence)).next()
         });
@@ -270,8 +271,7 @@ impl Server<'_> {
             let copy_bytes = (FRAME_COST_BYTES + body.len()) * destination_count.min(branch_count);
             self.charge_budget(copy_bytes + destination_count * RECIPIENT_COST_BYTES);
             let destinations = share_relays(destinations, name, self.context.now);
-            let lane = if matches!(broadcast, Broadcast::SharedAnswer(..)) { Lane::Bulk } else { Lane::Data };
-            self.hold_output(ShardOutput::Multicast { destinations, lane, body }, None);
+            self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, body }, None);
         }
     }
 }

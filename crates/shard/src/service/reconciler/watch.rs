@@ -1,7 +1,7 @@
 //! The groups in which somebody may be behind, with what their members have reported.
 
-use super::fan_out::OmittedMembers;
 use super::lag_index::MIN_SWEEP_LENGTH;
+use super::readers::Readers;
 use super::repairs::LargeGroup;
 use super::turn_queue::Process;
 use crate::service::Server;
@@ -13,7 +13,7 @@ use listcast_directory::Context;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period};
 use listcast_group::{GroupName, Position, Sequence, get_head_position};
 use listcast_wire::{Backoff, Endpoint, Incarnation, PeerId, Time, TimerBatches};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
 
 /// The checks within this time share a wake-up and a log entry. After a takeover, the senders' retries arrive in it.
@@ -66,7 +66,9 @@ pub(super) struct Watch {
     /// The time of the last event after `expected`.
     pub change_time: Option<Time>,
     pub large_group: Option<Box<LargeGroup>>,
-    pub omitted_members: Option<Box<OmittedMembers>>,
+    pub readers: Option<Box<Readers>>,
+    /// The processes whose last report has declined the group's multicasts. A reminder asks for the next.
+    pub declining_members: Option<Box<FxHashSet<Endpoint>>>,
 }
 
 #[derive(Default)]
@@ -218,6 +220,11 @@ impl Server<'_> {
                 watches.groups.get_mut(name).expect("record_change has created the watch")
             }
         };
+        if report.declines_multicasts {
+            watch.declining_members.get_or_insert_default().insert(endpoint);
+        } else {
+            watch.declining_members.take_if(|members| members.remove(&endpoint) && members.is_empty());
+        }
         let reported = watch.reports.entry(peer).or_default();
         let received = (endpoint.incarnation, report.received.unwrap_or(report.acknowledged));
         (reported.incarnation, reported.received) = received.max((reported.incarnation, reported.received));
