@@ -480,13 +480,15 @@ def test_gateway_finishes_a_catch_up_and_reports_a_gap_after_a_restore(cluster):
         alice.read_until(lambda: len(alice.messages) == 3)
         restart_nodes(cluster.storage_nodes, restore_image)
         node.run_command("send", "room", "reused", "--timeout", "60s")
+        sequence = node.get_json("/v1/groups/room")["last_sequence"]
         with bob.connect(url):
             bob.read_until(lambda: bob.messages == ["saved", "reused"])
             node.force_recovery()
             assert node.get_metric('request_duration_seconds_count{operation="read"}') < 100
         node.run_command("send", "room", "recovered")
         alice.read_until(lambda: "recovered" in alice.messages)
-    assert alice.messages[3:] == [node.get_json("/v1/groups/room")["last_sequence"] - 4, "recovered"]
+    last_sequence = node.get_json("/v1/groups/room")["last_sequence"]
+    assert alice.messages[3:] == [sequence - 4, "reused", last_sequence - sequence - 1, "recovered"]
 
 
 @pytest.mark.parametrize("is_node_replaced", [True, False])

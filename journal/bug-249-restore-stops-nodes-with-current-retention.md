@@ -17,6 +17,7 @@
 The same holds for a copy that drops file times, and on a file system without creation times. So the manual includes the configuration in the backup.
 
 **Final fix.** A restore starts a [successor cluster](successor-clusters.md), whose nodes are admitted only after `cluster recover`. The first fix then always applies, and the second was deleted.
-Nodes that start from snapshots without that procedure still report the difference as an edit.
+For nodes that start from images without any command, the record also has the ID of the [marker's chain](sequence-skips.md), which changes at each start that may be a restore.
+An edit is therefore only a warning at the first start after a reboot.
 
 **Test.** `retention_that_a_restore_has_undone_is_no_edit` in crates/cli, and tests/availability/test_forced_recovery.py.

@@ -207,8 +207,8 @@ def test_undone_leave_and_join_give_no_acknowledged_gap(environment) -> None:
         node.start_process()
     wait_until((nodes[0].data_directory / "addresses.json").exists, "the API of the restored node")
     nodes[0].force_recovery()
-    (gap,) = client.call("receive", count=1)
-    assert gap["reason"] == "lost"
+    notice, gap = client.call("receive", count=2)
+    assert (notice["type"], gap["reason"]) == ("long_absence", "lost")
 
 
 def test_purge_after_a_restore_gives_a_gap_of_the_new_messages(environment):

@@ -5,6 +5,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import require
 
 GROUPS = [f"room-{index}" for index in range(40)]
@@ -57,7 +59,8 @@ def test_forced_recovery_succeeds_under_churn(start_cluster):
             stop_event.set()
 
 
-def test_restored_nodes_run_although_retention_has_changed_since_backup(start_cluster):
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_restored_nodes_run_although_retention_has_changed_since_backup(start_cluster, has_successor):
     """No other peer runs, and the restore drops the file times."""
     cluster = start_cluster(3)
     configuration_file = cluster.directory / "listcast.toml"
@@ -70,11 +73,13 @@ def test_restored_nodes_run_although_retention_has_changed_since_backup(start_cl
     cluster.restart_nodes(cluster.nodes)
     cluster.wait_until_settled()
     cluster.stop_nodes(cluster.nodes)
-    cluster.nodes[0].create_successor_secret()
+    if has_successor:
+        cluster.nodes[0].create_successor_secret()
     for node in cluster.nodes:
         node.restore_image()
         (node.data_directory / "settings.json").touch()
         node.start_process()
-    cluster.nodes[0].run_command("cluster", "recover", "--accept-data-loss")
+    if has_successor:
+        cluster.nodes[0].run_command("cluster", "recover", "--accept-data-loss")
     time.sleep(8)
     assert [node.process.poll() for node in cluster.nodes] == [None] * 3

@@ -13,8 +13,8 @@ const RECORD_FILE_NAME: &str = "settings.json";
 const RETENTION_KEY: &str = "retention";
 /// The record keeps the retention of `init` under this key, if `init` has run in the data directory.
 const INITIAL_RETENTION_KEY: &str = "initial-retention";
-/// The record keeps the directory's `restored_version` under this key. Its default is 0.
-const RESTORED_VERSION_KEY: &str = "restored-version";
+/// The record keeps the directory's `restored_version` and the node's chain ID under this key. A restore changes them.
+const ORIGIN_KEY: &str = "origin";
 
 /// The values as text, by the name of their option.
 type Values = BTreeMap<String, String>;
@@ -51,8 +51,8 @@ impl ExpectedSettings {
     ) -> anyhow::Result<()> {
         let (actual_values, recorded_values) = (format_values(settings), read_record(data_directory));
         let expected_values = format_values(&self.override_settings(settings.clone()));
-        let restored_version = (restored_version > 0).then(|| restored_version.to_string());
-        let is_restored = recorded_values.get(RESTORED_VERSION_KEY) != restored_version.as_ref();
+        let origin = format!("{restored_version}/{}", listcast_node::read_chain_id(data_directory));
+        let is_restored = recorded_values.get(ORIGIN_KEY).map_or(restored_version > 0, |recorded| *recorded != origin);
         for (key, value) in expected_values.iter().filter(|(key, value)| actual_values[*key] != **value) {
             let message = format!(
                 "the configuration has {key} = {value}, but the cluster has {}; only `init` applies that key, so remove \
@@ -66,7 +66,7 @@ impl ExpectedSettings {
             tracing::warn!("{message}");
         }
         let mut new_values: Values = recorded_values.clone().into_iter().chain(expected_values).collect();
-        new_values.extend(restored_version.map(|version| (RESTORED_VERSION_KEY.into(), version)));
+        new_values.insert(ORIGIN_KEY.into(), origin);
         if new_values != recorded_values {
             write_record(data_directory, &new_values);
         }

@@ -14,9 +14,6 @@ use std::sync::Arc;
 /// A position from before the oldest retained generation is accepted unchecked.
 const MAX_GENERATION_COUNT: usize = 1024;
 
-/// A history that has continued for more generations after a fork is taken to share none.
-const RECENT_GENERATION_COUNT: usize = 16;
-
 /// The first version of the generation that stands for the time under release 0.1.0. Every conversion gives it the same ID.
 const IMPORTED_VERSION: DirectoryVersion = 0;
 
@@ -101,22 +98,6 @@ impl Directory {
     /// The random ID of the controllers' current generation.
     pub fn last_generation_id(&self) -> Option<u64> {
         self.last_generation().map(|(_, generation_id)| generation_id)
-    }
-
-    /// Returns the IDs of the last generations, oldest first.
-    pub fn list_recent_generation_ids(&self) -> Vec<u64> {
-        let generations = &self.contents.lineage.generations;
-        generations.range(generations.len().saturating_sub(RECENT_GENERATION_COUNT)..).map(|&(_, id)| id).collect()
-    }
-
-    /// Returns the first version of the generation that follows the last one which is among `generation_ids`. Without
-    /// any, that is the second generation, because no history forks before the first. An imported one is not counted.
-    pub fn find_fork_version(&self, generation_ids: &[u64]) -> Option<DirectoryVersion> {
-        let generations = &self.contents.lineage.generations;
-        let first_count = 1 + usize::from(generations.front().is_some_and(|&(version, _)| version == IMPORTED_VERSION));
-        let generations = generations.iter().skip(first_count * usize::from(generation_ids.is_empty()));
-        let later = generations.rev().take_while(|(_, id)| !generation_ids.contains(id));
-        later.last().map(|&(first_version, _)| first_version)
     }
 
     /// Returns whether `generation_id` is among the retained generations.
@@ -208,11 +189,10 @@ mod tests {
     }
 
     #[test]
-    fn upgrade_is_no_fork_for_a_peer_without_a_record() {
+    fn imported_generation_differs_between_clusters() {
         let mut directory = create_root(1);
         directory.add_imported_generation();
         let first_id = directory.first_generation_id().unwrap();
-        assert_eq!((directory.find_fork_version(&[]), directory.find_fork_version(&[first_id, 7])), (None, Some(1)));
         let mut other_directory = Directory::new([1; 16], ClusterSettings::default());
         other_directory.add_imported_generation();
         assert_ne!(other_directory.first_generation_id(), Some(first_id));

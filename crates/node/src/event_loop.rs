@@ -35,6 +35,8 @@ pub(crate) enum Exit {
     Fatal(FatalError),
     /// The directory has removed this process.
     Removed,
+    /// The secret now names another cluster.
+    Moved,
     /// The peer has to be admitted again with another advertised address.
     AddressChanged(std::net::SocketAddr),
     StorageFailed(String),
@@ -281,7 +283,7 @@ impl<'a> EventLoop<'a> {
             return Some(Exit::StorageFailed(cause.into()));
         }
         if peer.needs_restart() {
-            return Some(Exit::Removed);
+            return Some(if peer.is_moving() { Exit::Moved } else { Exit::Removed });
         }
         let is_drain_expired = now >= self.drain_deadline?;
         if is_drain_expired {

@@ -78,6 +78,7 @@ pub use listcast_peer::{
     ClusterStatus, DrainProgress, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop,
 };
 pub use listcast_wire::PeerId;
+pub use log_marker::read_chain_id;
 pub use moderation::MIN_MODERATED_PEER_COUNT;
 pub use options::{DEFAULT_RUNTIME_DIRECTORY, DEFAULT_SITE, DEFAULT_SPOOL_BYTES, InitOptions, NodeOptions};
 pub use rotation::SecretFingerprints;

@@ -70,6 +70,11 @@ impl MarkerEvidence {
     }
 }
 
+/// Returns an ID that changes at each start of the node in `data_directory` that may be a restore, or an empty string.
+pub fn read_chain_id(data_directory: &Path) -> String {
+    hex::encode(fs::read(data_directory.join(CHAIN_FILE)).unwrap_or_default())
+}
+
 fn get_age(path: &Path) -> Option<Duration> {
     let time = path.metadata().and_then(|metadata| metadata.modified()).ok()?;
     // The clock may have been stepped back.

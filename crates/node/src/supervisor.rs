@@ -241,6 +241,7 @@ impl Supervisor {
                 Exit::UnsavedAcks => return Err(NodeError::UnsavedAcks),
                 _ if self.inbox.is_stop_requested() => return Ok(()),
                 Exit::Removed => tracing::warn!("the cluster has removed this process; joining again"),
+                Exit::Moved => tracing::warn!("the secret names another cluster; joining that one"),
                 Exit::AddressChanged(address) => {
                     tracing::warn!(%address, "this machine's address has changed; joining again");
                     self.peer_options.advertised_address = address;

@@ -83,7 +83,7 @@ async fn peer_that_is_decommissioned_after_a_forced_recovery_exits() {
     parse_results(&run_on_node(&cluster, 0, &["peer", "decommission", &peer_id]).await);
     wait_until(async || {
         let log = fs::read_to_string(cluster.get_log_file(3)).unwrap();
-        assert!(log.matches("joining again").count() <= 1, "only the new secret restarts the peer: {log}");
+        assert!(!log.contains("joining again"), "{log}");
         log.contains("error: this peer has been decommissioned")
     })
     .await;

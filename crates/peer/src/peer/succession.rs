@@ -42,6 +42,11 @@ impl Peer {
         }
     }
 
+    /// Returns whether the secret is why this peer [needs a restart](Self::needs_restart).
+    pub fn is_moving(&self) -> bool {
+        self.succession.needs_restart
+    }
+
     /// Returns whether the data directory had joined no cluster before this process, which was admitted after `version`.
     pub fn is_new_since(&self, version: DirectoryVersion) -> bool {
         self.cluster.admission_request().expected_cluster_id.is_none()
