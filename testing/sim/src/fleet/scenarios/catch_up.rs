@@ -188,7 +188,7 @@ pub fn run_many_groups(fleet_options: &FleetOptions, options: &ManyGroupsOptions
     Ok(report)
 }
 
-/// Kills a part of the fleet under the reference traffic, and starts it again after [`DOWNTIME`].
+/// Kills a part of the fleet under the reference traffic, and starts it again after `DOWNTIME`.
 pub fn run_restarts(fleet_options: &FleetOptions, options: &RestartOptions) -> Result<Report> {
     let (mut experiment, mut report) = (Experiment::set_up(fleet_options, Vec::new(), 0)?, Report::default());
     experiment.start_traffic()?;
