@@ -18,4 +18,4 @@ If that clock is not ahead of the known history, the floor rises by 2^33 and a r
 A span of a backlog takes 8 more bytes of memory. The log has a new kind of batch, and spans and configurations a new variant of their encoding.
 Sends that restored nodes save before the command can still get undone sequences. See [bug 121](bug-121-send-before-recovery-is-skipped.md).
 
-**Test.** `running_member_gets_a_gap_and_every_send_after_each_restore_of_one_backup` and `forced_recovery_of_a_shard_gives_out_no_sequence_twice` in testing/sim/tests/scripted/histories.rs; tests/regressions/rollback/restore_gives_out_no_sequence_twice.py.
+**Test.** `running_member_gets_a_gap_and_every_send_after_each_restore_of_one_backup` and `forced_recovery_of_a_shard_gives_out_no_sequence_twice` in testing/sim/tests/scripted/histories.rs; tests/exactly_once/test_cursors_after_recovery.py.

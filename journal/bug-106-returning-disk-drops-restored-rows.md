@@ -10,4 +10,4 @@
 
 **Cost.** Such a replica copies its whole backlog again. So does one that had an uncommitted tail when an operator accepted a loss.
 
-**Test.** `log_with_undone_commits_has_no_reusable_row` in crates/replication; `disk_that_returns_after_a_restore_keeps_the_restored_backlog` in testing/sim/tests/scripted/histories.rs; tests/regressions/rollback/returning_disk_drops_restored_backlog.py.
+**Test.** `log_with_undone_commits_has_no_reusable_row` in crates/replication; `disk_that_returns_after_a_restore_keeps_the_restored_backlog` in testing/sim/tests/scripted/histories.rs; tests/durability/test_returning_disks.py.

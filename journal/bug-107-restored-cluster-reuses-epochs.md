@@ -10,4 +10,4 @@
 
 **Cost.** That of 101. Two histories that both ran before epochs had eras still cannot be told apart.
 
-**Test.** `two_starts_from_one_record_share_no_epoch` in crates/directory; tests/regressions/rollback/returning_disk_replaces_saved_payloads.py.
+**Test.** `two_starts_from_one_record_share_no_epoch` in crates/directory; tests/durability/test_returning_disks.py.

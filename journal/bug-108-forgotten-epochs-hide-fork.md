@@ -10,4 +10,4 @@
 
 **Cost.** A history has up to 512 positions instead of 64, one more for each start of the controllers. A copy whose era has been dropped keeps and lends no row.
 
-**Test.** `forgotten_epoch_counts_only_if_a_later_one_of_its_era_is_in_the_history` in crates/replication; tests/regressions/rollback/returning_disk_after_64_epochs_replaces_payloads.py.
+**Test.** `forgotten_epoch_counts_only_if_a_later_one_of_its_era_is_in_the_history` in crates/replication; tests/durability/test_returning_disks.py.

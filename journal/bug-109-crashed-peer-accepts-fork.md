@@ -23,5 +23,5 @@ before each delivery would cover only the crash. Skipping at every start of the 
 
 **Cost.** Two small syncs per node and directory version in a small cluster, and one more file.
 
-**Test.** `small_cluster_stores_every_version_of_its_directory` and `peer_without_its_stored_directory_refuses_restored_controllers` in crates/node; tests/regressions/rollback/killed_member_follows_images.py; sdk/conformance/test_restores.py.
-tests/known_bugs/known/images_of_all_nodes_make_cursor_skip_messages.py shows the rest, and is expected to fail.
+**Test.** `small_cluster_stores_every_version_of_its_directory` and `peer_without_its_stored_directory_refuses_restored_controllers` in crates/node; tests/exactly_once/test_cursors_after_images.py; sdk/conformance/test_restores.py.
+tests/exactly_once/test_cursors_after_images.py shows the rest, and is expected to fail.

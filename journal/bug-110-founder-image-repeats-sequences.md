@@ -10,4 +10,4 @@
 since an application may have read that message in a history page. The manual of 11f5469 promises both. Starting at a number from the clock, or requiring `cluster_id`, would break the programs that follow it.
 The only evidence is the application's `cluster_id`, which is checked when it is given. The client libraries check it at each reconnect.
 
-**Test.** tests/known_bugs/known/founder_image_makes_cursors_skip_messages.py, which is expected to fail.
+**Test.** tests/exactly_once/test_cursors_after_images.py, which is expected to fail.

@@ -11,5 +11,5 @@ One beyond the last sequence [ends that worker's subscription](bug-635-shared-cu
 
 **Cost.** A reconnect of a shared worker sends one cursor per group. The new libraries need a new node for that, which is the order of an upgrade.
 
-**Test.** tests/regressions/rollback/shared_worker_drops_sends_before_recovery.py; `repeated_ack_of_a_lost_history_drops_no_message_without_a_gap` and
+**Test.** tests/exactly_once/test_cursors_after_recovery.py; `repeated_ack_of_a_lost_history_drops_no_message_without_a_gap` and
 `read_position_of_a_shared_subscriber_gives_a_gap_after_a_recovery` in crates/member.

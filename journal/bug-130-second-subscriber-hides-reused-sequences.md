@@ -25,5 +25,5 @@ Closing the connection at a new generation: a worker whose handler blocks would 
 **Cost.** After each start of a generation, every library reconnects once, and sends one command of about 200 bytes per group and per unflushed ack. The node fetches each such group's status once more.
 A library keeps three more fields per group. None of this was measured. Sends in flight are retried, so a refusal for a timeout then becomes `unknown`.
 
-**Test.** sdk/conformance/test_restores.py; tests/regressions/rollback/second_worker_hides_reused_sequences.py.
-tests/known_bugs/recoveries/second_subscriber_makes_stored_cursor_skip_sends.py shows the rest, and is expected to fail.
+**Test.** sdk/conformance/test_restores.py; tests/exactly_once/test_cursors_after_recovery.py.
+tests/exactly_once/test_cursors_after_recovery.py shows the rest, and is expected to fail.

@@ -20,4 +20,4 @@ The image had then appended an entry in a higher epoch of its own, and the highe
 **Why no seed found it.** The simulator killed a node to take its image, which gave the real history a new epoch, and the other nodes failed over while the image ran.
 
 **Test.** `image_from_during_the_admission_of_the_second_host_changes_no_shard` in testing/sim/tests/scripted/histories.rs, and the planted bug `rank-by-last-entry` of testing/model.
-Without the fix, tests/regressions/histories/snapshot_during_second_admission_erases_shards.py lost 21 of 96 messages in each of two runs.
+Without the fix, tests/durability/test_rolled_back_disks.py lost 21 of 96 messages in each of two runs.

@@ -19,4 +19,4 @@ trusting the pages of any reader was tried, and is [142](bug-142-page-admits-und
 Add to the second run another reader, which reads those pages in generation 2: that record is then equal in both runs too. It was therefore not built. A fix needs pages and acks that name their history, which programs of 11f5469 do not send.
 
 **Test.** `upgrade_is_no_fork_for_a_peer_without_a_record` in crates/directory; `peer_that_has_followed_an_undone_generation_suspects_no_earlier_one` and its `next_process_of_a_` variant in crates/member.
-tests/known_bugs/recoveries/resumed_page_reader_cannot_acknowledge.py shows the rest, and is expected to fail.
+tests/exactly_once/test_cursors_after_recovery.py shows the rest, and is expected to fail.

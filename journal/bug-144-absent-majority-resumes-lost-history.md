@@ -10,7 +10,7 @@ The four have the same disks and get the same messages in both runs, so they ser
 The two histories cannot be merged afterwards: each has ordered its own sends and membership changes, and members may have been told that the old sequences are lost.
 So the manual has the operator erase the absent nodes' disks.
 
-**Test.** tests/known_bugs/recoveries/absent_majority_resumes_lost_history.py. With `--control` it follows the manual, and no send is saved.
+**Test.** tests/durability/test_diverged_clusters.py. With `--control` it follows the manual, and no send is saved.
 
 ## Fixed: the lost history outlasted the separation
 

@@ -10,4 +10,4 @@
 
 **Cost.** Bug 144 needed a narrower ping. A recovered copy still replaces a cluster that it is in contact with, as a restore must, so the manual puts a rehearsal on a separate network.
 
-**Test.** tests/regressions/rollback/restore_rehearsal_undoes_healthy_cluster.py.
+**Test.** tests/durability/test_diverged_clusters.py.

@@ -9,4 +9,4 @@ The cursor stays at 1, and `close` succeeds, in all three libraries. The message
 
 **Fix.** None was tried. Such an ack names no history, so sending it would bring back 162, which lost messages.
 
-**Test.** `tests/known_bugs/retries/page_ack_after_undone_leave_is_dropped.py`.
+**Test.** `tests/exactly_once/test_cursors_after_images.py`.

@@ -15,4 +15,4 @@ It also succeeds if d and e only got SIGTERM, and in both cases the directory li
 
 **What to do.** The upgrade's first step decommissions drained peers. If it was left out, `cluster recover` loses nothing.
 
-**Test.** tests/known_bugs/restore/upgrade_after_drains_has_no_leader.py, which is expected to fail.
+**Test.** tests/upgrades/test_upgrade_steps.py asserts the limit.

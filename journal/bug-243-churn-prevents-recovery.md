@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `churn_leaves_the_summary_stable_and_a_further_storage_host_does_not` in crates/node; tests/regressions/rollback/recovery_fails_under_churn.py.
+**Test.** `churn_leaves_the_summary_stable_and_a_further_storage_host_does_not` in crates/node; tests/availability/test_forced_recovery.py.

@@ -39,4 +39,4 @@ meanwhile. The log has a new kind of record. A backup that is merely over its qu
 **Limit.** The changed records and the first acks must fit into the rest of the backup's log file and the space that its start frees, and a shard's records into 32 MiB. No run has exceeded that. Otherwise the disk needs free space, as before.
 
 **Tests.** `snapshot_on_a_disk_that_an_earlier_release_has_filled_is_durable_without_a_checkpoint_and_keeps_the_logged_rows` in `crates/replication/src/snapshot/tests.rs`, and
-`tests/regressions/histories/upgrade_ends_deadlock_of_full_disks.py`, which needs a build of 11f5469. That recovered in 12 of 12 runs with four sets of disk sizes, and in 0 of 3 without the fix. It also recovered in 3 of 3 runs with 40,000 to 100,000 more groups.
+`tests/upgrades/test_full_disks.py`, which needs a build of 11f5469. That recovered in 12 of 12 runs with four sets of disk sizes, and in 0 of 3 without the fix. It also recovered in 3 of 3 runs with 40,000 to 100,000 more groups.

@@ -11,4 +11,4 @@ Meanwhile the rows of its lost blocks are read from other replicas but not store
 **Cost.** A bad sector is read once more. On a device that also has intermittent errors, its repair waits for their end.
 
 **Tests.** `device_counts_as_failing_after_an_intermittent_error_but_not_for_a_bad_sector` in `crates/storage/src/engine/losses.rs`, `dead_and_duplicate_rows_make_nothing_droppable` in `crates/replication/src/live_size.rs`,
-and `tests/regressions/histories/intermittent_read_errors_erase_histories.py`.
+and `tests/durability/test_last_copies.py`.

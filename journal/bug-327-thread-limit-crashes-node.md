@@ -15,4 +15,4 @@ The exit needs no thread.
 **Cost.** Each such write starts a thread, at most about ten times a second. The process has one idle thread more, on which these writes run one at a time at the limit.
 The first fix ran them on the event loop, which a slow disk then blocked.
 
-**Test.** tests/regressions/histories/thread_limit_crashes_node.py, and `call_at_the_thread_limit_does_not_run_on_the_calling_thread` in `blocking.rs`.
+**Test.** tests/availability/test_node_process.py, and `call_at_the_thread_limit_does_not_run_on_the_calling_thread` in `blocking.rs`.

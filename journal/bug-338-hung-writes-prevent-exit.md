@@ -10,4 +10,4 @@
 
 **Cost.** A very slow disk can turn a stop into the equivalent of a crash. A write that the kernel cannot interrupt still keeps the process.
 
-**Test.** tests/regressions/histories/hung_writes_delay_exit.py.
+**Test.** tests/availability/test_node_process.py.

@@ -13,12 +13,12 @@ That covers idempotency keys and sessions. A message is from before the upgrade 
 
 **Cost.** Such a retry ends as unknown until acks or larger disks let the backups fill their holes, also if its own message is not in one.
 
-**Test.** `retry_of_a_send_from_before_the_upgrade_ends_as_unknown_without_a_write_quorum_of_complete_replicas` in crates/shard/tests/host/upgrades.rs, and tests/regressions/histories/upgrade_acknowledges_no_single_copy.py. Both use idempotency keys.
+**Test.** `retry_of_a_send_from_before_the_upgrade_ends_as_unknown_without_a_write_quorum_of_complete_replicas` in crates/shard/tests/host/upgrades.rs, and tests/upgrades/test_full_disks.py. Both use idempotency keys.
 
 ## What stays open
 
 The unknown sends are on one disk until the holes are filled. If that disk is lost, their shards need `cluster recover --accept-data-loss`, and one member may have received a message for which another gets a `lost` gap.
-No acknowledged send is lost. tests/known_bugs/histories/upgrade_leaves_unknown_sends_on_one_disk.py shows it. Three fixes were examined, and none was built:
+No acknowledged send is lost. tests/upgrades/test_full_disks.py shows it. Three fixes were examined, and none was built:
 
 - **Copy them.** They take several MiB, and a full backup has 0 to 3.
 - **Drop them.** With three replicas, an entry that only the primary has looks the same as an acknowledged one that a rolled-back backup has lost. That would trade a lost unknown send for a lost acknowledged one.

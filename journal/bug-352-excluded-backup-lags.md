@@ -31,4 +31,4 @@ and `copy_to_a_slow_disk_does_not_delay_the_log` failed.
 
 **Not tried.** Making such a snapshot durable through the write-ahead log, as after an upgrade (bug 302).
 
-**Test.** tests/known_bugs/histories/slow_disk_pauses_sends_after_stop.py, expected to fail.
+**Test.** tests/availability/test_slow_disks.py, expected to fail.

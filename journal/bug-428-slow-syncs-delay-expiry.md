@@ -13,4 +13,4 @@ which is worse. These options were considered, and none was built:
 - Ticks every 250 ms after a slow commit, which would bound the length of an outage. If each sync is slow with a fixed probability, they keep the disk in a slow sync nearly all the time, and delay the calls too.
 - Taking back only a multiple of the slow commit's duration instead of the whole step. That counts an outage which has lasted for the whole step.
 
-**Test.** tests/known_bugs/disks/intermittent_slow_syncs_delay_expiry.py, which is expected to fail.
+**Test.** tests/retention/test_expiry.py, which is expected to fail.

@@ -20,4 +20,4 @@ false after the second, and a refusal after the first. The row of a deleted name
 in crates/shard. The finder's script was run on real processes before and after.
 
 A second model checked that argument. Equal stored states get equal answers, and each definite one is false after one of the two histories, so no fix exists.
-tests/known_bugs/known/retry_from_before_upgrade_stays_unknown.py shows the unknown outcome.
+tests/upgrades/test_upgrade_steps.py shows the unknown outcome.

@@ -16,8 +16,8 @@ Unix sockets pay nothing.
 **No fix.** Behind a proxy, the node sees only the proxy. A request that it forwards late has the same bytes as a new one, so only a deadline of the client can tell them apart.
 In a second run, another client posts "first" through that proxy after "second" is saved, and waits for the answer. The node gets the same bytes at the same times, the proxy acknowledges every probe, and that send must be saved.
 Requiring a deadline would refuse every existing HTTP client.
-tests/known_bugs/retries/proxied_send_follows_later_send.py shows it.
+tests/send_order/test_closed_connections.py shows it.
 
 **Rejected.** `SO_LINGER` 0 in the libraries: it protects no other client. A ping: its pong would end the wait sooner, but readers that skip only the documented pongs failed. `100 Continue`: not every HTTP client accepts one that it has not asked for.
 
-**Test.** `retransmitted_send_follows_a_later_send_only_if_its_socket_is_open` in crates/connection, and tests/regressions/rollback/retransmitted_send_follows_later_send.py.
+**Test.** `retransmitted_send_follows_a_later_send_only_if_its_socket_is_open` in crates/connection, and tests/send_order/test_closed_connections.py.

@@ -8,4 +8,4 @@
 
 **Fix.** A gap counts until a probe has been acknowledged, as on a WebSocket.
 
-**Test.** tests/regressions/rollback/pipelined_send_follows_later_send.py.
+**Test.** tests/send_order/test_closed_connections.py.

@@ -13,7 +13,7 @@
 **No fix.** A reader that closes earlier still gets its last lines again, because the kernel keeps no reliable record of what it had read.
 Two runs were compared on a socket pair, in which the reader did and did not read the line before its close, and a second descriptor then took the error. `poll`, `SIOCOUTQ`, `SO_ERROR`, `SO_MEMINFO`, `SO_PEEK_OFF` and the next write were equal.
 So was the state of a pipe whose descriptor travelled with the line as a marker, because both a read and a close drop it. The writer cannot know whether another process has such a descriptor, and may acknowledge only in the first run.
-tests/known_bugs/retries/listen_repeats_lines_of_closed_socket.py shows it.
+tests/exactly_once/test_client_acks.py shows it.
 
 **Rejected.** Trusting a closed socket without a pending error: it loses messages if another writer has taken the error (bug 765).
 

@@ -9,4 +9,4 @@
 
 **Fix.** None was tried. The fix of 162 stays, because that bug lost messages.
 
-**Test.** `tests/known_bugs/retries/close_fails_for_saved_acks_of_left_groups.py`.
+**Test.** `tests/exactly_once/test_acks_of_left_groups.py`.

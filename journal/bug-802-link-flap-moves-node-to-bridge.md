@@ -11,4 +11,4 @@ The peers come from the directory too, because the first node has no seed. A nod
 
 **Cost.** None.
 
-**Test.** `address_that_no_interface_has_is_kept_while_no_peer_has_a_route` in `crates/node/src/address.rs`, and `test_nodes_keep_their_addresses_through_a_link_flap` in `tests/network/test_peers.py`, which fails on 11f5469.
+**Test.** `address_that_no_interface_has_is_kept_while_no_peer_has_a_route` in `crates/node/src/address.rs`, and `test_nodes_keep_their_addresses_through_a_link_flap` in `tests/availability/test_peer_links.py`, which fails on 11f5469.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `bridge_address_is_valid_only_until_another_has_a_route_to_a_peer` in `crates/node/src/address.rs`, and `test_node_corrects_the_address_that_it_chose_before_its_network_was_up` in `tests/network/test_peers.py`.
+**Test.** `bridge_address_is_valid_only_until_another_has_a_route_to_a_peer` in `crates/node/src/address.rs`, and `test_node_corrects_the_address_that_it_chose_before_its_network_was_up` in `tests/availability/test_peer_links.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** While all name servers are silent, a start that needs a name fails or proceeds only after the resolver's timeouts, 10 s per server by default.
 
-**Test.** `tests/regressions/public/dead_first_name_server_blocks_seeds.py`. `slow_seed_is_skipped_only_by_a_start_that_has_another_address` in `crates/node/src/address.rs` covers the start. With the fix undone, both failed.
+**Test.** `tests/availability/test_name_lookups.py`. `slow_seed_is_skipped_only_by_a_start_that_has_another_address` in `crates/node/src/address.rs` covers the start. With the fix undone, both failed.

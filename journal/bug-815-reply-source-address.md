@@ -10,4 +10,4 @@
 
 **Cost.** Such a node makes one system call per destination instead of one per 16. `--listen` with the same address avoids that.
 
-**Test.** `datagrams_have_the_chosen_source_address` in `crates/node/src/socket.rs` fails if the socket ignores the address. It passed when no address was chosen at all, which `tests/regressions/public/reply_source_address.py` now catches.
+**Test.** `datagrams_have_the_chosen_source_address` in `crates/node/src/socket.rs` fails if the socket ignores the address. It passed when no address was chosen at all, which `tests/availability/test_source_addresses.py` now catches.

@@ -18,4 +18,4 @@ the new node, so it answers the replay. The options, by reasoning:
 
 **What was done.** The reply shows what any observed hello shows. It no longer leads to a link: see [bug 831](bug-831-hello-claims-another-key.md).
 
-**Test.** `tests/known_bugs/known/replayed_hello_gets_reply.py`, which is expected to fail.
+**Test.** `tests/access_control/test_replayed_hello.py` asserts the limit.

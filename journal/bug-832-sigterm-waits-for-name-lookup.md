@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/public/sigterm_waits_for_name_lookup.py`.
+**Test.** `tests/availability/test_name_lookups.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Meanwhile, it resolves its seeds and lists its interfaces every 2 s.
 
-**Test.** `test_only_storage_node_follows_a_change_of_its_address` in `tests/network/test_peers.py`.
+**Test.** `test_only_storage_node_follows_a_change_of_its_address` in `tests/availability/test_peer_links.py`.

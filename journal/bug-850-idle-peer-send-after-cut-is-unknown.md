@@ -13,4 +13,4 @@ but would add that round trip to most sends of a fleet.
 But only a commit answers a probe, so each such send takes two round trips and two commits. Two simulator tests failed, for causes that were not examined: `copy_to_a_slow_disk_does_not_delay_the_log` and
 `history_gives_way_to_refused_sends_after_the_quota_of_one_needed_disk_is_lowered`. It was not kept: it only narrows the window, and `unknown` is a true answer.
 
-**Test.** `tests/known_bugs/routes/idle_peer_send_after_cut_is_unknown.py`, expected to fail.
+**Test.** `tests/availability/test_idle_peers.py`, expected to fail.

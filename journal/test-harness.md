@@ -80,6 +80,6 @@ Measured once each, on a machine with 32 cores and a load of 20 to 55 from other
 | 473 tests of the clients and examples, 10 at a time | 120 s | |
 | 96 scenarios, 20 at a time | 194 s | |
 
-## Where the scripts went
+After the successor clusters, the sequence skips and sealing had landed, eleven recorded histories with new seeds passed. They had 40 to 60 s of faults each.
 
-The bug files name the scripts as they were. `git show 891d658:PATH` prints one, and `git log -S` with a bug's ID in `known_issue(ID` finds its test.
+Some older entries still name a script under `tests/known_bugs` or `tests/regressions`. `git show 891d658:PATH` prints it.
