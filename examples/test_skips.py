@@ -1,6 +1,7 @@
 """The examples and recipes across the skip of sequences that follows a reboot of all hosts."""
 
 import asyncio
+import os
 import shutil
 import sqlite3
 import sys
@@ -27,7 +28,7 @@ def node(tmp_path, monkeypatch):
 def reboot_storage_node(node):
     (storage_node,) = node.cluster.storage_nodes
     storage_node.kill_process()
-    shutil.rmtree(node.cluster.directory / "run")
+    shutil.rmtree(os.environ["LISTCAST_RUNTIME_DIR"])
     storage_node.start()
 
 
@@ -126,3 +127,16 @@ def test_follower_yields_exact_state(node):
             assert await anext(states) == (sequence, {"a": b"first", "b": b"second"})
 
     asyncio.run(run_follower())
+
+
+def test_exactly_once_recipe_fails_instead_of_dropping_messages_below_a_floor_that_the_group_never_had(node, tmp_path):
+    """A cluster that is restored with its clocks behind the lost history has such sequences."""
+    database_path, source = tmp_path / "effects.db", read_recipe("clients.md", "Exactly-once effects") + WORKER_SOURCE
+    node.run_command("group", "create", "room", "--member", "self")
+    with closing(sqlite3.connect(database_path)) as database:
+        database.execute("CREATE TABLE floors (group_name PRIMARY KEY, sequence)")
+        database.executescript("INSERT INTO floors VALUES ('room', 1 << 51)")
+    send_text(node, "room", "effect")
+    with start_process(sys.executable, "-c", source, node.data_directory, database_path, "shared") as worker:
+        assert worker.wait() == 1
+    assert node.get_json("/v1/groups/room")["retained_message_count"] == 1

@@ -23,6 +23,7 @@ Consecutive sequences across every restart, an unattended restart and safe integ
   A process whose marker matches inherits the first incarnation of its chain, and so proves its log for any configuration that it or a predecessor in the chain has joined.
 - **The decision** (`replication/src/continuity.rs`) needs N − W + 1 proven members, because each committed entry is on one of them. If the controllers have restarted too and some log is unproven, it also needs half of the members.
   Otherwise a restored majority could have served in a later configuration, of which the proven ones know nothing.
+- **A founder** that starts alone and unproven may be an early image (110). It records that in the directory, and the first log of each shard then skips.
 - **The skip** is one log batch, to the floor that accepted losses already use: 1,024,000 indexes per second since 2020, below 2^52 until 2159. A log uses fewer, and no group has a sequence above its log's index.
 - **Groups skip lazily** (`shard/src/state/group/skips.rs`), and remember their last eight skipped ranges and those that precede a retained message. An idle group costs nothing.
 - **Members** (`member/src/inbox/skips.rs`) learn the ranges from a status. A position within one is that of an undone message, and gives a `lost` gap.

@@ -3,19 +3,12 @@
 import shutil
 import time
 
-import pytest
-
 from harness import DRIVER_COMMANDS, connect_driver, get_messages, poll_until, require, summarize_events
 
 
 def receive_three_messages(member, timeout_s):
     events = member.receive_events(lambda events: len(get_messages(events)) == 3, timeout_s)
     require(len(get_messages(events)) == 3, f"the member got only {summarize_events(events)} before the restore")
-
-
-def assert_five_messages_or_notice(events):
-    has_notice = any(event["type"] in ("error", "gap") for event in events)
-    assert has_notice or len(get_messages(events)) >= 5, summarize_events(events)
 
 
 def test_cursor_skips_nothing_after_all_nodes_start_from_images(start_cluster):
@@ -52,14 +45,12 @@ def test_cursor_skips_nothing_after_all_nodes_start_from_images(start_cluster):
     assert list(get_messages(events).values()) == [f"new-{index}".encode() for index in range(5)]
 
 
-@pytest.mark.known_issue(110)
 def test_cursor_without_cluster_id_skips_nothing_after_founder_starts_from_early_image(start_cluster):
     """The first node starts from an image from before the second one joined, beside empty nodes."""
 
     def save_messages(label, message_count):
         founder.create_group("room", [founder])
-        for index in range(message_count):
-            founder.save_message("room", f"{label}-{index}")
+        return founder.save_messages(["room"], message_count, label=label)
 
     cluster = start_cluster()
     founder = cluster.add_node()
@@ -74,9 +65,8 @@ def test_cursor_without_cluster_id_skips_nothing_after_founder_starts_from_early
             shutil.rmtree(node.data_directory)
         node.start()
     cluster.wait_until_settled()
-    save_messages("new", 5)
-    events = founder.receive_events(lambda events: ("room", 5) in get_messages(events), 8, {"room": 3})
-    assert_five_messages_or_notice(events)
+    saved = save_messages("new", 5)
+    assert get_messages(founder.receive_through(saved, 8, {"room": 3})) == saved
 
 
 def test_killed_member_gets_gap_and_every_send_after_start_from_images(start_cluster):

@@ -66,6 +66,8 @@ pub fn create_cluster(storage: &mut dyn Storage, founder: PeerId, cluster_id: [u
 /// The controller role of one peer. Call [`Controller::flush`] after each batch of inputs, then drain
 /// [`Controller::poll_output`].
 pub struct Controller {
+    /// Whether the disk may have been rolled back since the cluster was created. Set it before the first input.
+    pub may_be_early_image: bool,
     options: ControllerOptions,
     consensus: Consensus<State>,
     leader: Option<Box<Leader>>,
@@ -98,6 +100,7 @@ impl Controller {
         let witnesses = peers.filter(|record| record.is_live() && !record.is_storage).take(WITNESS_COUNT);
         let seeds = std::mem::take(&mut options.seeds);
         let mut controller = Self {
+            may_be_early_image: false,
             options,
             witness_addresses: witnesses.map(|record| record.address).collect(),
             consensus,
@@ -283,7 +286,13 @@ impl Controller {
             && self.consensus.is_idle_leader()
             && let Some((leadership, state)) = self.consensus.get_leadership().zip(self.consensus.get_committed_state())
         {
-            let leader = self.leader.insert(Box::new(Leader::new(now, leadership, state, &self.options)));
+            let leader = self.leader.insert(Box::new(Leader::new(
+                now,
+                leadership,
+                state,
+                &self.options,
+                self.may_be_early_image,
+            )));
             if let Some(peer_id) = self.consensus.get_previous_leader() {
                 leader.suspect_peer(now, &peer_id, &mut self.outputs);
             }

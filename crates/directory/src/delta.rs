@@ -120,6 +120,8 @@ pub enum Change {
         /// The version up to which every shard has removed the decommissioned peers.
         version: DirectoryVersion,
     },
+    /// Makes the shards' first logs skip. See [`Directory::is_founder_unproven`].
+    MarkFounderUnproven,
 }
 
 /// The changes that lead from one directory version to the next.
@@ -224,6 +226,7 @@ impl DirectoryUpdate {
                 | Change::SetFinalId { .. }
                 | Change::TrustLogs { .. }
                 | Change::AcceptShardLoss
+                | Change::MarkFounderUnproven
                 | Change::StopStorage { .. }
                 | Change::SetRetention { .. }
                 | Change::ForgetDecommissions { .. }

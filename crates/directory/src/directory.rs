@@ -405,6 +405,7 @@ impl Contents {
             Change::SetFinalId { final_id } => Arc::make_mut(&mut self.lineage).final_id = Some(final_id),
             Change::Restore => Arc::make_mut(&mut self.lineage).restored_version = self.version,
             Change::AcceptShardLoss => Arc::make_mut(&mut self.lineage).shard_loss_version = self.version,
+            Change::MarkFounderUnproven => Arc::make_mut(&mut self.lineage).is_founder_unproven = true,
             Change::TrustLogs { version } => {
                 let lineage = Arc::make_mut(&mut self.lineage);
                 lineage.trusted_version = lineage.trusted_version.max(version);

@@ -48,6 +48,8 @@ pub(crate) struct Lineage {
     pub retention_history: RetentionHistory,
     #[cbor(n(6), default)]
     pub forgotten_removal_version: DirectoryVersion,
+    #[cbor(n(7), default)]
+    pub is_founder_unproven: bool,
 }
 
 impl_serde_as_tagged!(Lineage);
@@ -88,6 +90,11 @@ impl Directory {
     /// that time has another.
     pub fn first_generation_id(&self) -> Option<u64> {
         self.contents.lineage.generations.front().map(|&(_, generation_id)| generation_id)
+    }
+
+    /// Returns whether the founder has started alone from what may be an image, whose original has served since.
+    pub fn is_founder_unproven(&self) -> bool {
+        self.contents.lineage.is_founder_unproven
     }
 
     /// The first version and the random ID of the controllers' current generation.

@@ -58,7 +58,7 @@ pub struct SendOptions {
     pub idempotency_key: Option<String>,
     /// The key whose value the payload replaces, in a compact group. An empty payload removes the key.
     pub key: Option<String>,
-    /// The send is saved only if it gets exactly this sequence.
+    /// The send is saved only if this is the group's last sequence plus 1. After a skip, it gets a higher one.
     pub expected_sequence: Option<Sequence>,
 }
 

@@ -70,7 +70,7 @@ fn is_floor_unused(context: &Context, assignment: &Assignment) -> bool {
 }
 
 fn is_log_current(context: &Context, assignment: &Assignment, reports: &[(Endpoint, ContinuityReport)]) -> bool {
-    let Some(active) = &assignment.active else { return true };
+    let Some(active) = &assignment.active else { return !context.directory.is_founder_unproven() };
     let is_proven = |(holder, report): &&(Endpoint, ContinuityReport)| {
         let mut members = active.members.iter().filter(|member| member.index == holder.index);
         members.any(|member| member == holder || report.first_incarnation <= member.incarnation)

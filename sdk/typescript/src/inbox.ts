@@ -268,7 +268,7 @@ export class Inbox {
     this.#isResubscribeDue = false;
     this.hasRequestedTakeover ||= Boolean(this.#fields.takeover);
     let page: [string, number][] = [];
-    // Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
+    // Those of a shared subscription skip nothing. They let the node report a gap after undone messages.
     for (const [group, { cursor }] of this.groups) {
       if (cursor === undefined || page.push([group, cursor]) < PAGE_CURSOR_COUNT) continue;
       connection.writeFrame(JSON.stringify({ op: "cursors", cursors: Object.fromEntries(page) }));

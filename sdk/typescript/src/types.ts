@@ -151,7 +151,7 @@ export interface SendOptions extends CallOptions {
   idempotencyKey?: string;
   /** The key whose value the payload replaces, in a compact group. An empty payload removes the key. */
   key?: string;
-  /** The send is refused as `sequence_conflict` unless it gets exactly this sequence. */
+  /** The send is refused as `sequence_conflict` unless this is the group's last sequence plus 1. */
   expectedSequence?: number;
 }
 

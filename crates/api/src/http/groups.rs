@@ -75,7 +75,7 @@ struct AdminsBody {
 struct SendQuery {
     /// The key whose value the body replaces, in a compact group. An empty body removes the key.
     key: Option<String>,
-    /// The send is refused as `sequence_conflict` unless it gets exactly this sequence.
+    /// The send is refused as `sequence_conflict` unless this is the group's last sequence plus 1.
     expected_sequence: Option<u64>,
 }
 

@@ -74,6 +74,7 @@ pub(crate) struct Leader {
     /// The generation and the term.
     pub leadership: (Generation, u64),
     peer_id: PeerId,
+    may_be_early_image: bool,
     draft: Draft,
     roster: Roster,
     detector: Detector,
@@ -113,11 +114,18 @@ fn take_batch<T>(queue: &mut VecDeque<T>) -> Vec<T> {
 }
 
 impl Leader {
-    pub fn new(now: Time, leadership: (Generation, u64), state: &State, options: &ControllerOptions) -> Self {
+    pub fn new(
+        now: Time,
+        leadership: (Generation, u64),
+        state: &State,
+        options: &ControllerOptions,
+        may_be_early_image: bool,
+    ) -> Self {
         let shards = ShardTable::new(now, state);
         Self {
             leadership,
             peer_id: options.peer_id,
+            may_be_early_image,
             draft: Draft::new(now, state.directory.clone()),
             roster: Roster::new(now, state, &shards),
             detector: Detector::default(),
@@ -337,6 +345,11 @@ impl Leader {
         voters.sort_by_key(|&voter| voter != self.peer_id);
         if let Some(final_id) = final_id.filter(|_| state.directory.final_id().is_none()) {
             self.draft.changes.push(Change::SetFinalId { final_id });
+            self.draft.apply_changes()?;
+        }
+        let is_founder_alone = final_id.or(state.directory.final_id()).is_none();
+        if is_founder_alone && self.may_be_early_image && !state.directory.is_founder_unproven() {
+            self.draft.changes.push(Change::MarkFounderUnproven);
             self.draft.apply_changes()?;
         }
         // A removal is checked only against `voters`, so it waits while the previous voters are still needed.

@@ -208,8 +208,9 @@ impl Peer {
         self.cluster.port_checker = Some(check_port);
     }
 
-    /// Tells the shards what is known of rollbacks of their storage. Must precede the first input.
+    /// Tells the roles what is known of rollbacks of their storage. Must precede the first input.
     pub fn set_continuity(&mut self, continuity: Continuity) {
+        self.controller.may_be_early_image = continuity.first_incarnation != Some(0);
         self.shards.set_continuity(continuity);
     }
 

@@ -72,8 +72,8 @@ class Client:
         """Sends a message and returns its sequence once it is saved. A string is sent as UTF-8.
 
         With `idempotency_key`, it takes effect at most once per key, also across restarts of the application. In a
-        compact group, it replaces the value of `key`. With `expected_sequence`, it is saved only as that sequence, and
-        is otherwise refused as `sequence_conflict`.
+        compact group, it replaces the value of `key`. It is refused as `sequence_conflict` if `expected_sequence` is
+        given, and is not the group's last sequence plus 1.
         """
         check_type("group", group, str)
         command: dict[str, object] = {"op": "send", "group": group, "payload": convert_payload(payload)}

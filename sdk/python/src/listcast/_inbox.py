@@ -276,7 +276,7 @@ class Inbox:
         self._write_start(connection)
         self._phase = "requested"
         self.has_requested_takeover |= bool(self._options.get("takeover"))
-        # Those of a shared subscription skip nothing. They let the node report the sequences that a restore has reused.
+        # Those of a shared subscription skip nothing. They let the node report a gap after undone messages.
         cursors = ((group, progress.cursor) for group, progress in self.groups.items() if progress.cursor is not None)
         while len(page := dict(itertools.islice(cursors, PAGE_CURSOR_COUNT))) == PAGE_CURSOR_COUNT:
             connection.write_frame(encode_command({"op": "cursors", "cursors": page}))

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use listcast_group::{GapReason, Response, Sequence};
 use listcast_sim::check::Violation;
-use listcast_sim::history::{CallResult, Observation, PeerNumber};
-use listcast_sim::{Fault, Simulation};
+use listcast_sim::history::{Action, CallResult, Observation, PeerNumber};
+use listcast_sim::{Fault, RunConfiguration, Simulation};
 
 use crate::support::*;
 
@@ -85,5 +85,24 @@ fn repeated_starts_from_images_reuse_no_sequence() -> TestResult {
     }
     simulation.advance_time(SECOND * 5)?;
     assert_eq!(list_received_ranges(&simulation), expected_ranges);
+    Ok(())
+}
+
+#[test]
+fn first_logs_skip_only_if_the_founder_may_be_an_image_from_before_the_second_voter() -> TestResult {
+    for is_restored in [false, true] {
+        let mut simulation = Simulation::start(RunConfiguration::new(1, 1, 0))?;
+        simulation.advance_time(SECOND * 2)?;
+        let image = simulation.capture_image(0);
+        if is_restored {
+            simulation.restore_image(0, &image)?;
+        }
+        simulation.apply_fault(Fault::Start(0))?;
+        (1..=SENDER).try_for_each(|peer| simulation.add_peer(peer < SENDER).map(drop))?;
+        simulation.wait_until_healthy()?;
+        acknowledge_call(&mut simulation, SENDER, Action::Create { members: vec![SENDER], is_open: true })?;
+        assert_eq!(save_sequence(&mut simulation)? > 1, is_restored);
+        simulation.check_convergence()?;
+    }
     Ok(())
 }
