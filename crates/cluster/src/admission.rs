@@ -3,7 +3,7 @@
 use crate::leader::LeaderLocator;
 use crate::retry::{MAX_DELAY, Retry};
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
-use listcast_directory::{Directory, InheritedRemovals, PeerState, Removal};
+use listcast_directory::{Directory, InheritedRemovals, PeerState, ProtocolVersion, Removal};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
@@ -46,6 +46,9 @@ pub enum FatalError {
     /// The site or host name is too long.
     #[error("the site or host name is longer than {MAX_NAME_BYTES} bytes")]
     NameTooLong,
+    /// The cluster has activated a later protocol version than this release supports.
+    #[error("the cluster has activated protocol version {0}, which this release does not support; install a later one")]
+    OutdatedRelease(ProtocolVersion),
 }
 
 /// The most recent thing that an admission attempt has shown.
@@ -202,11 +205,23 @@ impl Admission {
             Refusal::DecommissionedAt(version) if self.endpoint.is_some_and(|local| local.incarnation < version) => {
                 self.fatal_error = Some(FatalError::Decommissioned);
             }
+            // A release that is too new keeps asking, because the leader may be deposed or about to activate its version.
+            Refusal::UnsupportedVersion(version) => {
+                self.progress = Progress::Refused(refusal);
+                self.check_active_version(version);
+            }
             Refusal::DirectoryFull => self.progress = Progress::Refused(refusal),
             // A restart takes the identity over, so it needs both the removal in the directory (the leader may be
             // deposed and behind) and the leader's word that no newer process followed (the directory may be behind).
             Refusal::NotAdmitted | Refusal::DecommissionedAt(_) => self.needs_restart |= self.is_removed,
             Refusal::Diverged | Refusal::WrongCluster | Refusal::Superseded => {}
+        }
+    }
+
+    /// Makes the process exit if its release is too old for the active `version`.
+    pub fn check_active_version(&mut self, version: ProtocolVersion) {
+        if version > self.request.release.protocols.max {
+            self.fatal_error = Some(FatalError::OutdatedRelease(version));
         }
     }
 

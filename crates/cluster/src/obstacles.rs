@@ -1,6 +1,7 @@
 //! The processes that answer but cannot serve this one. They stop nothing: they are logged, named in the status, and
 //! asked again, because their operator may replace them.
 
+use listcast_directory::ProtocolRange;
 use listcast_directory::control::Refusal;
 use listcast_wire::Time;
 use std::fmt::Write;
@@ -14,15 +15,13 @@ const OBSTACLE_LIFETIME: Duration = Duration::from_secs(60);
 /// Why another process cannot serve this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
-    /// It has another protocol version.
-    #[error(
-        "uses protocol version {remote}, and this node version {local}: stop all nodes, then start them with one release"
-    )]
+    /// It has no protocol version in common with this process.
+    #[error("supports protocol version {remote}, and this node version {local}: follow the changelog's upgrade steps")]
     OtherVersion {
-        /// The version of this process.
-        local: u8,
-        /// The version of the other one.
-        remote: u8,
+        /// The versions of this process.
+        local: ProtocolRange,
+        /// The versions of the other one.
+        remote: ProtocolRange,
     },
     /// It has another cluster ID or final ID.
     #[error("belongs to another cluster than this node's data directory, or to a predecessor or successor of it")]

@@ -62,6 +62,7 @@ fn create_peer(index: u32) -> Cluster {
         is_storage: true,
         expected_cluster_id: None,
         replaced_incarnation: None,
+        release: listcast_directory::Release::CURRENT,
     };
     let options = ClusterOptions { peer_id, admission, seeds: Vec::new(), random_seed: index.into() };
     Cluster::new(Time(0), options)

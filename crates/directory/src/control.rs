@@ -7,7 +7,7 @@
 
 pub use crate::status::{AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, UnavailableShard};
 
-use crate::{DirectoryPosition, Epoch, ShardDirective, ShardId, ShardReport};
+use crate::{DirectoryPosition, Epoch, ProtocolVersion, Release, ShardDirective, ShardId, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, Lane, PeerId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -74,6 +74,8 @@ pub struct AdmissionRequest {
     pub has_directory: bool,
     /// The position of the last directory that the peer has followed. The leader's directory must contain it.
     pub position: Option<DirectoryPosition>,
+    /// The release of the process, which must support the active protocol version.
+    pub release: Release,
     /// The removals on a disk that is a predecessor's. The leader repeats them before it admits the peer.
     pub inherited_removals: Option<crate::InheritedRemovals>,
 }
@@ -196,6 +198,11 @@ pub enum OperatorCommand {
         /// A recent [`ClusterStatus::directory_version`]. Later processes are not affected.
         version: DirectoryVersion,
     },
+    /// Raises the active protocol version, unless a live peer does not support `version`.
+    ActivateVersion {
+        /// The new version.
+        version: ProtocolVersion,
+    },
 }
 
 /// Why an [`OperatorCommand`] was refused.
@@ -236,6 +243,18 @@ pub enum CommandError {
     /// A draining peer is still a voter, or a member of a shard.
     #[error("the controllers and the shards have yet to remove this peer from their configurations")]
     RolesRemain,
+    /// An activation would exclude live peers.
+    #[error(
+        "{peer_count} live peers, among them {peer_id}, do not support protocol version {version}; upgrade them first"
+    )]
+    OutdatedPeers {
+        /// The requested version.
+        version: ProtocolVersion,
+        /// The number of those peers.
+        peer_count: usize,
+        /// The first of them.
+        peer_id: PeerId,
+    },
 }
 
 impl ToController {
@@ -389,6 +408,8 @@ pub enum Refusal {
     IdentityInUse(SocketAddr),
     /// Like `NotAdmitted`, for a peer that was decommissioned at this version. A process from before it must exit.
     DecommissionedAt(DirectoryVersion),
+    /// The release of the process does not support this protocol version, which is the active one.
+    UnsupportedVersion(ProtocolVersion),
 }
 
 impl fmt::Display for Refusal {
@@ -402,6 +423,9 @@ impl fmt::Display for Refusal {
             Self::NameTooLong => "the site or host name is longer than 255 bytes",
             Self::DirectoryFull => "the directory has reached its limit of peers or sites",
             Self::Decommissioned | Self::DecommissionedAt(_) => "this peer has been decommissioned",
+            Self::UnsupportedVersion(_) => {
+"this node's release does not support the cluster's active protocol version; see `listcast cluster upgrade`"
+}
             Self::Diverged => {
                 "the controllers' directory does not descend from this peer's; if they were restored from a backup, \
                  start a successor cluster with `listcast secret create-successor`"

@@ -1,6 +1,6 @@
 //! The entries of the directory log.
 
-use crate::{Directory, FinalId, HostId, PeerState, ShardId};
+use crate::{Directory, FinalId, HostId, PeerState, ProtocolVersion, Release, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -122,6 +122,18 @@ pub enum Change {
     },
     /// Makes the shards' first logs skip. See [`Directory::is_founder_unproven`].
     MarkFounderUnproven,
+    /// Records the release of a peer's process. It follows an `Admit` or a `Restart` that needs it, in the same delta.
+    SetRelease {
+        /// The peer.
+        index: PeerIndex,
+        /// Its release.
+        release: Release,
+    },
+    /// Raises [`Directory::active_version`].
+    ActivateVersion {
+        /// A version that every live peer supports.
+        version: ProtocolVersion,
+    },
 }
 
 /// The changes that lead from one directory version to the next.
@@ -232,6 +244,8 @@ impl DirectoryUpdate {
                 | Change::ForgetDecommissions { .. }
                 | Change::SetForgottenRemovalVersion { .. }
                 | Change::RememberPeer { .. }
+                | Change::SetRelease { .. }
+                | Change::ActivateVersion { .. }
                 | Change::AgeRemovedPeers => {}
             }
         }

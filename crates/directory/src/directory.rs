@@ -6,8 +6,8 @@ use crate::removed_peers::{RemovedPeer, RemovedPeers};
 use crate::shard_table::ShardTable;
 use crate::storage_hosts::StorageHosts;
 use crate::{
-    Change, ClusterSettings, Delta, DeltaError, DirectoryCache, HostId, Location, PeerRecord, PeerState, ShardId,
-    SiteId,
+    Change, ClusterSettings, Delta, DeltaError, DirectoryCache, HostId, Location, PeerRecord, PeerState,
+    ProtocolVersion, Release, ShardId, SiteId,
 };
 use bytes::Bytes;
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
@@ -30,6 +30,7 @@ pub(crate) struct Contents {
     pub(crate) settings: ClusterSettings,
     pub(crate) version: DirectoryVersion,
     pub(crate) history_hash: u64,
+    pub(crate) active_version: ProtocolVersion,
     pub(crate) controllers: Vec<PeerIndex>,
     pub(crate) site_names: Arc<Vec<String>>,
     pub(crate) revoked_peers: Arc<BTreeSet<PeerId>>,
@@ -53,6 +54,7 @@ impl Directory {
         let contents = Contents {
             cluster_id,
             version: 0,
+            active_version: Release::CURRENT.protocols.max,
             history_hash: xxh3_64_with_seed(&listcast_wire::encode(&(cluster_id, &settings)), 0),
             controllers: Vec::new(),
             site_names: Arc::default(),
@@ -385,6 +387,8 @@ impl Contents {
                     self.removed_peers.insert_peer(RemovedPeer { peer_id, first_incarnation, age_step_count: 0 });
                 }
             }
+            Change::SetRelease { index, release } => self.peers.set_release(index, release),
+            Change::ActivateVersion { version } => self.active_version = self.active_version.max(version),
             Change::AgeRemovedPeers => self.removed_peers.advance_ages(),
             Change::Remove { index } => self.peers.remove_record(index),
             Change::Revoke { peer_id } => {

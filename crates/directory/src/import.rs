@@ -1,6 +1,7 @@
 //! Builds a directory from the contents of an earlier disk format.
 
 use crate::peer_table::MAX_VERSION;
+use crate::release::FIRST_ACTIVE_VERSION;
 use crate::shard_table::ShardTable;
 use crate::storage_hosts::StorageHosts;
 use crate::{ClusterSettings, Directory, PeerRecord, ShardId};
@@ -39,6 +40,7 @@ impl ImportedDirectory {
         }
         let mut directory = Directory::new(self.cluster_id, self.settings);
         let contents = Arc::make_mut(&mut directory.contents);
+        contents.active_version = FIRST_ACTIVE_VERSION;
         (contents.version, contents.history_hash, contents.controllers) =
             (self.version, self.history_hash, self.controllers);
         (contents.site_names, contents.revoked_peers) = (self.site_names.into(), self.revoked_peers.into());

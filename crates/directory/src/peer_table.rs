@@ -5,7 +5,7 @@ mod rows;
 pub(crate) use rows::Row;
 
 use crate::chunked_array::ChunkedArray;
-use crate::{Change, HostId, Location, PeerRecord, PeerState, SiteId};
+use crate::{Change, HostId, Location, PeerRecord, PeerState, Release, SiteId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
@@ -78,7 +78,7 @@ const TAG_SHIFT: u32 = 24;
 /// The number of consecutive indexes that share a count of live peers.
 const BLOCK_LENGTH: u32 = 256;
 
-/// Peer records in parallel arrays (66 bytes a peer, 12 more with IPv6 and 8 more after a restart), and a linear-probing
+/// Peer records in parallel arrays (71 bytes a peer, 12 more with IPv6 and 8 more after a restart), and a linear-probing
 /// table from ID to index.
 #[derive(Clone, Default)]
 pub(crate) struct PeerTable {
@@ -88,6 +88,7 @@ pub(crate) struct PeerTable {
     ipv6_prefixes: ChunkedArray<[u8; 12]>,
     /// The incarnation with which a peer entered the table, or 0 if that is its current one.
     first_incarnations: ChunkedArray<DirectoryVersion>,
+    releases: ChunkedArray<Release>,
     /// By block. After a fleet has stopped, a search for a live peer would otherwise read the whole table.
     live_counts: ChunkedArray<u16>,
     slots: ChunkedArray<u32>,
@@ -152,6 +153,17 @@ impl PeerTable {
 
     pub(crate) fn set_first_incarnation(&mut self, index: PeerIndex, incarnation: DirectoryVersion) {
         self.first_incarnations.set(index.0 as usize, incarnation);
+    }
+
+    pub(crate) fn get_release(&self, index: PeerIndex) -> Release {
+        self.releases.get(index.0 as usize)
+    }
+
+    /// Does nothing if `index` is vacant.
+    pub(crate) fn set_release(&mut self, index: PeerIndex, release: Release) {
+        if self.get_state(index).is_some() {
+            self.releases.set(index.0 as usize, release);
+        }
     }
 
     pub(crate) fn iter_live_locations(
@@ -256,6 +268,7 @@ impl PeerTable {
             self.remove_slot(slot_position);
             self.set_hot_fields(index, HotFields::default());
             self.first_incarnations.set(index.0 as usize, 0);
+            self.releases.set(index.0 as usize, Release::default());
             self.peer_count -= 1;
         }
     }
@@ -280,6 +293,7 @@ impl PeerTable {
             + self.contact_fields.get_heap_bytes()
             + self.ipv6_prefixes.get_heap_bytes()
             + self.first_incarnations.get_heap_bytes()
+            + self.releases.get_heap_bytes()
             + self.live_counts.get_heap_bytes()
             + self.slots.get_heap_bytes()
     }

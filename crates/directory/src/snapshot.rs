@@ -3,10 +3,11 @@
 use crate::directory::Contents;
 use crate::lineage::Lineage;
 use crate::peer_table::{MAX_VERSION, PeerTable, Row};
+use crate::release::FIRST_ACTIVE_VERSION;
 use crate::removed_peers::{RemovedPeer, RemovedPeers};
 use crate::shard_table::ShardTable;
 use crate::storage_hosts::StorageHosts;
-use crate::{ClusterSettings, Directory, Location, ShardId, legacy};
+use crate::{ClusterSettings, Directory, Location, ProtocolVersion, Release, ShardId, legacy};
 use bytes::Bytes;
 use listcast_wire::{
     DecodeError, DirectoryVersion, PeerId, PeerIndex, as_positional, decode_tagged, encode_tagged, impl_serde_as_tagged,
@@ -31,20 +32,23 @@ enum VersionedChunk {
     Version2(Unsupported),
     #[serde(skip_serializing)]
     Version3(Chunk<legacy::SnapshotHeader>),
-    Version4(Chunk),
+    Version4(Chunk, ReleaseRuns),
 }
+
+/// The releases of a chunk's listed peers, each with the number of consecutive peers that have it.
+type ReleaseRuns = Vec<(Release, u16)>;
 
 #[derive(Serialize, Deserialize)]
 enum Unsupported {}
 
 impl VersionedChunk {
-    fn into_current(self) -> Result<Chunk, DecodeError> {
+    fn into_current(self) -> Result<(Chunk, ReleaseRuns), DecodeError> {
         Ok(match self {
             Self::Version3(Chunk { history_hash, chunk_index, header, peer_rows, shards }) => {
                 let header = header.map(|header| decode_tagged(&encode_tagged(&header))).transpose()?;
-                Chunk { history_hash, chunk_index, header, peer_rows, shards }
+                (Chunk { history_hash, chunk_index, header, peer_rows, shards }, Vec::new())
             }
-            Self::Version4(chunk) => chunk,
+            Self::Version4(chunk, releases) => (chunk, releases),
         })
     }
 }
@@ -84,6 +88,8 @@ struct Header {
     decommissions: Arc<Vec<(DirectoryVersion, PeerId)>>,
     #[cbor(n(10), with = "as_positional")]
     lineage: Arc<Lineage>,
+    #[n(11)]
+    active_version: Option<ProtocolVersion>,
 }
 
 impl_serde_as_tagged!(Header);
@@ -141,14 +147,16 @@ impl Directory {
             revoked_peers: contents.revoked_peers.clone(),
             decommissions: contents.decommissions.clone(),
             lineage: contents.lineage.clone(),
+            active_version: Some(contents.active_version),
         });
-        VersionedChunk::Version4(Chunk {
+        let chunk = Chunk {
             history_hash: contents.history_hash,
             chunk_index,
             header,
             peer_rows: encode_rows(contents, chunk_index),
             shards: contents.shards.iter_leaves(get_chunk_range(chunk_index, SHARD_IDS_PER_CHUNK)).collect(),
-        })
+        };
+        VersionedChunk::Version4(chunk, list_release_runs(contents, chunk_index))
     }
 }
 
@@ -163,6 +171,17 @@ fn encode_rows(contents: &Contents, chunk_index: u32) -> Bytes {
     let peers = contents.removed_peers.iter_peers().skip(offset as usize * REMOVED_PEERS_PER_CHUNK);
     let peers = Vec::from_iter(peers.take(REMOVED_PEERS_PER_CHUNK));
     if peers.is_empty() { Bytes::new() } else { listcast_wire::encode(&peers) }
+}
+
+fn iter_listed_indexes(contents: &Contents, chunk_index: u32) -> impl Iterator<Item = PeerIndex> {
+    let indexes = get_chunk_range(chunk_index, PEER_INDEXES_PER_CHUNK).map(PeerIndex);
+    indexes.filter(|&index| contents.peers.get_state(index).is_some())
+}
+
+fn list_release_runs(contents: &Contents, chunk_index: u32) -> ReleaseRuns {
+    let indexes = iter_listed_indexes(contents, chunk_index);
+    let releases = Vec::from_iter(indexes.map(|index| contents.peers.get_release(index)));
+    releases.chunk_by(Release::eq).map(|run| (run[0], run.len() as u16)).collect()
 }
 
 fn get_chunk_range(chunk_index: u32, length: u32) -> Range<u32> {
@@ -200,7 +219,7 @@ impl SnapshotDecoder {
     }
 
     fn add_chunk(&mut self, chunk: VersionedChunk) -> Result<Option<Directory>, SnapshotError> {
-        let chunk = chunk.into_current()?;
+        let (chunk, release_runs) = chunk.into_current()?;
         if chunk.chunk_index != self.next_chunk_index {
             return Err(SnapshotError::UnexpectedChunk { expected: self.next_chunk_index, actual: chunk.chunk_index });
         }
@@ -219,6 +238,10 @@ impl SnapshotDecoder {
             _ => return Err(SnapshotError::InvalidField("header")),
         };
         contents.peers.insert_rows(&rows);
+        let releases = release_runs.into_iter().flat_map(|(release, count)| std::iter::repeat_n(release, count.into()));
+        for (index, release) in Vec::from_iter(iter_listed_indexes(contents, chunk.chunk_index).zip(releases)) {
+            contents.peers.set_release(index, release);
+        }
         removed_peers.into_iter().for_each(|peer| contents.removed_peers.insert_peer(peer));
         chunk.shards.iter().for_each(|&(shard, primary)| contents.shards.insert_leaf(shard, primary));
         self.next_chunk_index += 1;
@@ -258,6 +281,7 @@ fn create_contents(header: Header, history_hash: u64) -> Result<Contents, Snapsh
         settings,
         version,
         history_hash,
+        active_version: header.active_version.unwrap_or(FIRST_ACTIVE_VERSION),
         controllers,
         site_names,
         revoked_peers,

@@ -69,7 +69,9 @@ pub use error::NodeError;
 pub use handle::Node;
 pub use init::{InitOutcome, belongs_to_cluster, init_cluster, load_peer_id};
 pub use listcast_directory::control::UnavailableShard;
-pub use listcast_directory::{ClusterSettings, Directory, DirectoryCache, PeerRecord, PeerState, ShardId};
+pub use listcast_directory::{
+    ClusterSettings, Directory, DirectoryCache, PeerRecord, PeerState, ProtocolRange, ProtocolVersion, Release, ShardId,
+};
 pub use listcast_group::{
     ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError,
     OperationFuture, Outcome, Request, Response, Sequence, SessionId, SubscribeOptions,

@@ -3,7 +3,7 @@
 use crate::Node;
 use crate::inbox::Command;
 use listcast_directory::control::{ClusterStatus, OperatorCommand};
-use listcast_directory::{Epoch, ShardId};
+use listcast_directory::{Epoch, ProtocolVersion, ShardId};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_wire::PeerId;
 use std::time::{Duration, UNIX_EPOCH};
@@ -55,6 +55,11 @@ impl Node {
         }
         let expected_retention = self.get_cluster_status().await?.settings.retention;
         self.submit_command(OperatorCommand::SetRetention { retention, expected_retention }).await
+    }
+
+    /// Makes the cluster use protocol `version`, which cannot be undone. It is refused while a live peer does not support it.
+    pub async fn activate_version(&self, version: ProtocolVersion) -> Result<(), OperationError> {
+        self.submit_command(OperatorCommand::ActivateVersion { version }).await
     }
 
     /// Makes a shard that has no safe recovery continue from its best intact log. **Acknowledged operations may be

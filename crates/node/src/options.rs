@@ -1,7 +1,7 @@
 //! The arguments of `init` and of a node.
 
 use crate::NodeError;
-use listcast_directory::{ClusterSettings, DirectoryCache};
+use listcast_directory::{ClusterSettings, DirectoryCache, Release};
 use listcast_peer::MulticastSource;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -56,6 +56,9 @@ pub struct NodeOptions {
     pub multicast_source: MulticastSource,
     /// Give the same cache to all nodes of one cluster in one process, and they hold one directory between them.
     pub directory_cache: Option<DirectoryCache>,
+    /// What the node announces about its executable. Only a test of upgrades changes it.
+    #[doc(hidden)]
+    pub release: Release,
 }
 
 impl NodeOptions {
@@ -75,6 +78,7 @@ impl NodeOptions {
             spool_bytes: DEFAULT_SPOOL_BYTES,
             multicast_source: MulticastSource::default(),
             directory_cache: None,
+            release: Release::CURRENT,
         }
     }
 

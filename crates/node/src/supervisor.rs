@@ -109,6 +109,7 @@ impl Supervisor {
             is_storage: options.is_storage,
             seeds: seed_addresses,
             expected_cluster_id: data_directory.read_cluster_id(),
+            release: options.release,
             random_seed: generate_random_bytes()?,
         };
         Ok(Self {

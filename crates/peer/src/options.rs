@@ -1,5 +1,6 @@
 //! What a driver passes to a new peer.
 
+use listcast_directory::Release;
 use std::net::SocketAddr;
 
 /// What a driver passes to [`crate::Peer::new`].
@@ -21,6 +22,8 @@ pub struct PeerOptions {
     pub seeds: Vec<SocketAddr>,
     /// The cluster that the data directory belongs to, or `None` if the peer has never been admitted.
     pub expected_cluster_id: Option<[u8; 16]>,
+    /// What the process announces about its executable: [`Release::CURRENT`], except in a test of upgrades.
+    pub release: Release,
     /// The source of all randomness, keys included. It must be secret, and different for every run.
     pub random_seed: [u8; 32],
 }

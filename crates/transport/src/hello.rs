@@ -2,27 +2,26 @@
 //!
 //! Each hello carries a challenge and echoes the challenge of the hello that it answers. A challenge is a cookie that
 //! its issuer can verify without state, so a replayed hello creates nothing. An answer also carries a proof under the
-//! pair key, so only the owner of an exchange key can claim it. All hellos of one protocol version
-//! have one size, unless they name a route. Those of every version start with the kind and the step, and end with the MAC.
+//! pair key, so only the owner of an exchange key can claim it. All hellos have one size, unless they name a route.
+//! Those of every version start with the kind and the step and, since version 4, the supported protocol versions. They
+//! end with the MAC.
 
 use crate::crypto::{ClusterSecret, Credentials, MacKey, PairKey, Purpose};
 use crate::packet::{ADDRESS_SIZE, COUNTER_SIZE, KeyId, encode_address, kind, read_address, read_array, read_counter};
 use crate::route::{MAX_RELAY_COUNT, Route, encode_route};
 use bytes::{Buf, BufMut};
+use listcast_directory::ProtocolRange;
 use listcast_wire::{PairMac, Time};
 use std::net::SocketAddr;
 
 const MAC_SIZE: usize = 16;
 const COOKIE_SIZE: usize = 12;
 const PROOF_SIZE: usize = size_of::<PairMac>();
-/// The size in version 1, which has no cluster IDs.
+/// The size in version 1, which no hello of any version is below.
 const MIN_HELLO_SIZE: usize = 2 + 128 + COUNTER_SIZE + 2 * (ADDRESS_SIZE + COOKIE_SIZE) + PROOF_SIZE + MAC_SIZE;
-/// Equal to the size in version 2, so that each version answers the other.
-pub(crate) const HELLO_SIZE: usize = MIN_HELLO_SIZE + 32;
+const HELLO_SIZE: usize = MIN_HELLO_SIZE + size_of::<ProtocolRange>() + size_of::<ClusterIds>();
 /// The step of the hello that completes a handshake.
 pub(crate) const FINAL_STEP: u8 = 2;
-/// A hello of another version with this step only asks whether the receiver has that version.
-pub(crate) const VERSION_QUERY_STEP: u8 = 1;
 /// A challenge is valid in the period in which it was issued, and in the next one.
 const CHALLENGE_PERIOD_MICROS: u64 = 5_000_000;
 
@@ -78,10 +77,11 @@ fn encode_cookie_input(period: u64, address: SocketAddr, occupant: Option<KeyId>
     input
 }
 
-/// Returns the protocol version and the step of `datagram`, if it starts like a hello.
-pub(crate) fn read_hello_prefix(datagram: &[u8]) -> Option<(u8, u8)> {
-    let &[first_byte, step] = datagram.first_chunk().filter(|_| datagram.len() >= MIN_HELLO_SIZE)?;
-    (first_byte & 0x0f == kind::HELLO & 0x0f).then_some((first_byte >> 4, step))
+/// Returns the protocol versions and the step of `datagram`, if it starts like a hello.
+pub(crate) fn read_hello_prefix(datagram: &[u8]) -> Option<(ProtocolRange, u8)> {
+    let &[first_byte, step, min, max] = datagram.first_chunk().filter(|_| datagram.len() >= MIN_HELLO_SIZE)?;
+    let (min, max) = if first_byte < kind::HELLO { (first_byte >> 4, first_byte >> 4) } else { (min, max) };
+    (first_byte & 0x0f == kind::HELLO & 0x0f).then_some((ProtocolRange { min, max }, step))
 }
 
 /// Returns whether a holder of `secret` wrote the hello `datagram`.
@@ -95,9 +95,9 @@ pub(crate) fn verify_hello_proof(key: &PairKey, receiver: &[u8; 32], datagram: &
     parts.is_some_and(|(fields, proof)| key.verify_mac(receiver, fields, proof))
 }
 
-/// Returns a hello of version 1 whose fields are zero. That version answers it, and creates no link.
-pub(crate) fn encode_version_query(secret: &ClusterSecret) -> Vec<u8> {
-    let mut body = vec![1 << 4 | kind::HELLO & 0x0f, VERSION_QUERY_STEP];
+/// Returns a hello that only names `protocols`. Every version since 2 reports it, and it is no larger than their hellos.
+pub(crate) fn encode_version_refusal(secret: &ClusterSecret, protocols: ProtocolRange) -> Vec<u8> {
+    let mut body = vec![kind::HELLO, FINAL_STEP, protocols.min, protocols.max];
     body.resize(MIN_HELLO_SIZE - MAC_SIZE, 0);
     append_mac(secret, body)
 }
@@ -110,6 +110,7 @@ fn append_mac(secret: &ClusterSecret, mut body: Vec<u8>) -> Vec<u8> {
 pub(crate) struct Hello {
     /// 0 for the hello that opens a handshake, then 1 and [`FINAL_STEP`].
     pub step: u8,
+    pub protocols: ProtocolRange,
     pub credentials: Credentials,
     /// The sender's future packets to the receiver have at least this number.
     pub next_packet_number: u64,
@@ -125,7 +126,7 @@ impl Hello {
     /// `receiver` is an exchange key and its pair key. Without it, the hello has no proof and completes no handshake.
     pub fn encode(&self, secret: &ClusterSecret, receiver: Option<(&[u8; 32], &PairKey)>) -> Vec<u8> {
         let mut buffer = Vec::with_capacity(HELLO_SIZE);
-        buffer.extend_from_slice(&[kind::HELLO, self.step]);
+        buffer.extend_from_slice(&[kind::HELLO, self.step, self.protocols.min, self.protocols.max]);
         buffer.extend_from_slice(&self.credentials.identity_key);
         buffer.extend_from_slice(&self.credentials.exchange_key);
         buffer.extend_from_slice(&self.credentials.signature);
@@ -146,6 +147,7 @@ impl Hello {
         let input = &mut datagram.get(1..datagram.len().checked_sub(PROOF_SIZE + MAC_SIZE)?)?;
         let hello = Self {
             step: input.try_get_u8().ok()?,
+            protocols: read_array(input).map(|[min, max]| ProtocolRange { min, max })?,
             credentials: Credentials {
                 identity_key: read_array(input)?,
                 exchange_key: read_array(input)?,

@@ -86,12 +86,12 @@ pub enum TransportEvent {
         /// The directory version that admitted its sender.
         version: DirectoryVersion,
     },
-    /// A holder of the cluster secret has another [`crate::PROTOCOL_VERSION`], so no frame passes between the two.
+    /// A holder of the cluster secret has no protocol version in common with this process, so no frame passes between the two.
     IncompatibleVersion {
         /// The source address of its hello.
         address: SocketAddr,
-        /// Its version.
-        version: u8,
+        /// Its versions.
+        protocols: listcast_directory::ProtocolRange,
     },
     /// A holder of the cluster secret has another cluster ID, so no frame passes between the two.
     OtherCluster {

@@ -42,7 +42,7 @@ pub use crypto::{ClusterSecret, Identity};
 pub use interface::{
     Destination, FrameList, QueueFull, ReceivedFrames, Source, Transmit, TransportEvent, TransportStatistics,
 };
-pub use packet::{BASE_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, PROTOCOL_VERSION};
+pub use packet::{BASE_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE};
 pub use receiver::ACK_DELAY;
 pub use send_queue::MAX_FRAME_SIZE;
 pub use transport::{MAX_BATCH_DATAGRAMS, Transport};

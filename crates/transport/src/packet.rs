@@ -5,8 +5,8 @@ use bytes::{Buf, BufMut};
 use listcast_wire::{Endpoint, PeerIndex};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-/// The version of all protocols between peers. Processes with different versions refuse each other.
-pub const PROTOCOL_VERSION: u8 = 4;
+/// The protocol version that has last changed the layout of datagrams. Releases that share a cluster have the same.
+const DATAGRAM_VERSION: u8 = 4;
 /// The largest UDP payload that is sent without a probe. It fits an MTU of 1,280 over IPv6.
 pub const BASE_DATAGRAM_SIZE: usize = 1232;
 /// The largest UDP payload that the transport sends or accepts.
@@ -21,19 +21,19 @@ pub(crate) const MAX_HEADER_SIZE: usize = 1 + 2 * ENDPOINT_SIZE + MAC_SIZE + COU
 pub(crate) const ENVELOPE_SIZE: usize = 1 + 4 + MAC_SIZE;
 pub(crate) const ADDRESS_SIZE: usize = 1 + 16 + 2;
 
-/// The first byte of a datagram: the protocol version in the high four bits, the kind in the low four.
+/// The first byte of a datagram: that version in the high four bits, the kind in the low four.
 pub(crate) mod kind {
-    use super::PROTOCOL_VERSION;
+    use super::DATAGRAM_VERSION;
 
-    pub const ADMITTED: u8 = PROTOCOL_VERSION << 4;
-    pub const INTRODUCED: u8 = PROTOCOL_VERSION << 4 | 1;
-    pub const HELLO: u8 = PROTOCOL_VERSION << 4 | 2;
-    pub const TO_RELAY: u8 = PROTOCOL_VERSION << 4 | 3;
-    pub const FROM_RELAY: u8 = PROTOCOL_VERSION << 4 | 4;
-    pub const TO_ADDRESS_RELAY: u8 = PROTOCOL_VERSION << 4 | 5;
-    pub const FROM_ADDRESS_RELAY: u8 = PROTOCOL_VERSION << 4 | 6;
+    pub const ADMITTED: u8 = DATAGRAM_VERSION << 4;
+    pub const INTRODUCED: u8 = DATAGRAM_VERSION << 4 | 1;
+    pub const HELLO: u8 = DATAGRAM_VERSION << 4 | 2;
+    pub const TO_RELAY: u8 = DATAGRAM_VERSION << 4 | 3;
+    pub const FROM_RELAY: u8 = DATAGRAM_VERSION << 4 | 4;
+    pub const TO_ADDRESS_RELAY: u8 = DATAGRAM_VERSION << 4 | 5;
+    pub const FROM_ADDRESS_RELAY: u8 = DATAGRAM_VERSION << 4 | 6;
     /// The second copy of an [`ADMITTED`] packet, from which it differs only in this byte.
-    pub const COPY: u8 = PROTOCOL_VERSION << 4 | 7;
+    pub const COPY: u8 = DATAGRAM_VERSION << 4 | 7;
 }
 
 /// Names an introduced process by the first bytes of its exchange key.

@@ -68,6 +68,7 @@ fn add_exited_peers(controller: &mut Controller, peer_count: usize) {
         has_directory: true,
         position: None,
         inherited_removals: None,
+        release: listcast_directory::Release::CURRENT,
     });
     let mut now = wait_for_live_peers(controller, Time(0), 0);
     for _ in 0..peer_count.div_ceil(PEERS_PER_BATCH) {

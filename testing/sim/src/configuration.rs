@@ -30,6 +30,8 @@ pub enum FaultKind {
     LongAbsence,
     /// The operator shortens or extends a short retention period of the cluster.
     RetentionChange,
+    /// Some or all peers restart with the next release, or go back, and the operator tries to activate its version.
+    RollingUpgrade,
     /// A symmetric, one-way, partial or site partition.
     Partition,
     /// Heavy loss, duplication and reordering on all links.
@@ -282,6 +284,7 @@ impl RunConfiguration {
             let kinds = [FaultKind::OldImage, FaultKind::LostHistory].into_iter();
             configuration.fault_kinds.extend(kinds.filter(|_| random.random_bool(0.2)));
         }
+        configuration.fault_kinds.extend((seed % 5 == 3).then_some(FaultKind::RollingUpgrade));
         // A destructive fault waits for every replica, for which a small disk may have no room.
         if !configuration.fault_kinds.iter().any(|kind| kind.is_destructive()) && random.random_bool(0.5) {
             configuration.fault_kinds.push(FaultKind::UnequalDisks);

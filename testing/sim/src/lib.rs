@@ -34,6 +34,7 @@ mod simulation;
 mod socket;
 mod subscriber;
 pub mod trace;
+mod upgrades;
 mod usage;
 mod worker;
 mod workload;
@@ -46,6 +47,7 @@ pub use restore::MachineImage;
 pub use run::{RunReport, run_configuration, run_seed};
 pub use simulation::Simulation;
 pub use subscriber::Interruption;
+pub use upgrades::NEXT_RELEASE;
 
 /// A generator whose output does not depend on the platform.
 type Random = rand::rngs::Xoshiro256PlusPlus;

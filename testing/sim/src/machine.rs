@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use listcast_client::Role;
 use listcast_connection::{AbsenceDetector, CaughtUpMark, ConnectionId, Dispatcher, Protocol};
-use listcast_directory::{ClusterSettings, Directory};
+use listcast_directory::{ClusterSettings, Directory, Release};
 use listcast_frames::Reply;
 use listcast_group::{OperationError, Request, Response};
 use listcast_peer::{Peer, create_cluster};
@@ -46,6 +46,8 @@ pub struct Machine {
     pub site: usize,
     pub host: usize,
     pub is_storage: bool,
+    /// The executable that its next process runs.
+    pub release: Release,
     /// Whether the peer has left permanently.
     pub is_retired: bool,
     /// Whether an operator has begun to decommission it.
@@ -94,6 +96,7 @@ impl Machine {
             site: 0,
             host: 0,
             is_storage: true,
+            release: Release::CURRENT,
             is_retired: false,
             is_decommissioned: false,
             is_probe: false,

@@ -13,6 +13,7 @@ mod reads;
 mod secret;
 mod shards;
 mod status;
+mod upgrade;
 
 pub(crate) use error::ApiError;
 
@@ -40,6 +41,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/cluster", get(status::get_cluster)),
         ("/v1/cluster/recover", post(cluster::recover_cluster)),
         ("/v1/cluster/settings", get(cluster::get_settings).patch(cluster::update_settings)),
+        ("/v1/cluster/upgrade", get(upgrade::get_upgrade).post(upgrade::activate_version)),
         ("/v1/peers", get(peers::list_peers)),
         ("/v1/peers/{peer}/decommission", post(peers::decommission_peer)),
         ("/v1/peers/{peer}/revoke", post(peers::revoke_peer)),

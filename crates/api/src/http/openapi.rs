@@ -60,6 +60,8 @@ static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock
         cluster::get_settings,
         cluster::update_settings,
         cluster::recover_cluster,
+        super::upgrade::get_upgrade,
+        super::upgrade::activate_version,
         peers::list_peers,
         peers::decommission_peer,
         peers::revoke_peer,

@@ -8,11 +8,11 @@ use axum::{
 };
 use listcast_directory::SiteId;
 use listcast_frames::{
-    json::{EmptyBody, ErrorBody, PeerBody, PeerPageBody, parse_peer},
+    json::{EmptyBody, ErrorBody, PeerBody, PeerPageBody, ReleaseBody, parse_peer},
     refuse_invalid,
 };
 use listcast_group::{ErrorCode, OperationError};
-use listcast_node::{Directory, PeerRecord, PeerState};
+use listcast_node::{Directory, PeerRecord, PeerState, ProtocolRange, Release};
 use listcast_wire::{PeerId, PeerIndex};
 use serde::Deserialize;
 use std::{collections::HashSet, time::Duration};
@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 
 const DEFAULT_PAGE_PEERS: usize = 1000;
 const MAX_PAGE_PEERS: usize = 10_000;
-const HOST_NAME_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const HOST_NAME_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -67,7 +67,7 @@ pub(super) async fn list_peers(state: SharedState, uri: Uri) -> Result<Json<Peer
     Ok(Json(PeerPageBody {
         peers: page
             .iter()
-            .map(|(_, record)| describe_peer(&directory, record, hosts.remove(&record.peer_id)))
+            .map(|(index, record)| describe_peer(&directory, PeerIndex(*index), record, hosts.remove(&record.peer_id)))
             .collect(),
         sites: (0..=u16::MAX).map_while(|site| directory.get_site_name(SiteId(site))).map(Into::into).collect(),
         next_after: records.next().and(page.last()).map(|&(index, _)| index),
@@ -82,7 +82,17 @@ fn get_state_name(state: PeerState) -> &'static str {
     }
 }
 
-fn describe_peer(directory: &Directory, record: &PeerRecord, host: Option<String>) -> PeerBody {
+pub(super) fn describe_release(release: Release) -> ReleaseBody {
+    let ProtocolRange { min, max } = release.protocols;
+    ReleaseBody { version: release.format_number(), min_protocol_version: min, max_protocol_version: max }
+}
+
+pub(super) fn describe_peer(
+    directory: &Directory,
+    index: PeerIndex,
+    record: &PeerRecord,
+    host: Option<String>,
+) -> PeerBody {
     PeerBody {
         peer_id: record.peer_id,
         address: record.address,
@@ -90,6 +100,7 @@ fn describe_peer(directory: &Directory, record: &PeerRecord, host: Option<String
         host,
         state: get_state_name(record.state).to_owned(),
         is_storage: record.is_storage,
+        release: describe_release(directory.get_release(index)),
     }
 }
 

@@ -1,6 +1,6 @@
 //! `listcast cluster`.
 
-use super::{recover, settings};
+use super::{recover, settings, upgrade};
 use crate::{output::Output, signal::StopSignal};
 use anyhow::{Context, bail};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
@@ -20,6 +20,8 @@ pub enum ClusterCommand {
     Up(UpArguments),
     /// Show or change the cluster's settings
     Settings(settings::SettingsArguments),
+    /// Show the peers' releases, or activate a new protocol version
+    Upgrade(upgrade::UpgradeArguments),
     /// Make the controllers and all shards continue from the running nodes' disks
     Recover(recover::RecoverArguments),
 }
@@ -44,6 +46,7 @@ pub async fn run_cluster(command: ClusterCommand, output: Output) -> anyhow::Res
     match command {
         ClusterCommand::Up(arguments) => run_local_cluster(arguments, output).await,
         ClusterCommand::Settings(arguments) => settings::run_settings(arguments, output).await,
+        ClusterCommand::Upgrade(arguments) => upgrade::run_upgrade(arguments, output).await,
         ClusterCommand::Recover(arguments) => recover::run_recover(arguments, output).await,
     }
 }

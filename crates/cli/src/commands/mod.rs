@@ -17,3 +17,4 @@ pub mod shard;
 pub mod status;
 pub mod tail;
 pub mod trace;
+mod upgrade;

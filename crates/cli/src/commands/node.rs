@@ -144,6 +144,7 @@ impl NodeArguments {
     fn into_node_options(self) -> NodeOptions {
         let seeds = self.seeds.iter().map(|seed| seed.trim()).filter(|seed| !seed.is_empty());
         NodeOptions {
+            release: listcast_node::Release::CURRENT,
             directory_cache: None,
             seeds: seeds.map(str::to_owned).collect(),
             data_directory: self.data_directory,

@@ -46,16 +46,17 @@ pub async fn run_peer(command: PeerCommand, output: Output) -> anyhow::Result<()
 async fn list_peers(connection: &ConnectionArguments, output: Output) -> anyhow::Result<()> {
     let mut page: PeerPageBody = connection.call_route(Method::GET, "/v1/peers").await?;
     output.print_progress(format!(
-        "{:<32}  {:<8}  {:<7}  {:<21}  {:<16}  HOST",
-        "PEER ID", "STATE", "STORAGE", "ADDRESS", "SITE"
+        "{:<32}  {:<8}  {:<7}  {:<21}  {:<8}  {:<8}  {:<16}  HOST",
+        "PEER ID", "STATE", "STORAGE", "ADDRESS", "VERSION", "PROTOCOL", "SITE"
     ))?;
     loop {
         for peer in &page.peers {
-            let PeerBody { peer_id, state, is_storage, address, site, host } = peer;
+            let PeerBody { peer_id, state, is_storage, address, site, host, release } = peer;
+            let release = super::upgrade::format_release(release);
             let (site, host) = (format!("{site:?}"), host.as_ref().map_or("-".to_owned(), |host| format!("{host:?}")));
             output.print_result(
                 peer,
-                format!("{peer_id}  {state:<8}  {is_storage:<7}  {address:<21}  {site:<16}  {host}"),
+                format!("{peer_id}  {state:<8}  {is_storage:<7}  {address:<21}  {release}  {site:<16}  {host}"),
             )?;
         }
         let Some(after) = page.next_after else { return Ok(()) };

@@ -18,6 +18,7 @@ mod split_fixture;
 #[path = "../interface/support.rs"]
 #[allow(dead_code, reason = "the interface tests use the rest")]
 mod support;
+mod upgrade;
 
 use listcast_client::{Client, ClientOptions};
 use listcast_local_cluster::LocalCluster;

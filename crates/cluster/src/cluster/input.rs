@@ -333,6 +333,7 @@ impl Cluster {
         }
         self.is_dirty = true;
         self.leader.handle_directory(now, directory);
+        self.admission.check_active_version(directory.active_version());
         let Some(local) = self.admission.endpoint().filter(|local| local.incarnation <= directory.version()) else {
             return;
         };

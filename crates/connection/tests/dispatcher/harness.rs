@@ -143,6 +143,7 @@ impl Node {
             seeds: Vec::new(),
             expected_cluster_id: None,
             random_seed: [0; 32],
+            release: listcast_directory::Release::CURRENT,
         };
         let mut controller = MemoryStorage::new();
         create_cluster(&mut controller, options.identity_seed, [0; 16], settings);

@@ -1,7 +1,7 @@
 //! Changes to the directory's peers: admission, state, removal and the reuse of indexes.
 
 use super::MAX_BATCH_ITEM_COUNT;
-use super::draft::Draft;
+use super::draft::{Draft, check_release};
 use super::host_ids::HostIds;
 use super::shard_table::ShardTable;
 use super::takeover::{TakeoverVerdict, Takeovers};
@@ -170,6 +170,9 @@ impl Roster {
                     _ => Change::Admit { index, peer_id, address, site_name, host, exchange_key, is_storage },
                 };
                 self.add_change(draft, peer_id, index, change);
+                if previous.is_none() || draft.directory.get_release(index) != request.release {
+                    draft.changes.push(Change::SetRelease { index, release: request.release });
+                }
                 draft.batch.host_names.push((index, request.host.into()));
                 shards.set_storage_full(draft, index, false);
                 Endpoint { index, incarnation: draft.directory.version() + 1 }
@@ -340,7 +343,7 @@ fn validate_admission(directory: &Directory, peer_id: &PeerId, request: &Admissi
     } else if request.site.len().max(request.host.len()) > MAX_NAME_BYTES {
         Err(Refusal::NameTooLong)
     } else {
-        Ok(())
+        check_release(directory, request.release)
     }
 }
 

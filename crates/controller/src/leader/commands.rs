@@ -4,7 +4,7 @@ use super::drains::RemainingHosts;
 use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::state::{State, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand};
-use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState};
+use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState, ProtocolVersion};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use rand::RngExt;
 use rustc_hash::FxHashSet;
@@ -40,6 +40,7 @@ impl Leader {
                     self.draft.changes.extend(is_expected.then_some(Change::SetRetention { retention }));
                     (is_expected || current_retention == retention).then_some(()).ok_or(CommandError::Conflict)
                 }
+                OperatorCommand::ActivateVersion { version } => self.activate_version(version),
                 OperatorCommand::RecoverControllers { .. } => Ok(()),
                 OperatorCommand::TrustLogs { version } => {
                     self.draft.changes.push(Change::TrustLogs { version: version.min(self.draft.directory.version()) });
@@ -64,6 +65,19 @@ impl Leader {
         }
         self.decommissions.forget_removals(state, &mut self.draft);
         self.draft.apply_changes()
+    }
+
+    /// A peer that is down does not prevent it. Such a peer is refused until it runs a release that supports `version`.
+    fn activate_version(&mut self, version: ProtocolVersion) -> Result<(), CommandError> {
+        if version <= self.draft.directory.active_version() {
+            return Ok(());
+        }
+        let mut outdated_peers = self.draft.directory.iter_outdated_peers(version);
+        if let Some((_, PeerRecord { peer_id, .. })) = outdated_peers.next() {
+            return Err(CommandError::OutdatedPeers { version, peer_count: 1 + outdated_peers.count(), peer_id });
+        }
+        self.draft.changes.push(Change::ActivateVersion { version });
+        Ok(())
     }
 
     /// Moves the copies of refused commands to the front of a long queue, whose other refusals would evict their records.

@@ -4,7 +4,7 @@ use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use crate::state::{Batch, find_peer};
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender};
-use listcast_directory::{Change, DeltaError, Directory};
+use listcast_directory::{Change, DeltaError, Directory, Release};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 
 pub(super) struct Draft {
@@ -47,12 +47,21 @@ impl Draft {
     /// Returns the endpoint of `sender`, if it is the current process of its identity.
     pub fn find_endpoint(&self, sender: &Sender) -> Result<Endpoint, Refusal> {
         match find_peer(&self.directory, &sender.peer_id) {
-            Some((index, record)) if record.exchange_key == sender.exchange_key => Ok(record.get_endpoint(index)),
+            Some((index, record)) if record.exchange_key == sender.exchange_key => {
+                // It may have been down at an activation.
+                check_release(&self.directory, self.directory.get_release(index)).map(|()| record.get_endpoint(index))
+            }
             Some(_) => Err(Refusal::Superseded),
             None if self.directory.is_revoked(&sender.peer_id) => Err(Refusal::Revoked),
             None => Err(Refusal::NotAdmitted),
         }
     }
+}
+
+/// Fails unless `release` supports the active protocol version.
+pub(super) fn check_release(directory: &Directory, release: Release) -> Result<(), Refusal> {
+    let version = directory.active_version();
+    release.protocols.contains(version).then_some(()).ok_or(Refusal::UnsupportedVersion(version))
 }
 
 /// Returns the current process of the peer at `index` as a recipient, if it is live.

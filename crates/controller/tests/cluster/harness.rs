@@ -192,6 +192,7 @@ impl Cluster {
                 expected_cluster_id,
                 replaced_incarnation: None,
                 inherited_removals: None,
+                release: listcast_directory::Release::CURRENT,
             },
             endpoint: None,
             directory: None,

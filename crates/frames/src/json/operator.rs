@@ -34,6 +34,50 @@ pub struct PeerBody {
     pub state: String,
     /// Whether it may hold shard replicas and be a controller.
     pub is_storage: bool,
+    /// The release of its last process.
+    #[serde(flatten)]
+    pub release: ReleaseBody,
+}
+
+/// What a process announces about its executable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ReleaseBody {
+    /// The number that `--version` prints, or null for a release before 0.4.0.
+    pub version: Option<String>,
+    /// The oldest protocol version that it supports.
+    pub min_protocol_version: u8,
+    /// The newest one.
+    pub max_protocol_version: u8,
+}
+
+/// The number of peers that run one release.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ReleaseCountBody {
+    /// The release.
+    #[serde(flatten)]
+    pub release: ReleaseBody,
+    /// The peers that are up or draining.
+    pub live_peer_count: usize,
+    /// The peers that are down.
+    pub down_peer_count: usize,
+}
+
+/// The progress of a rolling upgrade.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct UpgradeBody {
+    /// The protocol version that the cluster uses.
+    pub active_version: u8,
+    /// The newest protocol version that a live peer supports. An activation enables it.
+    pub target_version: u8,
+    /// The releases of the peers, oldest first.
+    pub releases: Vec<ReleaseCountBody>,
+    /// The number of live peers that do not support `target_version`.
+    pub outdated_peer_count: usize,
+    /// Up to 20 of them.
+    pub outdated_peers: Vec<PeerBody>,
 }
 
 /// The cluster secrets that a node uses, as fingerprints that can be compared between nodes.

@@ -106,6 +106,7 @@ impl Peer {
         let secret = ClusterSecret::from_bytes(&options.secret);
         let successor_id = secret.get_successor_id();
         let mut transport = Transport::new(identity, secret, options.random_seed);
+        transport.set_protocols(options.release.protocols);
         if let Some(cluster_id) = expected_cluster_id {
             transport.set_cluster_ids(cluster_id, successor_id);
         }
@@ -132,6 +133,7 @@ impl Peer {
             replaced_incarnation: None,
             has_directory: false,
             position: None,
+            release: options.release,
             inherited_removals: None,
         };
         let controller = Controller::open(now, controller_options, controller_storage)?;

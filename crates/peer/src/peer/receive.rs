@@ -5,7 +5,7 @@ use crate::message::{FORWARD_CHANNEL_TAG, Message};
 use listcast_cluster::Obstacle;
 use listcast_group::EventSink;
 use listcast_group::protocol::ToMember;
-use listcast_transport::{PROTOCOL_VERSION, Source, TransportEvent};
+use listcast_transport::{Source, TransportEvent};
 use listcast_wire::{DecodeError, Time};
 
 impl Peer {
@@ -74,11 +74,11 @@ impl Peer {
             TransportEvent::OtherCluster { address } => {
                 self.cluster.report_obstacle(now, address, Obstacle::OtherCluster)
             }
-            TransportEvent::IncompatibleVersion { address, version } => {
+            TransportEvent::IncompatibleVersion { address, protocols } => {
                 self.cluster.report_obstacle(
                     now,
                     address,
-                    Obstacle::OtherVersion { local: PROTOCOL_VERSION, remote: version },
+                    Obstacle::OtherVersion { local: self.network.transport.protocols(), remote: protocols },
                 );
             }
         }

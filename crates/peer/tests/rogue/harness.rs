@@ -37,6 +37,7 @@ pub fn create_peer_options() -> PeerOptions {
         seeds: Vec::new(),
         expected_cluster_id: None,
         random_seed: [0; 32],
+        release: listcast_directory::Release::CURRENT,
     }
 }
 
@@ -95,6 +96,7 @@ impl Harness {
             is_storage: false,
             expected_cluster_id: None,
             replaced_incarnation: None,
+            release: listcast_directory::Release::CURRENT,
         };
         self.send_frame(index, false, &encode(&(TO_CONTROLLER_TAG, ToController::Admit(request))));
         let peer_id = self.neighbors[index].transport.peer_id();

@@ -76,6 +76,7 @@ impl Network {
     pub fn add_node(&mut self, adjust_options: impl FnOnce(&mut PeerOptions)) -> usize {
         let index = self.nodes.len();
         let mut options = PeerOptions {
+            release: listcast_directory::Release::CURRENT,
             identity_seed: self.random.random(),
             secret: b"the secret of the test cluster".to_vec(),
             advertised_address: get_address(index),

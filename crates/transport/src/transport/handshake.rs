@@ -7,12 +7,11 @@ use super::Transport;
 use super::receive::Rejection;
 use crate::crypto::{PairKey, derive_peer_id};
 use crate::hello::{
-    Challenge, FINAL_STEP, HELLO_SIZE, Hello, VERSION_QUERY_STEP, encode_version_query, read_hello_prefix,
-    verify_hello, verify_hello_proof,
+    Challenge, FINAL_STEP, Hello, encode_version_refusal, read_hello_prefix, verify_hello, verify_hello_proof,
 };
 use crate::neighbor::{Introduction, Name, Session};
 use crate::neighbor_table::NeighborId;
-use crate::packet::{KeyId, PROTOCOL_VERSION};
+use crate::packet::KeyId;
 use crate::staging::Content;
 use crate::{Source, TransportEvent};
 use bytes::Bytes;
@@ -25,8 +24,6 @@ use std::time::Duration;
 const REVALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 /// The first repetition is allowed sooner, because a neighbor that has missed the last hello rejects every packet.
 const FIRST_REVALIDATION_DELAY: Duration = Duration::from_millis(50);
-/// Version 1 ignores the hellos of other versions, so this repetition of a hello is followed by one in its version.
-const VERSION_QUERY_ATTEMPT: u32 = 3;
 /// A new neighbor costs a signature check and a key agreement, so a process accepts one in this time on average.
 const INTRODUCTION_INTERVAL: Duration = Duration::from_micros(250);
 /// The number of new neighbors that are accepted without that interval.
@@ -96,9 +93,6 @@ impl Transport {
     ) {
         self.send_hello(now, address);
         self.search_address_detour(now, directory, address, attempt_count);
-        if attempt_count == VERSION_QUERY_ATTEMPT {
-            self.queue_datagram(address, encode_version_query(&self.protector.secret));
-        }
     }
 
     pub(super) fn create_hello(&self, now: Time, address: SocketAddr, previous: Option<&Hello>) -> Hello {
@@ -107,6 +101,7 @@ impl Transport {
         let neighbor = key_id.and_then(|key_id| self.neighbors.find_introduced(key_id));
         Hello {
             step: previous.map_or(0, |hello| hello.step + 1),
+            protocols: self.keys.protocols,
             credentials: self.keys.credentials,
             next_packet_number: neighbor
                 .map_or(self.protector.packet_counter, |id| self.neighbors[id].session.next_packet_number),
@@ -125,26 +120,19 @@ impl Transport {
         (from, return_route): (SocketAddr, &[SocketAddr]),
         datagram: &[u8],
     ) -> Result<(), Rejection> {
-        let (version, step) = read_hello_prefix(datagram).ok_or(Rejection::Invalid)?;
+        let (protocols, step) = read_hello_prefix(datagram).ok_or(Rejection::Invalid)?;
         if !verify_hello(&self.protector.secret, datagram) {
             return Err(Rejection::WrongSecret);
         }
-        // An answer is never larger than its request.
-        let needs_answer = step == 0 && datagram.len() >= HELLO_SIZE;
-        let hello = match version {
-            PROTOCOL_VERSION => Hello::decode(datagram).ok_or(Rejection::Invalid)?,
-            _ if step == VERSION_QUERY_STEP => return Ok(()),
-            _ => {
-                return self.refuse_hello(
-                    now,
-                    from,
-                    needs_answer,
-                    TransportEvent::IncompatibleVersion { address: from, version },
-                );
-            }
-        };
+        if !protocols.overlaps(self.keys.protocols) {
+            let answer = (step == 0).then(|| encode_version_refusal(&self.protector.secret, self.keys.protocols));
+            return self.refuse_hello(from, answer, TransportEvent::IncompatibleVersion { address: from, protocols });
+        }
+        let hello = Hello::decode(datagram).ok_or(Rejection::Invalid)?;
         if hello.cluster_ids.conflicts_with(&self.keys.cluster_ids) {
-            return self.refuse_hello(now, from, needs_answer, TransportEvent::OtherCluster { address: from });
+            let answer = (step == 0).then(|| Hello { step: FINAL_STEP, ..self.create_hello(now, from, None) });
+            let answer = answer.map(|answer| answer.encode(&self.protector.secret, None));
+            return self.refuse_hello(from, answer, TransportEvent::OtherCluster { address: from });
         }
         if hello.step == 0 && self.should_shed_hello(now, &hello) {
             self.statistics.handshakes_shed += 1;
@@ -224,14 +212,12 @@ impl Transport {
     /// Reports `event` about the process at `address`. The answer lets that process report the same.
     fn refuse_hello(
         &mut self,
-        now: Time,
         address: SocketAddr,
-        needs_answer: bool,
+        answer: Option<Vec<u8>>,
         event: TransportEvent,
     ) -> Result<(), Rejection> {
-        if needs_answer {
-            let answer = Hello { step: FINAL_STEP, ..self.create_hello(now, address, None) };
-            self.queue_datagram(address, answer.encode(&self.protector.secret, None));
+        if let Some(answer) = answer {
+            self.queue_datagram(address, answer);
         }
         self.events.push_back(event);
         Err(Rejection::Invalid)

@@ -30,7 +30,7 @@ use crate::staging::Staging;
 use crate::standing_queues::StandingQueues;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
-use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerRecord};
+use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerRecord, ProtocolRange, Release};
 use listcast_wire::{Endpoint, Lane, PairMac, PeerId, Time};
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
@@ -78,6 +78,7 @@ pub struct Transport {
 
 struct LocalKeys {
     cluster_ids: ClusterIds,
+    protocols: ProtocolRange,
     peer_id: PeerId,
     credentials: Credentials,
     exchange_secret: ExchangeSecret,
@@ -123,6 +124,7 @@ impl Transport {
             relays: Box::new(RelaySelector::new(u64::from_le_bytes(relay_seed))),
             routes: Box::new(RouteFinder::new(!u64::from_le_bytes(relay_seed))),
             keys: Box::new(LocalKeys {
+                protocols: Release::CURRENT.protocols,
                 cluster_ids: ClusterIds::default(),
                 peer_id,
                 credentials,
@@ -152,6 +154,16 @@ impl Transport {
     /// Sets the advertised IP address. Busy links to other processes there probe for [`crate::LOOPBACK_DATAGRAM_SIZE`].
     pub fn set_local_ip(&mut self, local_ip: IpAddr) {
         self.local_ip = Some(local_ip);
+    }
+
+    /// Replaces the protocol versions of this release. A handshake needs one that both processes support.
+    pub fn set_protocols(&mut self, protocols: ProtocolRange) {
+        self.keys.protocols = protocols;
+    }
+
+    /// The protocol versions that hellos announce.
+    pub fn protocols(&self) -> ProtocolRange {
+        self.keys.protocols
     }
 
     /// Refuses handshakes with the processes of any other cluster from now on, although they may have the same secret.

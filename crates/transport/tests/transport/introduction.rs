@@ -1,6 +1,8 @@
 //! Traffic to addresses, without a directory.
 
 use crate::network::{Network, SECRET, create_frame, create_identity, get_address, get_alias};
+use listcast_directory::ProtocolRange;
+use listcast_transport::TransportEvent;
 use listcast_transport::{Destination, Source};
 use listcast_wire::Lane;
 
@@ -150,5 +152,23 @@ fn link_whose_latest_address_fails_returns_to_an_earlier_one() {
             network.run_for_millis(1000);
         }
         assert_eq!(network.list_frames(1).last().unwrap(), "after", "{lane:?}");
+    }
+}
+
+#[test]
+fn handshake_needs_a_common_protocol_version_and_both_sides_report_its_absence() {
+    let local = ProtocolRange { min: 4, max: 5 };
+    for (remote, is_compatible) in [(ProtocolRange { min: 5, max: 6 }, true), (ProtocolRange { min: 6, max: 7 }, false)]
+    {
+        let mut network = Network::new_unadmitted(2, 0);
+        network.nodes[0].transport.set_protocols(local);
+        network.nodes[1].transport.set_protocols(remote);
+        send_text(&mut network, 0, 1, "text");
+        network.run_for_millis(100);
+        for (node, protocols) in [(0, remote), (1, local)] {
+            let event = TransportEvent::IncompatibleVersion { address: get_address(1 - node), protocols };
+            assert_eq!(network.list_events(node).contains(&event), !is_compatible);
+            assert_eq!(network.get_statistics(node).link_count, u64::from(is_compatible));
+        }
     }
 }

@@ -27,6 +27,7 @@ impl Driver<'_> {
             site: format!("site-{}", machine.site),
             host: format!("host-{}", machine.host),
             is_storage: machine.is_storage,
+            release: machine.release,
             seeds: machine.list_seeds(),
             expected_cluster_id: machine.cluster_file.cluster_id,
             random_seed: self.random.random(),

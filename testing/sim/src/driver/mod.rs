@@ -17,6 +17,7 @@ use crate::features::FIRST_TOKEN;
 use crate::history::PeerNumber;
 use crate::journal::{Entry, Journal};
 use crate::machine::Machine;
+use crate::upgrades::{NEXT_RELEASE, check_active_version};
 use crate::worker::{Command, IoEvent, Output};
 
 /// One machine at one instant.
@@ -161,6 +162,13 @@ impl Driver<'_> {
         if self.machine.is_decommissioned && (needs_restart || matches!(error, Some(FatalError::Decommissioned))) {
             self.retire_machine();
             return Ok(());
+        }
+        process.peer.get_directory().map_or(Ok(()), check_active_version)?;
+        if let Some(FatalError::OutdatedRelease(_)) = error {
+            // The operator follows the error message.
+            self.machine.release = NEXT_RELEASE;
+            self.stop_process(None);
+            return if is_draining { Ok(()) } else { self.start_process() };
         }
         if let Some(error) = error {
             return Promise::NoCrash.fail(format!("peer {} stopped: {error}", self.peer));

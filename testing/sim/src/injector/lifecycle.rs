@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use listcast_directory::Release;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -10,7 +11,7 @@ use super::Injector;
 use crate::check::{Promise, Violation};
 use crate::convergence::CONVERGENCE_TIMEOUT;
 use crate::history::PeerNumber;
-use crate::{DiskDamage, Fault, FaultKind, Interruption, Partition, RunConfiguration};
+use crate::{DiskDamage, Fault, FaultKind, Interruption, NEXT_RELEASE, Partition, RunConfiguration};
 
 /// The destructive faults need this many storage hosts.
 const MIN_HOST_COUNT: usize = 3;
@@ -53,6 +54,27 @@ impl Injector<'_> {
         let base = if self.draw_bool(0.25) { RunConfiguration::LONG_RETENTION } else { Duration::ZERO };
         let millis = self.simulation.cluster.random.random_range(4000..12_000);
         self.simulation.set_retention(base + Duration::from_millis(millis))
+    }
+
+    /// `last_peer` may stay behind and be paused, so that the activation races with its return.
+    pub(super) fn upgrade_peers(&mut self, last_peer: PeerNumber) -> Result<(), Violation> {
+        let release = if self.draw_bool(0.2) { Release::CURRENT } else { NEXT_RELEASE };
+        let mut peers = Vec::from_iter(&self.list_peers() - &[last_peer].into());
+        peers.shuffle(&mut self.simulation.cluster.random);
+        peers.extend(self.draw_bool(0.5).then_some(last_peer));
+        for peer in peers {
+            let [downtime, interval] = [self.draw_milliseconds(50, 2000), self.draw_milliseconds(10, 2000)];
+            self.simulation.schedule_fault(downtime, Fault::Start(peer));
+            self.simulation.install_release(peer, release)?;
+            self.simulation.advance_time(interval)?;
+        }
+        if self.draw_bool(0.5) {
+            self.apply_temporarily(Fault::Pause(last_peer), Fault::Resume(last_peer))?;
+        }
+        let delay = self.draw_milliseconds(10, 5000);
+        self.simulation.advance_time(delay)?;
+        let peer = self.simulation.choose_peer();
+        self.simulation.activate_next_version(peer).map(drop)
     }
 
     fn count_staying_hosts(&self, removed_peers: &[PeerNumber]) -> usize {

@@ -137,6 +137,7 @@ impl<'a> Injector<'a> {
             FaultKind::ClusterRestart => self.restart_peers(self.list_peers(), Fault::Drain),
             FaultKind::OfflineAroundRetention => self.stop_around_retention(peer),
             FaultKind::LongAbsence => self.start_long_absence(peer),
+            FaultKind::RollingUpgrade => self.upgrade_peers(peer),
             FaultKind::RetentionChange => self.change_retention(),
             FaultKind::Partition => {
                 let partition = self.draw_partition(peer);

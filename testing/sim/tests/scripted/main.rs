@@ -15,6 +15,7 @@ mod partitions;
 mod protocol_hazards;
 mod public_failures;
 mod replication;
+mod rolling_upgrades;
 mod segments;
 mod skips;
 mod slow_disks;
