@@ -132,7 +132,12 @@ fn new_copy_leaves_the_margin_at_first_although_every_holder_is_live() -> TestRe
     let mut simulation = start_without_receiver(shrink_thresholds)?;
     let peer = store_large_backlog(&mut simulation)?.0[1];
     apply_faults(&mut simulation, [Fault::DamageDisk(peer, DiskDamage::Erase), Fault::Start(peer)])?;
-    assert!(simulation.wait_until(SECOND * 10, |next| next.get_counter(peer, "shard_received_copy_bytes") > 0)?);
+    // The whole copy takes about 30 ms, which `wait_until` could miss.
+    let deadline = simulation.get_time() + SECOND * 10;
+    while simulation.get_counter(peer, "shard_received_copy_bytes") == 0 {
+        assert!(simulation.get_time() < deadline, "the copy has not started");
+        simulation.advance_time(MILLISECOND)?;
+    }
     // One of the responses ends within the margin of this quota.
     simulation.apply_fault(Fault::SetQuota(peer, 9_700_000))?;
     simulation.advance_time(SECOND * 9)?;
