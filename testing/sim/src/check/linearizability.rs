@@ -42,6 +42,8 @@ struct Step<'a> {
     predecessors: FixedBitSet,
     /// The calls with an unknown result that cannot take effect after this one.
     superseded: FixedBitSet,
+    /// If another call may answer this one: the later calls of its peer, after which it can no longer save its message.
+    superseding: FixedBitSet,
 }
 
 #[derive(Clone)]
@@ -123,6 +125,13 @@ fn is_call_ordered(earlier: &Call, later: &Call) -> bool {
     earlier.peer == later.peer && !is_by_operator && (are_both_writes || is_evaluated_once)
 }
 
+/// Returns whether a repeated attempt of `call` may only have found what another call with its idempotency key has saved.
+fn may_report_other_call(calls: &[&Call], call: &Call) -> bool {
+    matches!(call.action, Action::Send { is_keyed: true, .. })
+        && call.attempts.len() > 1
+        && calls.iter().filter(|other| other.action == call.action).count() > 1
+}
+
 /// Returns the sequences after which `call` may continue its name: the floors of skips and, for a creation, the last
 /// sequences that groups may have had when they were deleted, seven retention periods before.
 fn list_floors(index: &HistoryIndex, call: &Call, log: &GroupLog) -> BTreeSet<Sequence> {
@@ -152,9 +161,16 @@ fn build_step<'a>(history: &HistoryIndex, calls: &[&'a Call], index: usize, log:
     let mut superseded = predecessors.clone();
     for (earlier_index, earlier) in calls[..index].iter().enumerate() {
         match earlier.get_end() {
-            Some(end) => predecessors.set(earlier_index, end < call.get_start() || is_call_ordered(earlier, call)),
+            Some(end) => predecessors.set(
+                earlier_index,
+                end < call.get_start() || (is_call_ordered(earlier, call) && !may_report_other_call(calls, earlier)),
+            ),
             None => superseded.set(earlier_index, is_call_ordered(earlier, call)),
         }
+    }
+    let mut superseding = FixedBitSet::with_capacity(calls.len());
+    if call.get_end().is_some() && may_report_other_call(calls, call) {
+        superseding.extend((index + 1..calls.len()).filter(|&later_index| is_call_ordered(call, calls[later_index])));
     }
     let min_sequence = log.get_last_known_sequence(call.get_start());
     let max_sequence = match call.get_response() {
@@ -170,6 +186,7 @@ fn build_step<'a>(history: &HistoryIndex, calls: &[&'a Call], index: usize, log:
         floors: list_floors(history, call, log),
         predecessors,
         superseded,
+        superseding,
     }
 }
 
@@ -265,7 +282,8 @@ impl Search<'_> {
                 .map(move |model| (index, step, model))
         });
         for (index, step, model) in outcomes {
-            if !self.required[index] && model == state.model {
+            let is_saved_late = model != state.model && !step.superseding.is_disjoint(&state.decided);
+            if is_saved_late || (!self.required[index] && model == state.model) {
                 continue;
             }
             let mut decided = &state.decided | &step.superseded;

@@ -387,6 +387,29 @@ fn keyed_retry_returns_the_original_sequence() {
 }
 
 #[test]
+fn repeated_attempt_may_follow_a_later_send_only_if_another_call_has_saved_its_key() {
+    let keyed_send = Action::Send { message: 7, is_keyed: true };
+    let build_history = |saving_call_start: Option<Sequence>| {
+        let mut builder = Builder::new();
+        let index = builder.start_call(0, keyed_send.clone());
+        builder.end_call(index, CallResult::Unknown);
+        let mut other_index = (saving_call_start == Some(0)).then(|| builder.start_call(0, keyed_send.clone()));
+        builder.save_message(8, 1);
+        other_index = other_index.or((saving_call_start == Some(1)).then(|| builder.start_call(0, keyed_send.clone())));
+        other_index.into_iter().for_each(|index| _ = builder.end_call(index, CallResult::Unknown));
+        builder.acknowledge_call(0, keyed_send.clone(), Response::Sent { sequence: 2 });
+        let attempts = builder.history.calls.pop().unwrap().attempts;
+        builder.history.calls[index].attempts.extend(attempts);
+        builder.deliver_message(&[0, 1], 8, 1).deliver_message(&[0, 1], 7, 2);
+        builder
+    };
+    build_history(Some(1)).assert_valid();
+    for saving_call_start in [None, Some(0)] {
+        assert!(check_history(&build_history(saving_call_start).history, &[0, 1, 2]).is_err(), "{saving_call_start:?}");
+    }
+}
+
+#[test]
 fn ended_membership_may_be_dropped_only_after_seven_periods_and_with_a_later_notice() {
     let mut builder = Builder::new();
     builder
