@@ -41,3 +41,8 @@ fn keeps_every_promise_through_skips_of_sequences() {
     let report = run_blackbox(&["--faults", "reboot,kill,reboot,restart-all", "--recovery-timeout", "120s"]);
     assert!(report.contains("skips of a group"), "{report}");
 }
+
+#[test]
+fn keeps_every_promise_beside_a_rehearsal() {
+    run_blackbox(&["--faults", "rehearsal", "--recovery-timeout", "120s"]);
+}

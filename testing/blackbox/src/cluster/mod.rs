@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::check::Promise;
 use crate::client::{Api, Client, WorkloadOptions};
 use crate::history::{Entry, HistoryWriter, to_microseconds};
-use node::NodeProcess;
+pub use node::NodeProcess;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The documented 10 s, plus scheduling delay.

@@ -150,7 +150,7 @@ impl Injector<'_> {
     }
 }
 
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+pub(super) fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     run_command(Command::new("cp").args(["--archive", "--no-target-directory"]).args([source, destination]))
 }
 

@@ -8,6 +8,7 @@ mod delay;
 mod disk;
 mod network;
 mod process;
+mod rehearsal;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +43,8 @@ pub enum Fault {
     EmptyDisk,
     /// A return with an older copy of the data directory
     Rollback,
+    /// A successor cluster from copies of all nodes, on the same network
+    Rehearsal,
     /// A return with truncated files
     Truncate,
     /// A return with flipped bits
@@ -177,6 +180,7 @@ impl<'a> Injector<'a> {
             Fault::Offline => self.approach_retention().await,
             Fault::Backlog => self.build_backlog().await,
             Fault::EmptyDisk | Fault::Rollback | Fault::Truncate | Fault::BitFlip => self.damage_disk(fault).await,
+            Fault::Rehearsal => self.rehearse_restore().await,
             Fault::BitRot => self.flip_bits_everywhere().await,
             Fault::LostWrites => self.lose_writes().await,
             Fault::SmallMtu => self.lower_mtu(),
