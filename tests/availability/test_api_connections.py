@@ -1,7 +1,7 @@
 """Dead, slow and congested API connections."""
 
 import asyncio
-import socket
+import contextlib
 import subprocess
 
 import pytest
@@ -17,11 +17,11 @@ for await (const event of await client.subscribe());
 """
 
 
-def open_raw_subscription(node: Node) -> socket.socket:
+def open_raw_subscription(node: Node) -> contextlib.closing[Stream]:
     """Subscribes without a heartbeat, and reads nothing."""
     stream = Stream(node, TIMEOUT)
     stream.start_call("subscribe")
-    return stream.socket
+    return contextlib.closing(stream)
 
 
 def list_connections(node: Node) -> list[str]:
@@ -34,7 +34,7 @@ def list_connections(node: Node) -> list[str]:
 async def test_node_drops_a_dead_subscriber_and_keeps_a_slow_one(bridged_cluster: Cluster, message_count: int) -> None:
     cluster = bridged_cluster
     dead, slow, sender = cluster.nodes[:3]
-    with open_raw_subscription(dead), open_raw_subscription(slow) as slow_connection:
+    with open_raw_subscription(dead), open_raw_subscription(slow) as slow_stream:
         async with await connect_client(sender) as client:
             await client.create_group("room", members=[node.get_field("peer_id") for node in (dead, slow, sender)])
             await asyncio.gather(*(client.send("room", bytes(4000)) for _ in range(message_count - 1)))
@@ -47,7 +47,11 @@ async def test_node_drops_a_dead_subscriber_and_keeps_a_slow_one(bridged_cluster
                 await client.send("room", bytes(4000))
         await wait_until_async(lambda: dead.get_field("has_subscriber") is False, "the subscription is free", 30)
         assert slow.get_field("has_subscriber")
-        assert len(slow_connection.makefile("rb").read(message_count * 5300)) == message_count * 5300
+        assert Stream(dead).call_operation("subscribe")["type"] == "result"
+        sequences = []
+        while len(sequences) < message_count:
+            sequences += [item["sequence"] for item in slow_stream.receive_items() if item["type"] == "message"]
+        assert sequences == list(range(1, message_count + 1))
 
 
 async def test_each_client_drops_a_dead_connection_and_subscribes_again(bridged_cluster: Cluster) -> None:
