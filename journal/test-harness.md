@@ -34,6 +34,7 @@ The first run showed its worth. A syntax error in one `nft` rule ended six scena
 
 **A pass fails the test of a known issue, unless the bug is statistical.** On the executable of 891d658, 31 of the 33 ported tests showed their bug at the first complete run.
 818 and 864 passed, as their scripts sometimes did. A strict marker there would make CI fail at random.
+346, 352 and 428 showed in five of five runs, but they depend on the placement or on timing, and all five ran on a loaded machine. Their markers allow a pass too, and CI prints it.
 
 **The limits that no implementation can remove got tests that assert the limit**, and where it is cheap, also its remedy. Writing them corrected the manual twice:
 
@@ -66,6 +67,9 @@ Two things stood in the way:
 
 - `cargo build` and `cargo test` unify different features, and each replaces `target/debug/listcast`. The client tests therefore run hard links of their own.
 - Clippy waits for the lock of the debug build, unless it has another target directory.
+
+`cargo test` did need root, which nobody had noticed: one test attached a packet filter to a TCP socket, and this kernel answers `EPERM` to other users.
+A scenario already covered the same case, and has taken over its two further assertions.
 
 New simulator seeds use the dev profile, which already has overflow checks and debug assertions. A profile of its own would cost one more build of the workspace.
 They run only by name, because a random seed would make the result for one commit differ from run to run.

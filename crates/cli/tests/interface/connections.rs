@@ -253,29 +253,6 @@ async fn subscription_uses_its_pages_of_cursors_unless_one_is_malformed_or_the_c
 }
 
 #[tokio::test]
-async fn subscription_ends_when_its_packets_are_dropped_and_not_when_it_is_unread() {
-    const MESSAGE_COUNT: u64 = 3000;
-    let cluster = start_cluster(3).await;
-    let members = json!([cluster.get_peer_id(1).await.unwrap(), cluster.get_peer_id(2).await.unwrap()]);
-    let mut sender = JsonSocket::connect(&cluster, 0).await;
-    let send = create_send(&create_groups(&mut sender, 1, members).await[0], 4096);
-    let (mut slow, mut dead) = (JsonSocket::connect(&cluster, 1).await, JsonSocket::connect(&cluster, 2).await);
-    slow.call_ok(json!({"op": "subscribe"})).await;
-    for _ in 0..MESSAGE_COUNT {
-        sender.write_frame(&send).await;
-    }
-    dead.call_ok(json!({"op": "subscribe"})).await;
-    // The filter's only instruction is `ret #0`, which drops every packet.
-    let drop_all = [socket2::SockFilter::new(0x06, 0, 0, 0)];
-    socket2::SockRef::from(dead.0.get_ref().get_ref()).attach_filter(&drop_all).unwrap();
-    let mut successor = JsonSocket::connect(&cluster, 2).await;
-    wait_until(async || successor.call(json!({"op": "subscribe"})).await["type"] == "result").await;
-    for sequence in 1..=MESSAGE_COUNT {
-        assert_eq!(slow.read_message().await["sequence"], sequence);
-    }
-}
-
-#[tokio::test]
 async fn subscription_starts_with_long_absence_if_the_caught_up_time_is_old_or_unknown() {
     let cluster = start_cluster(1).await;
     let members = json!([cluster.get_peer_id(0).await.unwrap()]);
