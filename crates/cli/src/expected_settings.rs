@@ -20,7 +20,7 @@ const ORIGIN_KEY: &str = "origin";
 type Values = BTreeMap<String, String>;
 
 /// The options of `init`, as `node` finds them in a shared configuration file or environment.
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct ExpectedSettings {
     #[arg(long, hide = true, env = "LISTCAST_REPLICAS")]
     replicas: Option<u8>,
@@ -32,6 +32,10 @@ pub struct ExpectedSettings {
     shards: Option<u32>,
     #[arg(long, hide = true, env = "LISTCAST_MAX_PAYLOAD_BYTES")]
     max_payload_bytes: Option<u32>,
+    #[arg(long, hide = true, env = "LISTCAST_SEGMENT_COPIES")]
+    segment_copies: Option<u8>,
+    #[arg(long, hide = true, env = "LISTCAST_SEAL_SIZE")]
+    seal_size: Option<bytesize::ByteSize>,
 }
 
 impl ExpectedSettings {
@@ -80,6 +84,8 @@ impl ExpectedSettings {
             retention: self.retention.unwrap_or(settings.retention),
             initial_shard_count: self.shards.unwrap_or(settings.initial_shard_count),
             max_payload_bytes: self.max_payload_bytes.unwrap_or(settings.max_payload_bytes),
+            segment_copy_count: self.segment_copies.or(settings.segment_copy_count),
+            seal_bytes: self.seal_size.map(|size| size.as_u64()).or(settings.seal_bytes),
             ..settings
         }
     }
@@ -126,6 +132,8 @@ fn format_values(settings: &ClusterSettings) -> Values {
         (RETENTION_KEY.into(), format!("{:?}", settings.retention)),
         ("shards".into(), settings.initial_shard_count.to_string()),
         ("max-payload-bytes".into(), settings.max_payload_bytes.to_string()),
+        ("segment-copies".into(), settings.get_segment_copy_count().to_string()),
+        ("seal-size".into(), settings.get_seal_bytes().to_string()),
     ])
 }
 
@@ -135,7 +143,7 @@ mod tests {
 
     fn create_expected_settings(retention_hours: u64) -> ExpectedSettings {
         let retention = Some(Duration::from_hours(retention_hours));
-        ExpectedSettings { replicas: None, write_quorum: None, retention, shards: None, max_payload_bytes: None }
+        ExpectedSettings { retention, ..Default::default() }
     }
 
     #[test]

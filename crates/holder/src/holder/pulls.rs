@@ -1,6 +1,7 @@
 //! Carries out the primaries' orders, one at a time: links a copy that is here, or pulls its blocks at the ordered rate.
 
 use super::{Copy, Holder, is_storage_peer};
+use crate::blocks::CHUNK_BLOCK_COUNT;
 use crate::{Address, Body, CopyId, MAX_SEGMENT_BYTES, ORDER_LIFETIME, Operation, OperationId, Order};
 use crate::{RangeReadId, RangeReader};
 use listcast_directory::Context;
@@ -14,8 +15,11 @@ use std::time::Duration;
 const MAX_WAITING_COUNT: usize = 8;
 const MAX_SOURCE_COUNT: usize = 32;
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
-/// The chunks that are requested or being written.
-const WINDOW_CHUNK_COUNT: usize = 4;
+/// A request has the blocks that the order's rate allows in this time. The source sends them in one burst, which its
+/// other traffic waits for.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(8);
+/// The blocks that are requested or being written.
+const WINDOW_BLOCK_COUNT: usize = 4 * CHUNK_BLOCK_COUNT as usize;
 /// A disk that completes no write for this long fails every order.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,6 +35,7 @@ struct Pull {
     /// The first block that has not been requested.
     next_block: u32,
     next_request_time: Time,
+    request_block_count: u32,
     /// The first block of each running read.
     reads: BTreeMap<RangeReadId, u32>,
 }
@@ -73,7 +78,7 @@ impl Pulls {
     fn find_requesting_pull(&self) -> Option<&Pull> {
         self.running.as_ref().filter(|pull| {
             pull.next_block < pull.accepted.order.copy.segment.get_blocks().end
-                && pull.reads.len() + self.writes.len() < WINDOW_CHUNK_COUNT
+                && (pull.reads.len() + self.writes.len() + 1) * pull.request_block_count as usize <= WINDOW_BLOCK_COUNT
         })
     }
 
@@ -85,7 +90,7 @@ impl Pulls {
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.waiting.len() <= MAX_WAITING_COUNT && self.writes.len() <= WINDOW_CHUNK_COUNT + 1);
+        assert!(self.waiting.len() <= MAX_WAITING_COUNT && self.writes.len() <= WINDOW_BLOCK_COUNT + 1);
         assert!(self.running.is_none() || self.commit.is_none(), "two orders use the incoming file");
         assert!(self.commit.is_none_or(|(id, ..)| self.writes.contains(&id)));
     }
@@ -196,7 +201,10 @@ impl Holder {
             self.pulls.commit = Some((id, target, accepted.primary));
         } else if self.has_room(shard_space, &target) {
             let (next_request_time, reads) = (context.now, BTreeMap::new());
-            self.pulls.running = Some(Pull { accepted, next_block: 0, next_request_time, reads });
+            let request_bytes = accepted.order.bytes_per_second / 1000 * REQUEST_INTERVAL.as_millis() as u64;
+            let request_block_count =
+                (request_bytes / target.segment.get_file_offset(1)).clamp(1, CHUNK_BLOCK_COUNT.into()) as u32;
+            self.pulls.running = Some(Pull { accepted, next_block: 0, next_request_time, request_block_count, reads });
         } else {
             self.refuse_order(target, accepted.primary, "the disk has no room");
         }
@@ -207,7 +215,7 @@ impl Holder {
             && let Some(pull) = &mut self.pulls.running
         {
             let Order { copy: CopyId { segment, .. }, sources, bytes_per_second } = &pull.accepted.order;
-            let blocks = segment.get_first_chunk(&(pull.next_block..u32::MAX));
+            let blocks = segment.get_first_chunk(&(pull.next_block..pull.next_block + pull.request_block_count));
             let (byte_count, rate) = (segment.count_file_bytes(&blocks), *bytes_per_second.max(&MIN_BYTES_PER_SECOND));
             pull.next_request_time = context.now + Duration::from_micros(byte_count as u64 * 1_000_000 / rate);
             let first_block = std::mem::replace(&mut pull.next_block, blocks.end);

@@ -45,15 +45,20 @@ impl Holder {
     }
 
     pub(super) fn evict_copies(&mut self, context: &Context, shard_space: Space) {
-        while self.evictable_bytes > 0 && !self.is_within_limit(shard_space, 0, EVICTION_TWELFTHS) {
-            let is_evictable = |id: &&CopyId| self.iter_segment_copies(id.segment).all(|(id, _)| id.is_evictable);
-            let segment = self.copies.keys().find(is_evictable).expect("evictable_bytes is not 0").segment;
-            let ids: Vec<_> = self.iter_segment_copies(segment).map(|(id, _)| *id).collect();
-            tracing::info!(%segment, "deleting a copy of a sealed segment to make room");
-            ids.iter().for_each(|id| self.remove_copy(id));
-            self.statistics.eviction_count += 1;
-            self.update_sizes();
-            self.send_reports(context, ids);
+        if self.evictable_bytes == 0 || self.is_within_limit(shard_space, 0, EVICTION_TWELFTHS) {
+            return;
         }
+        let (all_ids, mut evicted_ids): (Vec<_>, _) = (self.copies.keys().copied().collect(), Vec::new());
+        for ids in all_ids.chunk_by(|first, second| first.segment == second.segment) {
+            if ids.iter().all(|id| id.is_evictable) && !self.is_within_limit(shard_space, 0, EVICTION_TWELFTHS) {
+                ids.iter().for_each(|id| self.remove_copy(id));
+                evicted_ids.extend(ids);
+                self.statistics.stored_bytes -= ids[0].segment.get_file_bytes();
+                self.statistics.eviction_count += 1;
+            }
+        }
+        tracing::info!(copy_count = evicted_ids.len(), "deleting copies of sealed segments to make room");
+        self.update_sizes();
+        self.send_reports(context, evicted_ids);
     }
 }

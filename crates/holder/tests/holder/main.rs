@@ -33,7 +33,7 @@ fn pull_keeps_to_its_rate_and_ends_when_the_primary_is_silent() {
     let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
     harness.send_order(0, copy, &[PRIMARY], 64 << 10);
     harness.advance_time(5 * SECOND);
-    assert_eq!(harness.machines[0].holder.statistics().pulled_bytes / (256 << 10), 2);
+    assert_eq!(harness.machines[0].holder.statistics().pulled_bytes / (64 << 10), 5);
     harness.advance_time(ORDER_LIFETIME);
     assert_eq!(harness.find_reported_state(0, copy), Some(Absent));
     assert!(harness.machines[0].holder.is_idle());

@@ -278,3 +278,30 @@ impl ShardState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::entry::Entry;
+    use listcast_wire::decode_tagged;
+
+    /// Segments and entries outlive releases, so these bytes of release 0.4.0 must keep their meaning.
+    #[test]
+    fn stored_segment_and_its_entry_keep_their_meaning() {
+        let data: &[u8] = b"\x80\0\x83E\x04room\x07F\x02\x02ab\x01c\x80\0\x81\x84E\x04room\x07\x01\x11";
+        let entry: &[u8] = b"\x17?\x82\x01\x83\x84E\x01\x02\x03\x04\x1eM\0\t\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\t\x11\x81\x83PppppppppppppppppD\x01\x02\x03\x05\xf5\x81\x84E\x04room\x07\x01\x11\x81\x06";
+        let name = "room".parse().unwrap();
+        let Ok(Entry::Segments(SegmentEntry::AddSegment { segment, extents, replaced })) = Entry::decode(&entry.into())
+        else {
+            panic!("expected an AddSegment");
+        };
+        let copy = segment.placements[0].get_copy_id(segment.id);
+        assert_eq!(copy.to_string(), format!("1-2-3-4.{}.1-2-3-5.evictable", data.len()));
+        assert_eq!((&segment.region, replaced), (&Region { keys: KeyRange::all(), indexes: 1..=9 }, vec![6]));
+        for extents in [extents, decode_tagged(&data[segment.list_offset as usize..]).unwrap()] {
+            let (extent, location) = extents::iter_locations(&extents).exactly_one().ok().unwrap();
+            let messages = extents::decode_extent(&name, &location, &data[..location.range.end as usize]);
+            assert_eq!((extent.get_last_sequence(), messages), (8, Some(vec![(7, "ab".into()), (8, "c".into())])));
+        }
+    }
+}
