@@ -43,7 +43,7 @@ pub struct SendArguments {
     /// The key whose value the payload replaces, in a compact group; an empty payload removes it
     #[arg(long, env = "LISTCAST_KEY", conflicts_with = "lines")]
     key: Option<String>,
-    /// Save the message only if it gets exactly this sequence
+    /// Save the message only if this is the group's last sequence plus 1
     #[arg(long, env = "LISTCAST_EXPECTED_SEQUENCE", value_name = "SEQUENCE", conflicts_with = "lines")]
     expected_sequence: Option<Sequence>,
     #[command(flatten)]
