@@ -177,145 +177,203 @@ impl Assignment {
 }
 
 /// A message from a shard replica to the controllers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum ShardReport {
     /// Asks for the assignments of these shards, or of their descendants if they have been split.
+    #[n(0)]
     Query {
         /// Shards that the sender holds a copy of, or that the directory says it leads.
+        #[cbor(n(0), with = "as_positional")]
         shards: Vec<ShardId>,
     },
     /// Replaces the active configuration if the sender is the primary of `epoch` and `activation_count` is current.
     /// The answer is the current assignment either way.
+    #[n(1)]
     Activate {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
         /// The count that the sender has seen.
+        #[n(2)]
         activation_count: u64,
         /// The new configuration.
+        #[n(3)]
         configuration: Configuration,
     },
     /// Asks for a new epoch with another primary. Ignored unless the sender is the primary of `epoch`.
+    #[n(2)]
     Resign {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
         /// The replica with the best log or the preferred one. If it is absent or not live, the controllers choose.
+        #[n(2)]
         successor: Option<Endpoint>,
         /// Whether the sender only follows a target that prefers `successor`. That target may have changed since.
+        #[n(3)]
         is_requested: bool,
     },
     /// Recovery is not safe yet. Repeated while that lasts, and shown by `status`.
+    #[n(3)]
     Blocked {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
         /// The members of the active configuration that have not shown an intact log.
+        #[n(2)]
         missing_replicas: Vec<Endpoint>,
         /// The process with the best intact log, if there is one. A forced recovery appoints it.
+        #[n(3)]
         best_holder: Option<Endpoint>,
     },
     /// A live target makes no progress (its disk is slow or full, or it is unreachable) and should be replaced.
+    #[n(4)]
     Stalled {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
         /// The target.
+        #[n(2)]
         replica: Endpoint,
     },
     /// The shard has committed the removal of decommissioned peers. Repeated while the directory lists one of them, and
     /// while the shard lacks a removal that the directory has forgotten.
+    #[n(5)]
     Decommissioned {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The directory version up to which it has removed them.
+        #[n(1)]
         version: DirectoryVersion,
     },
     /// The shard is too large or too busy and should be split.
+    #[n(6)]
     Oversized {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
     },
     /// The backlog has grown so large that the target needs an extra replica, or has shrunk again. Repeated until the
     /// target has the matching length.
+    #[n(7)]
     Backlog {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
         /// Whether the target should have one peer more than the cluster's replica count.
+        #[n(2)]
         needs_extra_replica: bool,
     },
     /// The primary cannot activate a configuration before a snapshot is durable, and that snapshot is making progress.
+    #[n(8)]
     Copying {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The primary's epoch.
+        #[n(1)]
         epoch: Epoch,
     },
     /// A replica answers or syncs much later than the other members, and its host should have no role.
+    #[n(9)]
     Slow {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
         /// The slow process.
+        #[n(2)]
         replica: Endpoint,
         /// The time that it takes to answer or to sync.
+        #[n(3)]
         latency: Duration,
     },
     /// The primary lacks a part of the backlog that no live holder supplies. Repeated while that lasts.
+    #[n(10)]
     BacklogMissing {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
     },
     /// The activated primary's entries do not commit, or its disk has stalled. Repeated while that lasts, and shown by
     /// `status`.
+    #[n(11)]
     NoProgress {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The sender's epoch.
+        #[n(1)]
         epoch: Epoch,
     },
     /// A log of another history, as on an old or a foreign disk, rejects the sender's epoch, which must be raised.
+    #[n(12)]
     Superseded {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
         /// The epoch in which the sender is appointed.
+        #[n(1)]
         epoch: Epoch,
         /// The epoch of that log.
+        #[n(2)]
         promised_epoch: Epoch,
     },
     /// The sender's disk is from a history in which the shard was split. Halves cannot be joined, so it must split again.
+    #[n(13)]
     AlreadySplit {
         /// The shard.
+        #[cbor(n(0), with = "as_positional")]
         shard: ShardId,
     },
     /// A backup has missed the heartbeats of its primary. Unlike other suspicions, this has no rate limit.
+    #[n(14)]
     Silent {
         /// The primary.
+        #[n(0)]
         primary: Endpoint,
         /// How much later than planned its recent heartbeats have arrived.
+        #[n(1)]
         answer_delay: Duration,
     },
 }
 
 /// A message from the controllers to a shard replica.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ShardDirective {
     /// Committed records. Each change is sent to the shard's primary, and to the peers that it removes from both
     /// `active` and `target`.
+    #[n(0)]
     pub assignments: Vec<Assignment>,
     /// The answer to a [`ShardReport::Decommissioned`] below [`Directory::forgotten_removal_version`].
+    #[cbor(n(1), with = "as_positional")]
     pub undone_removals: Option<crate::UndoneRemovals>,
     /// The sender's [`Directory::last_generation`]. An old image of a sole voter leads one that the receiver lacks.
+    #[n(2)]
     pub generation: Option<(DirectoryVersion, u64)>,
 }

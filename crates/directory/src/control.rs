@@ -8,7 +8,8 @@
 pub use crate::status::{AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, UnavailableShard};
 
 use crate::{DirectoryPosition, Epoch, ProtocolVersion, Release, ShardDirective, ShardId, ShardReport};
-use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, Lane, PeerId};
+use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, Lane, PeerId, as_positional};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::net::SocketAddr;
@@ -54,92 +55,129 @@ impl From<Sender> for Recipient {
 ///
 /// A request with the exchange key that the directory already holds is answered with the same endpoint. Replacing
 /// another process is a compare-and-swap on its incarnation, so the delayed request of an older process fails.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct AdmissionRequest {
     /// A random number of this process, returned in [`FromController::Admitted`].
+    #[n(0)]
     pub nonce: u64,
     /// The address that other peers should use.
+    #[cbor(n(1), with = "as_positional")]
     pub address: SocketAddr,
     /// The site name, of at most [`MAX_NAME_BYTES`].
+    #[n(2)]
     pub site: String,
     /// The host name, of at most [`MAX_NAME_BYTES`].
+    #[n(3)]
     pub host: String,
     /// Whether the peer may hold shards and be a controller.
+    #[n(4)]
     pub is_storage: bool,
     /// The cluster that the data directory belongs to, if it has joined one.
+    #[cbor(n(5), with = "as_positional")]
     pub expected_cluster_id: Option<[u8; 16]>,
     /// `None` at first, then the value from [`FromController::AdmissionConflict`].
+    #[n(6)]
     pub replaced_incarnation: Option<Incarnation>,
     /// Whether the process has a directory. A large cluster admits none without: see [`FromController::FetchDirectory`].
+    #[n(7)]
     pub has_directory: bool,
     /// The position of the last directory that the peer has followed. The leader's directory must contain it.
+    #[cbor(n(8), with = "as_positional")]
     pub position: Option<DirectoryPosition>,
     /// The release of the process, which must support the active protocol version.
+    #[cbor(n(9), with = "as_positional")]
     pub release: Release,
     /// The removals on a disk that is a predecessor's. The leader repeats them before it admits the peer.
+    #[cbor(n(10), with = "as_positional")]
     pub inherited_removals: Option<crate::InheritedRemovals>,
 }
 
 /// A message from a peer to the controllers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum ToController {
     /// Answered by `Admitted`, `AdmissionConflict`, `FetchDirectory`, `SendRemovals` or `Refused`.
-    Admit(AdmissionRequest),
+    #[n(0)]
+    Admit(#[n(0)] AdmissionRequest),
     /// These processes do not answer the sender. No answer; repeated with backoff while that lasts.
+    #[n(1)]
     Suspect {
         /// The silent processes.
+        #[n(0)]
         endpoints: Vec<Endpoint>,
         /// By how much the slowest of them has been slower than the others of its site.
+        #[n(1)]
         answer_delay: Duration,
     },
     /// The answer to [`FromController::Probe`].
+    #[n(2)]
     ProbeResult {
         /// The ID from the request.
+        #[n(0)]
         probe_id: u64,
         /// The probed process.
+        #[n(1)]
         target: Endpoint,
         /// The time until the target answered, or `None` if it did not. A late answer causes a second result.
+        #[n(2)]
         round_trip_time: Option<Duration>,
         /// How much later than usual the target has answered or, if it has not, the sender's live neighbors.
+        #[n(3)]
         answer_delay: Duration,
     },
     /// The sender is alive, and this is its condition. It clears a suspicion and reverts a `Down` state. Sent in answer
     /// to [`FromController::Ping`], on finding itself marked down, and when a field changes. Answered by
     /// `AliveConfirmed` or `Refused`.
+    #[n(3)]
     Alive {
         /// Whether the process is shutting down and should hold no role. It never reverts.
+        #[n(0)]
         is_draining: bool,
         /// Whether the shard storage is full.
+        #[n(1)]
         is_storage_full: bool,
     },
     /// The process exits now and is marked down without a probe. Answered by `ExitConfirmed`.
+    #[n(4)]
     Exit,
     /// Reports of the sender's shard replicas.
-    Shards(Vec<ShardReport>),
+    #[n(5)]
+    Shards(#[n(0)] Vec<ShardReport>),
     /// Answered by `Status`. The sender need not be admitted.
+    #[n(6)]
     QueryStatus {
         /// Returned in the answer.
+        #[n(0)]
         token: u64,
     },
     /// Answered by `CommandResult`. The sender need not be admitted.
+    #[n(7)]
     Command {
         /// Returned in the answer.
+        #[n(0)]
         token: u64,
         /// The command.
+        #[cbor(n(1), with = "as_positional")]
         command: OperatorCommand,
     },
     /// The answer to [`FromController::CheckPort`].
+    #[n(8)]
     PortStatus {
         /// The process.
+        #[n(0)]
         target: Endpoint,
         /// Whether its socket still exists.
+        #[n(1)]
         is_open: bool,
     },
     /// Answered by `HostNames`.
+    #[n(9)]
     QueryHostNames {
         /// Returned in the answer.
+        #[n(0)]
         token: u64,
         /// Those beyond [`MAX_HOST_QUERY_PEERS`] are ignored.
+        #[n(1)]
         peer_ids: Vec<PeerId>,
     },
 }
@@ -281,105 +319,148 @@ impl FromController {
 }
 
 /// A message from a controller, or from any peer that was taken for one, to a peer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum FromController {
     /// The sender is not the leader and has dropped the request.
+    #[n(0)]
     Redirect {
         /// The leader, if the sender knows one. It may be stale: follow a chain of redirects with a delay.
+        #[cbor(n(0), with = "as_positional")]
         leader: Option<SocketAddr>,
         /// The controllers that the sender knows, possibly none.
+        #[cbor(n(1), with = "as_positional")]
         controllers: Vec<SocketAddr>,
         /// The index limit of the sender's directory, if it has one. It bounds the backoff of a peer that has none.
+        #[n(2)]
         peer_count: Option<u32>,
     },
     /// The leader does not know the hash of [`AdmissionRequest::inherited_removals`], and needs the list.
+    #[n(1)]
     SendRemovals {
         /// The value from the request.
+        #[n(0)]
         nonce: u64,
     },
     /// The process is in the directory from version `endpoint.incarnation` on.
+    #[n(2)]
     Admitted {
         /// The value from the request. Any other value shows an answer to an earlier process at the same address.
+        #[n(0)]
         nonce: u64,
         /// The ID of the cluster.
+        #[cbor(n(1), with = "as_positional")]
         cluster_id: [u8; 16],
         /// The endpoint of the admitted process.
+        #[n(2)]
         endpoint: Endpoint,
         /// The committed directory version.
+        #[n(3)]
         directory_version: DirectoryVersion,
         /// A few live peers to fetch the directory from, near ones first. Empty for the first peer.
+        #[cbor(n(4), with = "as_positional")]
         snapshot_sources: Vec<SocketAddr>,
         /// The version at which the peer was last decommissioned, and so lost its groups without a notice.
+        #[n(5)]
         decommission_version: Option<DirectoryVersion>,
     },
     /// Another process of this identity is in the directory. A process that was never admitted repeats its request at
     /// once with this `replaced_incarnation`. One that was admitted ignores this, and learns from the directory whether
     /// it has been superseded.
+    #[n(3)]
     AdmissionConflict {
         /// The peer that has asked. Another one may have its address by now.
+        #[n(0)]
         peer_id: PeerId,
         /// The incarnation of the other process.
+        #[n(1)]
         current_incarnation: Incarnation,
     },
     /// The request of this peer was refused. Another one may have its address by now.
-    Refused(PeerId, Refusal),
+    #[n(4)]
+    Refused(#[n(0)] PeerId, #[cbor(n(1), with = "as_positional")] Refusal),
     /// The receiver is under suspicion, and answers [`ToController::Alive`] at once.
+    #[n(5)]
     Ping,
     /// Asks the receiver to contact `target` now, and to send [`ToController::ProbeResult`] when the target answers or
     /// after about 200 ms plus a few round trips.
+    #[n(6)]
     Probe {
         /// Returned in the answer.
+        #[n(0)]
         probe_id: u64,
         /// The process to contact.
+        #[n(1)]
         target: Endpoint,
     },
     /// The condition in an `Alive` message is committed.
+    #[n(7)]
     AliveConfirmed {
         /// The value from the request.
+        #[n(0)]
         is_draining: bool,
         /// The value from the request.
+        #[n(1)]
         is_storage_full: bool,
         /// The committed directory version.
+        #[n(2)]
         directory_version: DirectoryVersion,
     },
     /// The process is marked down.
+    #[n(8)]
     ExitConfirmed,
     /// Assignments for the receiver's shard replicas.
-    Shards(ShardDirective),
+    #[n(9)]
+    Shards(#[n(0)] ShardDirective),
     /// The answer to `QueryStatus`.
+    #[n(10)]
     Status {
         /// The value from the request.
+        #[n(0)]
         token: u64,
         /// The leader's view.
+        #[n(1)]
         status: Box<ClusterStatus>,
     },
     /// The process must download the directory before it asks for admission again. An admitted process is used as a
     /// relay and a replica at once, and would be taken for dead during a long download.
+    #[n(11)]
     FetchDirectory {
         /// The ID of the cluster.
+        #[cbor(n(0), with = "as_positional")]
         cluster_id: [u8; 16],
         /// A few live peers to fetch it from, near ones first.
+        #[cbor(n(1), with = "as_positional")]
         snapshot_sources: Vec<SocketAddr>,
     },
     /// The answer to `Command`.
+    #[n(12)]
     CommandResult {
         /// The value from the request.
+        #[n(0)]
         token: u64,
         /// The value from the request.
+        #[cbor(n(1), with = "as_positional")]
         command: OperatorCommand,
         /// Whether the command has taken effect.
+        #[cbor(n(2), with = "as_positional")]
         result: Result<(), CommandError>,
     },
     /// Asks a peer on the host of `target` whether that process still has its socket. Only one that can tell answers.
+    #[n(13)]
     CheckPort {
         /// The suspected process.
+        #[n(0)]
         target: Endpoint,
     },
     /// The answer to `QueryHostNames`.
+    #[n(14)]
     HostNames {
         /// The value from the request.
+        #[n(0)]
         token: u64,
         /// The host name of each requested peer that is in the leader's directory.
+        #[n(1)]
         names: HostNames,
     },
 }

@@ -2,7 +2,8 @@
 
 use crate::control::OperatorCommand;
 use crate::{ClusterSettings, Epoch, ShardId};
-use listcast_wire::{DirectoryVersion, PeerId};
+use listcast_wire::{DirectoryVersion, PeerId, as_positional};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,47 +11,67 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The view of the controllers' leader or, during an outage, of the controller with the best log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterStatus {
     /// The committed directory version.
+    #[n(0)]
     pub directory_version: DirectoryVersion,
     /// The peers that are not marked down.
+    #[n(1)]
     pub live_peer_count: usize,
     /// The number of shards.
+    #[n(2)]
     pub shard_count: usize,
     /// The shards that are not activated in their epoch, lack a live primary, or lack a live write quorum.
+    #[n(3)]
     pub unavailable_shard_count: usize,
     /// The shards with fewer live, complete replicas than `replica_target`.
+    #[n(4)]
     pub under_replicated_shard_count: usize,
     /// The shards without a live, complete replica. Only their copies will show whether a part of the backlog is missing.
+    #[n(5)]
     pub incomplete_shard_count: usize,
     /// The shards whose members or primary differ from their target.
+    #[n(6)]
     pub moving_shard_count: usize,
     /// The controllers, the leader first.
+    #[n(7)]
     pub controllers: Vec<ControllerStatus>,
     /// The number of live peers by site name.
+    #[n(8)]
     pub live_peers_by_site: BTreeMap<String, usize>,
     /// Up to [`ClusterStatus::MAX_LISTED_SHARDS`] unavailable shards, those with a `recoverable_epoch` first.
+    #[n(9)]
     pub unavailable_shards: Vec<UnavailableShard>,
     /// The replica count or, if that is less, the number of storage hosts that have not been decommissioned.
+    #[n(10)]
     pub replica_target: usize,
     /// The hosts with a storage peer that is up.
+    #[n(11)]
     pub live_storage_host_count: usize,
     /// How many more live storage hosts the shards need before they can change their configurations.
+    #[n(12)]
     pub missing_host_count: usize,
     /// How many more hosts, whichever they are, can fail at once while the cluster keeps serving.
+    #[n(13)]
     pub tolerated_host_loss_count: usize,
     /// The sites whose loss would stop the controllers or a shard.
+    #[n(14)]
     pub critical_sites: Vec<String>,
     /// Present while the controllers have no leader.
+    #[n(15)]
     pub outage: Option<ControllerOutage>,
     /// The peers that the controllers or the listed shards wait for.
+    #[n(16)]
     pub awaited_peers: Vec<AwaitedPeer>,
     /// Some of the peers that are refused because the controllers' directory does not descend from theirs.
+    #[n(17)]
     pub diverged_peers: Vec<PeerId>,
     /// Up to [`ClusterStatus::MAX_LISTED_SHARDS`] peers that are at their disk quota or have a full disk.
+    #[n(18)]
     pub storage_full_peers: Vec<PeerId>,
     /// The cluster's settings.
+    #[n(19)]
     pub settings: ClusterSettings,
 }
 
@@ -157,37 +178,47 @@ impl ClusterStatus {
 }
 
 /// One controller in a [`ClusterStatus`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ControllerStatus {
     /// Its identity.
+    #[n(0)]
     pub peer_id: PeerId,
     /// Whether it is the leader.
+    #[n(1)]
     pub is_leader: bool,
     /// Whether its current process votes. Otherwise it is catching up, or is not live.
+    #[n(2)]
     pub is_voter: bool,
     /// Whether it answers.
+    #[n(3)]
     pub is_live: bool,
 }
 
 /// Why the controllers have no leader.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ControllerOutage {
     /// The cause, for operators.
+    #[n(0)]
     pub reason: String,
     /// Whether going on without the awaited peers may lose committed changes even if no disk was rolled back.
+    #[n(1)]
     pub may_lose_data: bool,
     /// Whether the nodes have a successor secret, and an accepted loss would start that cluster.
+    #[n(2)]
     pub can_start_successor: bool,
 }
 
 /// A peer whose return would end an outage or help to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct AwaitedPeer {
     /// Its identity.
+    #[n(0)]
     pub peer_id: PeerId,
     /// The name of its host, or empty if that is not recorded.
+    #[n(1)]
     pub host: String,
     /// Its last address.
+    #[cbor(n(2), with = "as_positional")]
     pub address: Option<SocketAddr>,
 }
 
@@ -202,16 +233,21 @@ impl fmt::Display for AwaitedPeer {
 }
 
 /// A shard that refuses operations.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct UnavailableShard {
     /// The shard.
+    #[cbor(n(0), with = "as_positional")]
     pub shard: ShardId,
     /// The peers whose return would let it recover.
+    #[n(1)]
     pub awaited_peers: Vec<PeerId>,
     /// The cause, for operators.
+    #[n(2)]
     pub reason: String,
     /// The shard's epoch, if it has no safe recovery but an intact log on a live peer.
+    #[n(3)]
     pub recoverable_epoch: Option<Epoch>,
     /// Whether the awaited peers form a write quorum, and so may hold the only copies of saved operations.
+    #[n(4)]
     pub may_lose_data: bool,
 }

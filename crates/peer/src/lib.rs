@@ -10,6 +10,8 @@
 //! - Every submitted token is completed exactly once.
 
 mod counters;
+#[cfg(test)]
+mod golden;
 mod message;
 mod network;
 mod options;

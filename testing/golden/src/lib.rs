@@ -3,12 +3,17 @@
 //! `LISTCAST_UPDATE_GOLDEN=1 cargo test --workspace --lib golden` writes the files of the unreleased version. Nothing
 //! writes those of another. See `docs/changing-formats.md`.
 
+mod samples;
+
+pub use samples::create_samples;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use std::fs;
 use std::path::Path;
 
-const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The unreleased version.
+pub const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
 /// A version is added when it is released, which freezes its files.
 const RELEASED_VERSIONS: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 const UPDATE_VARIABLE: &str = "LISTCAST_UPDATE_GOLDEN";

@@ -80,7 +80,7 @@ fn admit_and_exit(number: u32, secret: &[u8], leader: &mut SocketAddr) -> Result
     while start_time.elapsed() < PEER_TIMEOUT {
         let now = Time(0) + start_time.elapsed();
         if std::mem::take(&mut is_request_due) {
-            let frame = encode(&(TO_CONTROLLER_TAG, &request));
+            let frame = encode(&(TO_CONTROLLER_TAG, minicbor::to_vec(&request)?));
             transport.send_frame(now, None, Destination::Address(*leader), Lane::Control, frame)?;
         }
         transport.handle_timeout(now, None);
@@ -90,7 +90,7 @@ fn admit_and_exit(number: u32, secret: &[u8], leader: &mut SocketAddr) -> Result
         let received = transport.handle_datagram(Time(0) + start_time.elapsed(), None, from, &mut buffer[..length]);
         for frame in received.into_iter().flat_map(|received| received.frames) {
             let Ok((FROM_CONTROLLER_TAG, answer)) = decode(&frame) else { continue };
-            match answer {
+            match minicbor::decode(answer)? {
                 FromController::Redirect { leader: Some(address), .. } => *leader = address,
                 FromController::AdmissionConflict { current_incarnation, .. } => {
                     request = create_request(Some(current_incarnation));

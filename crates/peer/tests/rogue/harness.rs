@@ -7,6 +7,7 @@ use listcast_peer::{Peer, PeerOptions, create_cluster};
 use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
 use listcast_transport::{ClusterSecret, Destination, Identity, Transport, TransportEvent};
 use listcast_wire::{Endpoint, Lane, Time, encode};
+use minicbor::bytes::ByteVec;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -24,6 +25,10 @@ pub const fn get_address(number: u8) -> SocketAddr {
 
 pub fn get_group_name() -> GroupName {
     "g".parse().unwrap()
+}
+
+fn encode_control_frame(channel_tag: u8, message: impl minicbor::Encode<()>) -> bytes::Bytes {
+    encode(&(channel_tag, minicbor::to_vec(message).unwrap()))
 }
 
 pub fn create_peer_options() -> PeerOptions {
@@ -98,7 +103,7 @@ impl Harness {
             replaced_incarnation: None,
             release: listcast_directory::Release::CURRENT,
         };
-        self.send_frame(index, false, &encode(&(TO_CONTROLLER_TAG, ToController::Admit(request))));
+        self.send_frame(index, false, &encode_control_frame(TO_CONTROLLER_TAG, ToController::Admit(request)));
         let peer_id = self.neighbors[index].transport.peer_id();
         let find_endpoint = |harness: &Self| harness.peer.get_directory()?.find_live_endpoint(&peer_id);
         self.run_until(|harness| find_endpoint(harness).is_some());
@@ -116,13 +121,11 @@ impl Harness {
         self.run_for(Duration::from_millis(1));
     }
 
-    /// Sends the peer's controller a Raft message. `fields` is its encoding from the ID of its sender on.
+    /// Sends the peer's controller a Raft message, whose positional encoding is `fields`.
     pub fn send_raft_message(&mut self, index: usize, fields: &[u8]) {
-        let (raft_variant, authorized_run, log_condition, snapshot_chunk, raft_id) =
-            (0u8, None::<u64>, 0u8, None::<u8>, 1u8);
-        let envelope = (CONSENSUS_TAG, Some(CLUSTER_ID), raft_variant);
-        let prefix = encode(&(envelope, self.peer.peer_id(), authorized_run, log_condition, snapshot_chunk, raft_id));
-        self.send_frame(index, true, &[&prefix, fields].concat());
+        let [cluster_id, final_id] = [Some(CLUSTER_ID), None].map(|id| ByteVec::from(encode(&id).to_vec()));
+        let raft_body = (0u8, ByteVec::from(fields.to_vec()));
+        self.send_frame(index, true, &encode_control_frame(CONSENSUS_TAG, (cluster_id, final_id, raft_body)));
     }
 
     pub fn run_operation(&mut self, operation: Operation) -> Result<Response, OperationError> {

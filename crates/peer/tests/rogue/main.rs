@@ -190,10 +190,12 @@ fn arbitrary_raft_messages_cause_no_panic() {
             let create_entry = |offset| (entry_term, previous_index + offset, random.random_bool(0.2), "");
             let entries: Vec<_> = (1..hint % 4).map(create_entry).collect();
             let (from, message_type, is_rejection) = (2u8, random.random_range(0..10u8), random.random_bool(0.3));
-            let fields =
-                (from, term, commit, message_type, commit_term, log_term, previous_index, entries, is_rejection, hint);
+            let (generation, to, snapshot_chunk) = ((0u8, 0u8), 1u8, None::<u8>);
+            let prefix = (generation, to, from, snapshot_chunk, message_type);
+            let fields = (prefix, term, commit, commit_term, log_term, previous_index, entries, is_rejection, hint);
             harness.send_raft_message(index, &encode(&fields));
         }
+        assert_eq!(harness.peer.get_status().counters["peer_malformed_frame_count"], 0);
         harness.run_for(Duration::from_secs(2));
     }
 }
