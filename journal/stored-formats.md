@@ -39,6 +39,9 @@ The test replays the log, and compares the result with the loaded checkpoint. On
 - 0.2.0: a replay records more than that release stored, namely the forgotten callers, the long hash of a call's group, a member's absence clock and, in 81 checkpoints, `last_archived_sequence`.
   The code of 0.3.0 already allowed for the last one. The committed logs are the first three, which lack that case.
 
+Messages have about 250 variants, counting nested ones, and a forgotten sample is the likely mistake. So their samples are derived from `Deserialize`, by a deserializer that visits each variant once.
+Tagging them showed that the test of arbitrary Raft messages had used an outdated layout, so every frame of it had been dropped as malformed.
+
 ## What stays
 
 `Header::is_upgraded` still selects the rules of 0.2.0 in 29 places. Its entries are not only replayed at start: a primary also sends its log's tail to a replica that lacks it, and snapshots and splits can happen before `Entry::Upgrade`.

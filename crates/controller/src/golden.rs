@@ -7,10 +7,11 @@ use listcast_consensus::StateMachine;
 use listcast_directory::control::{CommandError, OperatorCommand};
 use listcast_directory::testing::create_admission;
 use listcast_directory::{
-    Assignment, Change, ClusterSettings, Configuration, Delta, Directory, LogPosition, PeerState, ShardId, SiteId,
+    Assignment, Change, ClusterSettings, Configuration, Delta, Directory, LogPosition, PeerState, ProtocolRange,
+    Release, ShardId, SiteId,
 };
-use listcast_golden::{Line, read_files};
-use listcast_wire::{Endpoint, PeerId, PeerIndex, encode_tagged};
+use listcast_golden::{Line, assert_all_variants, read_files};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, decode_stored, encode, encode_tagged};
 use std::time::Duration;
 
 fn list_changes() -> Vec<Change> {
@@ -38,6 +39,13 @@ fn list_changes() -> Vec<Change> {
         Change::Restore,
         Change::TrustLogs { version: 11 },
         Change::AcceptShardLoss,
+        Change::SetForgottenRemovalVersion { version: 12 },
+        Change::MarkFounderUnproven,
+        Change::SetRelease {
+            index: PeerIndex(6),
+            release: Release { number: [1, 2, 3], protocols: ProtocolRange { min: 4, max: 5 } },
+        },
+        Change::ActivateVersion { version: 5 },
         Change::StartGeneration { generation_id: 1 << 61 },
     ]);
     changes
@@ -59,6 +67,11 @@ fn list_refusals() -> Vec<(OperatorCommand, CommandError)> {
         (OperatorCommand::RecoverShard { shard, epoch: 6, wall_time }, CommandError::ShardQuorum(shard)),
         (OperatorCommand::BeginDrain, CommandError::TooFewRemainingHosts { required_count: 2, available_count: 1 }),
         (OperatorCommand::FinishDrain, CommandError::RolesRemain),
+        (OperatorCommand::LowerReplicaTarget { version: 7 }, CommandError::Conflict),
+        (
+            OperatorCommand::ActivateVersion { version: 6 },
+            CommandError::OutdatedPeers { version: 6, peer_count: 2, peer_id },
+        ),
     ]
 }
 
@@ -132,7 +145,17 @@ fn create_lines() -> Vec<Line> {
 
 #[test]
 fn replay_of_each_release_gives_its_snapshot() {
-    for (version, lines) in read_files("golden", create_lines) {
+    let files = read_files("golden", create_lines);
+    let commands = files.iter().flat_map(|(_, lines)| lines).filter(|line| line.name == "command");
+    let batches = Vec::from_iter(
+        commands.map(|line| decode_stored::<Batch>(&line.values[0], crate::legacy::convert_batch).unwrap()),
+    );
+    let deltas = batches.iter().flat_map(|batch| &batch.deltas);
+    assert_all_variants::<Change>(deltas.flat_map(|delta| &delta.changes).map(encode));
+    let refusals = batches.iter().flat_map(|batch| &batch.refused_commands);
+    assert_all_variants::<OperatorCommand>(refusals.clone().map(|((_, _, command), _)| encode(command)));
+    assert_all_variants::<CommandError>(refusals.map(|(_, error)| encode(error)));
+    for (version, lines) in files {
         let [first, commands @ .., last] = &lines[..] else { panic!("the file of release {version} is too short") };
         let [mut replayed, loaded] = [first, last].map(|line| State::decode_snapshot(&line.values[0]).unwrap());
         commands.iter().for_each(|line| replayed.apply_command(&line.values[0], &mut Vec::new()).unwrap());

@@ -5,16 +5,19 @@
 
 use super::call_history::RequestDigest;
 use super::entry::{CallEntry, EarlierKeys, Effect, Entry, GroupProgress};
+use super::extents::{self, PackedSegment, SegmentPacker};
+use super::segments::{Placement, Segment, SegmentEntry};
 use super::tests::{encode_records, read_archived};
 use super::{ShardState, rows};
 use bytes::Bytes;
-use listcast_directory::ShardId;
-use listcast_golden::{Line, read_files};
+use listcast_directory::{LogPosition, ShardId};
+use listcast_golden::{Line, assert_all_variants, read_files};
 use listcast_group::{
     CreateOptions, GroupName, GroupSettings, Operation, Position, Refusal, RefusalReason, SessionId, SessionTag,
 };
+use listcast_holder::{SegmentId, UniqueId};
 use listcast_replication::StateMachine;
-use listcast_storage::{KeyRange, MemoryStorage, Read, Storage};
+use listcast_storage::{KeyRange, MemoryStorage, Read, Region, Storage};
 use listcast_wire::{PeerId, encode, encode_tagged};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,7 +27,41 @@ const ENTRY_COUNT: u64 = 300;
 const CHECKPOINT_INTERVAL: u64 = 60;
 /// The entries before it follow the rules of format version 2.
 const UPGRADE_INDEX: u64 = 30;
+const SEALED_MESSAGES: [(u64, Bytes); 2] = [(1, Bytes::from_static(b"first")), (2, Bytes::from_static(b"second"))];
 const PEERS: [PeerId; 4] = [PeerId([1; 16]), PeerId([2; 16]), PeerId([3; 16]), PeerId([4; 16])];
+
+/// Returns a segment with the messages 1 and 2 of `g0`.
+fn pack_segment() -> PackedSegment {
+    let mut packer = SegmentPacker::new(0);
+    SEALED_MESSAGES
+        .into_iter()
+        .for_each(|(sequence, value)| packer.add_message("g0".parse().unwrap(), sequence, value));
+    packer.finish_segment().unwrap()
+}
+
+fn create_segment_entry(state: &ShardState, index: u64, peer: PeerId, variety: u8) -> SegmentEntry {
+    let id = UniqueId { shard: state.shard, position: LogPosition { epoch: 2, index }, counter: 3 };
+    let placements = vec![Placement { peer, id, is_evictable: index.is_multiple_of(2) }];
+    let first_index = state.segments.iter_segments().next().map_or(0, |(index, _)| index);
+    match variety % 8 {
+        0 => SegmentEntry::StartRun,
+        1 => SegmentEntry::FinishRun,
+        2 => SegmentEntry::SetHolders { index: first_index, placements },
+        3 => SegmentEntry::RemoveSegment(first_index),
+        4 => SegmentEntry::RecordLoss,
+        remainder => {
+            let PackedSegment { data, list_offset, extents } = pack_segment();
+            let id = SegmentId { origin: id, data_bytes: data.len() as u32 };
+            let region = Region { keys: KeyRange::all(), indexes: 1..=index - 1 };
+            let segment = Segment { id, region, list_offset, placements }.into();
+            SegmentEntry::AddSegment {
+                segment,
+                extents,
+                replaced: Vec::from_iter((remainder == 5).then_some(first_index)),
+            }
+        }
+    }
+}
 
 /// The entries need not make sense. Together they have every variant, and set every stored field.
 fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, random: u64) -> Entry {
@@ -80,6 +117,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
         32 if index > UPGRADE_INDEX => {
             return Entry::RenewKey { group, sender: peer, idempotency_key: "old".into(), send };
         }
+        50..=52 if index > UPGRADE_INDEX => return Entry::Segments(create_segment_entry(state, index, peer, variety)),
         33 => None,
         _ if state.find_live_group(&group).is_none() => {
             let options = CreateOptions {
@@ -133,7 +171,8 @@ fn create_checkpoint(state: &mut ShardState, storage: &mut dyn Storage) -> Vec<L
 }
 
 fn create_lines() -> Vec<Line> {
-    let mut lines = Vec::new();
+    let PackedSegment { data, list_offset, .. } = pack_segment();
+    let mut lines = vec![Line::new("segment", &[&data, &data[list_offset as usize..]])];
     for log_number in 0..LOG_COUNT {
         let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
         lines.push(Line::new("log", &[]));
@@ -178,9 +217,26 @@ fn convert_checkpoint(version: &str, checkpoint: &[Line]) -> Vec<Line> {
     lines
 }
 
+fn assert_segment([data, list]: &[Bytes; 2]) {
+    let list = extents::decode_extent_list(list).unwrap();
+    let (extent, location) = extents::iter_locations(&list).next().unwrap();
+    let data = &data[location.range.start as usize..location.range.end as usize];
+    assert_eq!(extents::decode_extent(&extent.group, &location, data).unwrap(), SEALED_MESSAGES);
+}
+
 #[test]
 fn replay_of_each_release_gives_its_checkpoints() {
-    for (version, lines) in read_files("golden", create_lines) {
+    let files = read_files("golden", create_lines);
+    let entries = files.iter().flat_map(|(_, lines)| lines).filter(|line| line.name == "entry");
+    assert_all_variants::<Entry>(entries.clone().map(|line| &line.values[0]));
+    assert_all_variants::<Effect>(entries.filter_map(|line| match Entry::decode(&line.values[0]).unwrap() {
+        Entry::Call(call) => call.effect.as_ref().map(encode),
+        _ => None,
+    }));
+    for (version, mut lines) in files {
+        for line in lines.extract_if(.., |line| line.name == "segment") {
+            assert_segment(line.values[..].try_into().unwrap());
+        }
         for (log_number, log) in lines.split(|line| line.name == "log").enumerate() {
             let (storage, mut state, mut index) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT), 0);
             for part in log.chunk_by(|first, second| first.name != "entry" && second.name != "entry") {
