@@ -2,11 +2,14 @@
 
 use crate::phase::{NodeSelector, Phase, parse_seconds, parse_share};
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use listcast_local_cluster::LocalClusterOptions;
 use listcast_local_cluster::duration::parse_duration;
 use listcast_workload::Workload;
 use std::{net::IpAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
+
+const MAX_PRELOAD_BYTES: u64 = bytesize::PB;
 
 /// The arguments of `listcast bench`.
 #[derive(Debug, Args)]
@@ -50,9 +53,16 @@ pub struct CommonArguments {
     /// Sizes of additional large groups
     #[arg(long, value_delimiter = ',', value_name = "SIZES")]
     pub large_groups: Vec<u32>,
-    /// Give every group one more member that is never online, so that every message is retained
+    /// Give every group one more member that is absent during the load, so that every message is retained. It returns at
+    /// the end, and must receive them all
     #[arg(long)]
     pub absent_member: bool,
+    /// Before the load, send this many payload bytes in the whole cluster, such as 10GB. Implies --absent-member
+    #[arg(long, value_name = "SIZE", value_parser = parse_preload_size)]
+    pub preload_backlog: Option<u64>,
+    /// Length of every preloaded payload. Long ones make the preload faster [default: as in the load]
+    #[arg(long, value_name = "BYTES", requires = "preload_backlog")]
+    pub preload_payload_bytes: Option<usize>,
     /// Seed of the rosters, the traffic and the churn
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -65,6 +75,12 @@ pub struct CommonArguments {
     /// Shards at creation [default: as for `init`]
     #[arg(long)]
     pub shards: Option<u32>,
+    /// Hosts that hold each sealed segment; 0 turns sealing off [default: as for `init`]
+    #[arg(long)]
+    pub segment_copies: Option<u8>,
+    /// Size of unsealed retained messages at which a shard seals them [default: as for `init`]
+    #[arg(long, value_name = "SIZE")]
+    pub seal_size: Option<ByteSize>,
     /// A delivery that takes longer is late, and a phase passes only if its p99 is lower
     #[arg(long, default_value = "50ms", value_parser = parse_duration)]
     pub latency_limit: Duration,
@@ -115,7 +131,16 @@ pub struct CommonArguments {
     pub sampling_window: Option<Duration>,
 }
 
+fn parse_preload_size(text: &str) -> Result<u64, String> {
+    let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
+    bytes.filter(|bytes| (1..=MAX_PRELOAD_BYTES).contains(bytes)).ok_or("expected a size from 1B to 1PB".into())
+}
+
 impl CommonArguments {
+    pub fn has_absent_members(&self) -> bool {
+        self.absent_member || self.preload_backlog.is_some()
+    }
+
     pub fn create_workload(&self, machine_count: u32) -> Result<Workload> {
         let peer_count = self.nodes.checked_mul(machine_count).context("there are too many nodes")?;
         Ok(Workload::new(self.seed, peer_count, self.groups, self.large_groups.clone())?)
@@ -132,6 +157,8 @@ impl CommonArguments {
             replica_count: self.replicas,
             write_quorum: self.write_quorum,
             shard_count: self.shards,
+            segment_copy_count: self.segment_copies,
+            seal_bytes: self.seal_size.map(|size| size.as_u64()),
             node_arguments: self.node_argument.clone(),
             cpu_lists: self.node_cpus.clone(),
             timeout: self.setup_timeout,
@@ -226,7 +253,9 @@ pub struct LocalArguments {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub sites: u16,
     /// Measure three servers of this NATS executable instead, with --nodes clients. Needs the cargo feature `nats`
-    #[arg(long, value_name = "PATH", conflicts_with = "embedded")]
+    #[arg(long, value_name = "PATH", conflicts_with_all = [
+        "embedded", "absent_member", "preload_backlog", "segment_copies", "seal_size",
+    ])]
     pub nats_server: Option<PathBuf>,
     /// Let NATS acknowledge without fsync
     #[arg(long, requires = "nats_server")]
@@ -240,7 +269,8 @@ pub struct LocalArguments {
 #[derive(Debug, Args)]
 #[command(args_override_self = true)]
 pub struct FleetRunArguments {
-    /// HOST:PORT of every machine's driver, in the same order everywhere. Its nodes use the next 2 * --nodes ports
+    /// HOST:PORT of every machine's driver, in the same order everywhere. Its nodes use the next 2 * --nodes ports,
+    /// and an absent member two more
     #[arg(long, required = true, value_delimiter = ',', value_name = "ADDRESSES")]
     pub machines: Vec<String>,
     /// This machine's index in --machines. Machine 0 creates the cluster and is the reference clock

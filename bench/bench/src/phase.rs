@@ -6,6 +6,9 @@ use listcast_workload::Load;
 use serde::{Deserialize, Serialize};
 use std::{num::NonZeroUsize, ops::Range, str::FromStr};
 
+/// The phase index of the preload's sends, which are checked but not measured. The measured phases have lower ones.
+pub const PRELOAD_PHASE: u8 = u8::MAX;
+
 /// Rates and counts are for the whole cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Phase {

@@ -27,6 +27,10 @@ pub struct LocalClusterOptions {
     pub shard_count: Option<u32>,
     /// `init --max-payload-bytes`.
     pub max_payload_bytes: Option<u32>,
+    /// `init --segment-copies`.
+    pub segment_copy_count: Option<u8>,
+    /// `init --seal-size`.
+    pub seal_bytes: Option<u64>,
     /// The number of consecutive nodes that share a `--host` name.
     pub nodes_per_host: usize,
     /// The start of each `--host` name, which the host's index completes.
@@ -68,6 +72,8 @@ impl LocalClusterOptions {
             retention: None,
             shard_count: None,
             max_payload_bytes: None,
+            segment_copy_count: None,
+            seal_bytes: None,
             nodes_per_host: 1,
             host_prefix: "host-".into(),
             sites: Vec::new(),
@@ -91,6 +97,8 @@ impl LocalClusterOptions {
             self.retention.map(|retention| format!("--retention={}ms", retention.as_millis())),
             self.max_payload_bytes.map(|bytes| format!("--max-payload-bytes={bytes}")),
             self.shard_count.map(|count| format!("--shards={count}")),
+            self.segment_copy_count.map(|count| format!("--segment-copies={count}")),
+            self.seal_bytes.map(|bytes| format!("--seal-size={bytes}")),
         ];
         arguments.into_iter().flatten()
     }

@@ -44,6 +44,8 @@ impl EmbeddedBackend {
             replica_count,
             write_quorum: options.write_quorum.unwrap_or(defaults.write_quorum.min(replica_count)),
             initial_shard_count: options.shard_count.unwrap_or(defaults.initial_shard_count),
+            segment_copy_count: options.segment_copy_count,
+            seal_bytes: options.seal_bytes,
             ..defaults
         };
         let secret_file = options.secret_file.clone().unwrap_or_else(|| directory.join("secret"));
@@ -96,6 +98,7 @@ impl Backend for EmbeddedBackend {
                 seeds: local_seed.into_iter().chain(self.options.seeds.iter().cloned()).collect(),
                 advertise: self.options.advertised_ip.map(|ip| SocketAddr::new(ip, port).to_string()),
                 directory_cache: Some(self.directory_cache.clone()),
+                is_storage: index < self.options.node_count,
                 host: Some(self.options.format_host(index)),
                 site: self.options.get_site(index).map(String::from),
                 ..NodeOptions::new(data_directory, &self.secret_file, (self.options.listen_ip, port).into())

@@ -24,6 +24,11 @@ pub trait Backend: Send + Sync {
     /// Connects the application at `index`. The connection's tasks run on the runtime that polls the future.
     fn connect_application(&self, index: usize) -> BoxFuture<'_, Result<Arc<dyn Connection>>>;
 
+    /// Starts one more node, which has no storage. Its application has the index after the last.
+    fn start_absent_node(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Returns the ID of the process whose usage is reported under `index`, if there is one.
     fn get_process_id(&self, index: usize) -> Option<u32>;
 

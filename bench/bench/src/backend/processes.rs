@@ -18,6 +18,10 @@ impl Backend for LocalCluster {
         })
     }
 
+    fn start_absent_node(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { self.add_node_with_arguments(&["--no-storage"]).await.map(drop) })
+    }
+
     fn get_process_id(&self, index: usize) -> Option<u32> {
         LocalCluster::get_process_id(self, index)
     }

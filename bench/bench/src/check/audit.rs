@@ -5,7 +5,10 @@ use super::{
     evidence::{OwedEnd, Receipt, SavedMessage, hash_message},
     unknown_digests::UnknownDigests,
 };
-use crate::measure::{Measurements, SizeClass};
+use crate::{
+    measure::{Measurements, SizeClass},
+    phase::PRELOAD_PHASE,
+};
 use listcast_group::Sequence;
 use listcast_workload::Workload;
 use rustc_hash::FxHashSet;
@@ -210,6 +213,9 @@ impl GroupLog {
         let mut undelivered_count = 0;
         for (message, change) in self.messages.iter().zip(&self.undelivered_changes) {
             undelivered_count += change;
+            if message.phase == PRELOAD_PHASE {
+                continue;
+            }
             let statistics = measurements.get_phase(message.phase);
             let completions = find_records(completions, message.sequence, |record| record.sequence);
             if let Some(last) = completions.iter().rfind(|record| record.is_undisturbed) {

@@ -35,6 +35,7 @@ pub struct Delivery {
     pub sequence: Sequence,
     pub class: SizeClass,
     pub header: PayloadHeader,
+    pub payload_bytes: usize,
 }
 
 /// A peer joins a group at most once, so that it has one interval of sequences in each.
@@ -110,7 +111,7 @@ impl Ledger {
                 if *sender == self.peer_id {
                     self.match_own_send(header.counter, *sequence);
                 }
-                Some(Delivery { group, sequence: *sequence, class, header })
+                Some(Delivery { group, sequence: *sequence, class, header, payload_bytes: payload.len() })
             }
             Event::Gap { .. } => {
                 self.verdict.record_violation(Violation::GapNotice, format_args!("peer {peer}, {event:?}"));

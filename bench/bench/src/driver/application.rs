@@ -4,7 +4,8 @@ use super::{Shared, worker::Recorder};
 use crate::{
     backend::{Connection, EventSource},
     check::{CallOutcome, Delivery, Ledger, Violation},
-    measure::SizeClass,
+    measure::{MessageTotal, SizeClass},
+    phase::PRELOAD_PHASE,
 };
 use anyhow::Result;
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -42,6 +43,14 @@ struct FinishedCall {
     result: Result<Response, OperationError>,
 }
 
+/// The results of one application's sends in the preload.
+#[derive(Debug, Default)]
+pub struct PreloadProgress {
+    /// The acknowledged sends.
+    pub saved: MessageTotal,
+    pub last_error: Option<OperationError>,
+}
+
 pub struct Application {
     pub peer: u32,
     pub connection: Arc<dyn Connection>,
@@ -56,6 +65,8 @@ pub struct Application {
     online_since_us: AtomicU64,
     has_been_offline: AtomicBool,
     pub joined_event_count: AtomicU64,
+    pub received_payload_bytes: AtomicU64,
+    pub preload_progress: Mutex<PreloadProgress>,
     departure_signal: Notify,
 }
 
@@ -81,6 +92,8 @@ impl Application {
             online_since_us: AtomicU64::new(if is_replacement { OFFLINE } else { 0 }),
             has_been_offline: AtomicBool::new(is_replacement),
             joined_event_count: AtomicU64::new(0),
+            received_payload_bytes: AtomicU64::new(0),
+            preload_progress: Mutex::default(),
             departure_signal: Notify::new(),
         }
     }
@@ -149,8 +162,10 @@ impl Application {
         let (group, counter, operation) = match call.action {
             Action::Send(send) => {
                 let (counter, payload) = ledger.begin_send(&send, call.phase, call.scheduled_us);
-                let lag_us = self.shared.clock.get_time_us().saturating_sub(call.scheduled_us);
-                self.recorder.lock().measurements.get_phase(call.phase).schedule_lag.record_duration(lag_us);
+                if call.phase != PRELOAD_PHASE {
+                    let lag_us = self.shared.clock.get_time_us().saturating_sub(call.scheduled_us);
+                    self.recorder.lock().measurements.get_phase(call.phase).schedule_lag.record_duration(lag_us);
+                }
                 (send.group, counter, Operation::Send { payload: payload.into(), idempotency_key: None })
             }
             Action::Join(group) => {
@@ -181,7 +196,14 @@ impl Application {
             Action::Join(group) => self.ledger.lock().record_join(group, outcome),
             Action::Leave(group) => self.ledger.lock().record_leave(group, outcome),
         }
-        self.measure_call(call, result.err());
+        match (call.phase, call.action, result.err()) {
+            (PRELOAD_PHASE, Action::Send(send), None) => {
+                let message = MessageTotal { message_count: 1, bytes: send.payload_bytes as u64 };
+                self.preload_progress.lock().saved.merge(message);
+            }
+            (PRELOAD_PHASE, _, error) => self.preload_progress.lock().last_error = error,
+            (.., error) => self.measure_call(call, error),
+        }
         self.unfinished_call_count.fetch_sub(1, Relaxed);
     }
 
@@ -232,11 +254,14 @@ impl Application {
     fn process_events(&self, events: &[Event]) {
         let now_us = self.shared.clock.get_time_us();
         let (mut ledger, mut recorder) = (self.ledger.lock(), self.recorder.lock());
-        let mut delivery_count = 0;
+        let (mut delivery_count, mut payload_bytes) = (0, 0);
         for event in events {
             if let Some(delivery) = ledger.check_event(&self.shared.workload, event) {
-                self.measure_delivery(&mut recorder, &delivery, now_us);
+                if delivery.header.phase != PRELOAD_PHASE {
+                    self.measure_delivery(&mut recorder, &delivery, now_us);
+                }
                 delivery_count += 1;
+                payload_bytes += delivery.payload_bytes as u64;
             }
             if let Event::Message { group, sequence, .. } | Event::Gap { group, last_sequence: sequence, .. } = event {
                 self.connection.ack_message(group, *sequence);
@@ -245,6 +270,7 @@ impl Application {
             }
         }
         recorder.measurements.get_second(now_us).delivery_count += delivery_count;
+        self.received_payload_bytes.fetch_add(payload_bytes, Relaxed);
     }
 
     fn measure_delivery(&self, recorder: &mut Recorder, delivery: &Delivery, now_us: u64) {

@@ -1,9 +1,11 @@
 //! One machine's applications and load.
 
 mod application;
+mod backlog;
 mod churn;
 mod membership;
 mod pacer;
+mod preload;
 mod run;
 mod setup;
 mod worker;
@@ -13,17 +15,23 @@ use crate::{
     backend::Backend,
     check::{Evidence, Verdict, Violation},
     clock::Clock,
-    measure::{Measurements, Second, UsageMeter},
+    measure::{BacklogFigures, Measurements, Second, UsageMeter},
     phase::ScheduledPhase,
 };
 use anyhow::{Context, Result, ensure};
 use application::Application;
+pub use backlog::load_absent_member_id;
 use churn::ChurnOptions;
 use listcast_workload::{Senders, Workload};
 use membership::MembershipState;
 use parking_lot::{Mutex, RwLock};
+pub use preload::Preload;
 pub use run::validate_phases;
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 use worker::Worker;
 
@@ -65,6 +73,9 @@ pub struct Driver {
     pacer_worker: Option<Worker>,
     applications: Applications,
     departed_applications: Mutex<Vec<Arc<Application>>>,
+    /// The application of this machine's absent member, once that has returned.
+    absent_application: OnceLock<Arc<Application>>,
+    backlog_figures: Mutex<BacklogFigures>,
     pub backend: Arc<dyn Backend>,
     senders: Arc<Senders>,
     churn_options: ChurnOptions,
@@ -103,6 +114,8 @@ impl Driver {
             workers: (0..thread_count.min(machine.node_count as usize)).map(start_worker).collect::<Result<_>>()?,
             applications: Arc::new([]),
             departed_applications: Mutex::default(),
+            absent_application: OnceLock::new(),
+            backlog_figures: Mutex::default(),
             backend,
             churn_options: ChurnOptions::from_arguments(arguments),
             usage_meter: Mutex::default(),
@@ -184,6 +197,7 @@ impl Driver {
 
     fn list_all_applications(&self) -> Vec<Arc<Application>> {
         let mut applications = self.departed_applications.lock().clone();
+        applications.extend(self.absent_application.get().cloned());
         applications.extend(self.applications.iter().map(|application| application.read().clone()));
         applications
     }

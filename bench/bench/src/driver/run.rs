@@ -4,7 +4,7 @@ use super::Driver;
 use crate::{
     clock::MICROSECONDS_PER_SECOND,
     measure::{MachineLoad, Second, Usage},
-    phase::{NodeSelector, Phase, ScheduledPhase},
+    phase::{NodeSelector, PRELOAD_PHASE, Phase, ScheduledPhase},
 };
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
@@ -20,7 +20,7 @@ pub struct PreparedPhases(Vec<(u8, Phase, Traffic)>);
 
 /// Checks that `phases` can run with `workload`.
 pub fn validate_phases(phases: &[Phase], workload: &Workload) -> Result<()> {
-    ensure!(phases.len() <= 256, "a run has at most 256 phases, got {}", phases.len());
+    ensure!(phases.len() <= PRELOAD_PHASE.into(), "a run has at most {PRELOAD_PHASE} phases, got {}", phases.len());
     for phase in phases {
         let (name, peer_count) = (&phase.name, workload.peer_count());
         phase.load.validate(workload).with_context(|| format!("phase {name:?}"))?;
@@ -40,7 +40,8 @@ pub fn validate_phases(phases: &[Phase], workload: &Workload) -> Result<()> {
 impl Driver {
     pub fn prepare_phases(&self, phases: Vec<Phase>) -> Result<PreparedPhases> {
         let prepared = (self.phases.lock().len()..).zip(phases).map(|(index, phase)| {
-            let index = u8::try_from(index).context("a run has at most 256 phases")?;
+            ensure!(index < PRELOAD_PHASE.into(), "a run has at most {PRELOAD_PHASE} phases");
+            let index = index as u8;
             let stream = u64::from(self.machine.index) << 8 | u64::from(index);
             let traffic = Traffic::new(self.senders.clone(), &phase.load, stream)?;
             Ok((index, phase, traffic))

@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const JOINED_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Driver {
@@ -36,14 +36,15 @@ impl Driver {
     }
 
     /// Creates the groups for which `find_creator` returns a local member, and returns their number. `peer_ids` has
-    /// `None` for the peers of a missing machine, which are left out.
+    /// `None` for the peers of a missing machine, which are left out. If there are absent members, each machine's
+    /// follows the peers of the workload.
     pub async fn create_groups(
         &self,
         peer_ids: &Arc<[Option<PeerId>]>,
         find_creator: impl Fn(u32) -> Option<u32>,
         arguments: &CommonArguments,
     ) -> Result<u64> {
-        let &CommonArguments { create_concurrency: concurrency, setup_timeout: timeout, absent_member, .. } = arguments;
+        let &CommonArguments { create_concurrency: concurrency, setup_timeout: timeout, .. } = arguments;
         let (peers, deadline) = (self.machine.get_peers(), Instant::now() + timeout);
         let mut groups_by_creator = vec![Vec::new(); peers.len()];
         for group in self.senders.iter_groups() {
@@ -56,13 +57,12 @@ impl Driver {
         let concurrency = (concurrency / peers.len()).max(1);
         let tasks = groups_by_creator.into_iter().enumerate().map(|(index, groups)| {
             let (application, shared, peer_ids) = (self.get_application(index), self.shared.clone(), peer_ids.clone());
-            let permits = permits.clone();
+            let (permits, machine_count) = (permits.clone(), self.machine.count);
             let creations = stream::iter(groups).map(move |group| {
                 let members =
                     shared.workload.get_roster(group).iter_members().filter_map(|peer| peer_ids[peer as usize]);
-                let absent_number = u128::from(group % shared.workload.peer_count());
-                let absent_id = PeerId(xxhash_rust::xxh3::xxh3_128(&absent_number.to_le_bytes()).to_le_bytes());
-                let members = members.chain(absent_member.then_some(absent_id));
+                let absent_peer = shared.workload.peer_count() + group % machine_count;
+                let members = members.chain(peer_ids.get(absent_peer as usize).copied().flatten());
                 let (creation, permit) = (
                     create_group(application.clone(), group, members.collect(), deadline),
                     permits.clone().acquire_owned(),
@@ -101,7 +101,11 @@ impl Driver {
     }
 
     pub(super) async fn start_application(&self, index: usize) -> Result<()> {
-        let (application, deadline) = (self.get_application(index), Instant::now() + self.setup_timeout);
+        self.subscribe_application(self.get_application(index), index).await
+    }
+
+    pub(super) async fn subscribe_application(&self, application: Arc<Application>, index: usize) -> Result<()> {
+        let deadline = Instant::now() + self.setup_timeout;
         let task = self.get_worker(index).runtime.spawn(async move {
             // A node that was marked down during a busy start has to be admitted again first.
             let events = loop {

@@ -39,6 +39,7 @@ pub async fn audit_fleet(
         let is_complete = start.machines.iter().all(|machine| end.machines.contains(machine));
         let summary = AuditSummary {
             seconds: end.time_us.saturating_sub(end_us) as f64 / 1e6,
+            covers_backlog: driver.has_absent_member_returned(),
             absent_machines: (0..driver.machine.count).filter(|index| !start.machines.contains(index)).collect(),
             ..AuditSummary::new(driver.list_phases().len(), &end.audit, is_complete, is_timed_out)
         };

@@ -1,6 +1,7 @@
 //! The benchmark on many machines. Every machine runs the same steps, and writes its own result file.
 
 mod audit;
+mod backlog;
 mod barrier;
 mod clock_sync;
 mod mesh;

@@ -2,6 +2,7 @@
 
 use super::{
     audit::audit_fleet,
+    backlog::BacklogSteps,
     barrier::Barriers,
     clock_sync::ClockSync,
     mesh::{Mesh, bind_listener},
@@ -11,7 +12,7 @@ use super::{
 use crate::{
     arguments::FleetRunArguments,
     clock::{Clock, MICROSECONDS_PER_SECOND},
-    driver::{Driver, Machine, validate_phases},
+    driver::{Driver, Machine, Preload, validate_phases},
     phase::Phase,
     report::{MachineResult, Report, RunDescription},
 };
@@ -31,7 +32,7 @@ use tokio::{
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes with the format of the messages between drivers.
-const PROTOCOL_VERSION: u32 = 4;
+const PROTOCOL_VERSION: u32 = 5;
 const DEFAULT_SEED_COUNT: usize = 3;
 /// Each machine sends each other a datagram at this interval, because tunnels and NATs close silent links.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(8);
@@ -46,6 +47,7 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
     ensure!(machine.index < machine.count, "--machine-index must be below {}, got {}", machine.count, machine.index);
     let description = RunDescription::new("listcast", machine.count, common)?;
     validate_phases(&arguments.phase, &description.workload)?;
+    let preload = Preload::plan(common, &arguments.phase, machine.count)?;
     ensure!(
         !(common.embedded && arguments.phase.iter().any(|phase| phase.has_faults())),
         "--embedded peers cannot be stopped"
@@ -56,12 +58,14 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
         "--secret-file {} does not exist: every machine needs a copy",
         secret_file.display()
     );
+    let node_count = machine.node_count + u32::from(common.has_absent_members());
     let addresses: Vec<_> =
-        arguments.machines.iter().map(|address| resolve_address(address, machine)).collect::<Result<_>>()?;
+        arguments.machines.iter().map(|address| resolve_address(address, node_count)).collect::<Result<_>>()?;
     let options = create_cluster_options(&arguments, &addresses)?;
 
     let schedule = (&arguments.phase, arguments.start_time, arguments.end_time, arguments.baseline_command.is_some());
-    let run_id = xxh3_64(&listcast_wire::encode(&(PROTOCOL_VERSION, &description, schedule, common.drain_timeout)));
+    let run_id =
+        xxh3_64(&listcast_wire::encode(&(PROTOCOL_VERSION, &description, schedule, preload, common.drain_timeout)));
     let planned_phase_count = Some(arguments.phase.len());
     let result = MachineResult { planned_phase_count, ..MachineResult::new(description, machine.index) };
     let result_file = ResultFile::create(arguments.output.clone(), result)?;
@@ -78,12 +82,21 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
     let (tasks, result_file) = (LocalSet::new(), &result_file);
     let steps = tasks.run_until(async {
         let setup = MachineSetup { arguments: &arguments, machine, clock, barriers: &mut barriers, result_file };
-        let (driver, ready_us) = setup.prepare_driver(options).await?;
+        let (driver, mut ready_us) = setup.prepare_driver(options).await?;
         clock_sync.wait_until_synchronized(common.setup_timeout).await?;
         if machine.index < OBSERVER_COUNT {
             spawn_local(observe_cluster(driver.clone()));
         }
-        run_stages(&arguments, &driver, ready_us, &mut barriers, result_file).await
+        let backlog_steps =
+            common.has_absent_members().then_some(BacklogSteps { arguments: &arguments, driver: &driver, result_file });
+        if let Some(steps) = &backlog_steps {
+            ready_us = steps.prepare_backlog(preload.as_ref(), &mut barriers).await?;
+        }
+        run_stages(&arguments, &driver, ready_us, &mut barriers, result_file).await?;
+        match &backlog_steps {
+            Some(steps) => steps.verify_backlog(&mut barriers).await,
+            None => Ok(()),
+        }
     });
     let outcome = tokio::select! {
         outcome = steps => outcome,
@@ -159,13 +172,10 @@ async fn observe_cluster(driver: Rc<Driver>) {
     }
 }
 
-fn resolve_address(text: &str, machine: Machine) -> Result<SocketAddr> {
+fn resolve_address(text: &str, node_count: u32) -> Result<SocketAddr> {
     let addresses = text.trim().to_socket_addrs().with_context(|| format!("cannot resolve {text:?} as HOST:PORT"))?;
     let address = addresses.min().with_context(|| format!("{text:?} has no address"))?;
-    ensure!(
-        u32::from(address.port()) + 2 * machine.node_count <= 65_535,
-        "the port of {text:?} leaves too few for the nodes"
-    );
+    ensure!(u32::from(address.port()) + 2 * node_count <= 65_535, "the port of {text:?} leaves too few for the nodes");
     Ok(address)
 }
 

@@ -9,7 +9,7 @@ use crate::{
     arguments::FleetRunArguments,
     backend::{Backend, EmbeddedBackend},
     clock::{Clock, MICROSECONDS_PER_SECOND},
-    driver::{Driver, Machine, apply_driver_cpus},
+    driver::{Driver, Machine, apply_driver_cpus, load_absent_member_id},
     measure::LogReader,
 };
 use anyhow::{Result, ensure};
@@ -49,7 +49,8 @@ impl MachineSetup<'_> {
         } else {
             Arc::new(LocalCluster::prepare(options).await?)
         };
-        announce_peer_ids(&*backend, self.machine, &self.barriers.mesh)?;
+        let absent_id = load_absent_member_id(&*backend, &self.arguments.common)?;
+        announce_peer_ids(&*backend, absent_id, self.machine, &self.barriers.mesh)?;
         // This takes seconds for millions of groups, in which the announcements open the links.
         let (workload, peers) = (self.arguments.common.create_workload(self.machine.count)?, self.machine.get_peers());
         let senders = tokio::task::spawn_blocking(move || Senders::new(&workload, peers)).await?;
@@ -125,11 +126,13 @@ impl MachineSetup<'_> {
         ensure!(machines.contains(&machine.index), "the groups were created before this machine started");
         let lists: Vec<Vec<PeerId>> =
             self.barriers.mesh.collect_messages(Topic::PeerIds, machines, common.setup_timeout).await?;
-        let get_peer_id = |peer: u32| {
-            let list = &lists[machines.binary_search(&(peer / machine.node_count)).ok()?];
-            list.get((peer % machine.node_count) as usize).copied()
+        let get_peer_id = |machine_index: u32, node_index: u32| {
+            lists[machines.binary_search(&machine_index).ok()?].get(node_index as usize).copied()
         };
-        let peer_ids: Arc<[_]> = (0..driver.shared.workload.peer_count()).map(get_peer_id).collect();
+        let peer_ids: Arc<[_]> = (0..driver.shared.workload.peer_count())
+            .map(|peer| get_peer_id(peer / machine.node_count, peer % machine.node_count))
+            .chain((0..machine.count).map(|index| get_peer_id(index, machine.node_count)))
+            .collect();
         let find_creator = |group, machines: &[u32]| {
             let mut members = driver.shared.workload.get_roster(group).iter_members();
             members.find(|peer| machines.binary_search(&(peer / machine.node_count)).is_ok())
@@ -158,9 +161,10 @@ impl MachineSetup<'_> {
 }
 
 /// Sends the IDs before the nodes start, so that a machine whose nodes are late still has them in the groups.
-fn announce_peer_ids(backend: &dyn Backend, machine: Machine, mesh: &Mesh) -> Result<()> {
+fn announce_peer_ids(backend: &dyn Backend, absent_id: Option<PeerId>, machine: Machine, mesh: &Mesh) -> Result<()> {
     let directories = (0..machine.node_count as usize).filter_map(|index| backend.get_data_directory(index));
-    let peer_ids: Vec<_> = directories.map(|path| listcast_node::load_peer_id(&path)).collect::<Result<_, _>>()?;
+    let mut peer_ids: Vec<_> = directories.map(|path| listcast_node::load_peer_id(&path)).collect::<Result<_, _>>()?;
+    peer_ids.extend(absent_id);
     let body = listcast_wire::encode(&peer_ids);
     (0..machine.count).for_each(|other| mesh.post_message(Topic::PeerIds, other, body.clone()));
     Ok(())

@@ -8,7 +8,7 @@ use crate::{
     backend::{Backend, EmbeddedBackend},
     check::Auditor,
     clock::{Clock, MICROSECONDS_PER_SECOND},
-    driver::{Driver, Machine, apply_driver_cpus, validate_phases},
+    driver::{Driver, Machine, Preload, apply_driver_cpus, load_absent_member_id, validate_phases},
     phase::Phase,
     report::{AuditSummary, MachineResult, Report, RunDescription, Setup, publish_report},
 };
@@ -34,14 +34,31 @@ struct LocalBench {
 pub async fn run_local(arguments: LocalArguments) -> Result<()> {
     let steps = plan_steps(&arguments);
     validate_steps(&arguments, &steps.concat())?;
+    let preload = Preload::plan(&arguments.common, &steps.concat(), 1)?;
     let bench = LocalBench::start(&arguments).await?;
-    let report = if arguments.search {
+    if let Some(preload) = &preload {
+        bench.driver.preload_backlog(preload).await?;
+        let report = bench.drain_deliveries().await?;
+        if !report.is_correct {
+            return publish_report(&report, &arguments.output);
+        }
+    }
+    if arguments.common.has_absent_members() {
+        bench.driver.record_backlog_before_load().await?;
+    }
+    let mut report = if arguments.search {
         bench.search_rate(steps.concat()).await?
     } else if arguments.overload.is_empty() {
         bench.run_steps(steps).await?
     } else {
         bench.run_overloads(steps.concat(), &arguments).await?
     };
+    if arguments.common.has_absent_members() && report.is_correct {
+        let owed_count = bench.driver.record_backlog_after_load().await?;
+        bench.driver.return_absent_member(owed_count, bench.drain_timeout).await?;
+        let Report { search_result, peak_phase, .. } = report;
+        report = Report { search_result, peak_phase, ..bench.drain_deliveries().await? };
+    }
     publish_report(&report, &arguments.output)
 }
 
@@ -153,7 +170,8 @@ impl LocalBench {
 
         eprintln!("creating {} groups", driver.shared.workload.group_count());
         let start = Instant::now();
-        let peer_ids = driver.list_peer_ids().into_iter().map(Some).collect();
+        let absent_id = load_absent_member_id(&*driver.backend, common)?;
+        let peer_ids = driver.list_peer_ids().into_iter().chain(absent_id).map(Some).collect();
         let find_creator = |group| Some(driver.shared.workload.get_roster(group).get_member(0));
         let created_group_count = driver.create_groups(&peer_ids, find_creator, common).await?;
         driver.start_applications().await?;
@@ -190,6 +208,11 @@ impl LocalBench {
         let prepared = self.driver.prepare_phases(phases)?;
         let start_us = self.driver.shared.clock.get_time_us() + START_MARGIN_US;
         self.driver.run_phases(prepared, start_us.div_ceil(MICROSECONDS_PER_SECOND)).await?;
+        self.drain_deliveries().await
+    }
+
+    /// Waits for the remaining deliveries, and returns the report of the whole run so far.
+    async fn drain_deliveries(&self) -> Result<Report> {
         let deadline = Instant::now() + self.drain_timeout;
         loop {
             self.driver.wait_until_quiet(deadline).await;
@@ -213,7 +236,9 @@ impl LocalBench {
         audit.verdict.merge(&verdict);
         let mut result = MachineResult { setup: self.setup, ..MachineResult::new(self.description.clone(), 0) };
         result.copy_measurements(&self.driver);
-        result.record_audit(AuditSummary::new(result.phases.len(), &audit, true, true), audit.measurements);
+        let covers_backlog = self.driver.has_absent_member_returned();
+        let summary = AuditSummary { covers_backlog, ..AuditSummary::new(result.phases.len(), &audit, true, true) };
+        result.record_audit(summary, audit.measurements);
         Report::merge_results(&[result])
     }
 }

@@ -1,5 +1,6 @@
 //! What the driver measures. Every type merges across threads and machines.
 
+mod backlog;
 mod histogram;
 mod logs;
 mod machine;
@@ -7,6 +8,7 @@ mod roles;
 mod statistics;
 mod usage;
 
+pub use backlog::{BACKLOG_COUNTERS, BacklogFigures, BacklogSample, MessageTotal, Transfer};
 pub use histogram::Histogram;
 pub use logs::{LogDigest, LogReader};
 pub use machine::MachineLoad;

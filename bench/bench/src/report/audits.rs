@@ -19,6 +19,8 @@ pub enum CheckOutcome {
 pub struct AuditSummary {
     /// The audit covers this many phases, from the first.
     pub phase_count: usize,
+    /// Whether the absent members had returned, so that it covers their backlog.
+    pub covers_backlog: bool,
     pub outcome: CheckOutcome,
     pub verdict: Verdict,
     /// The time from the end of those phases to the end of the audit's last attempt.
@@ -37,7 +39,12 @@ impl AuditSummary {
             false if is_timed_out || !verdict.violations.is_empty() => CheckOutcome::Failed,
             _ => CheckOutcome::Unfinished,
         };
-        Self { phase_count, outcome, verdict, seconds: 0.0, absent_machines: Vec::new() }
+        Self { phase_count, covers_backlog: false, outcome, verdict, seconds: 0.0, absent_machines: Vec::new() }
+    }
+
+    /// Returns a value that is higher for an audit that covers more of the run.
+    pub fn get_scope(&self) -> (usize, bool) {
+        (self.phase_count, self.covers_backlog)
     }
 
     /// Returns whether another attempt cannot add anything.

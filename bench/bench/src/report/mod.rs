@@ -1,6 +1,7 @@
 //! Turns the machines' results into a table, JSON and plots.
 
 mod audits;
+mod backlog;
 mod machines;
 mod overload;
 mod overview;

@@ -5,7 +5,7 @@ use crate::{
     arguments::CommonArguments,
     check::Verdict,
     driver::Driver,
-    measure::{LogDigest, Measurements},
+    measure::{BacklogFigures, LogDigest, Measurements},
     phase::ScheduledPhase,
 };
 use anyhow::{Context, Result};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 
 /// The start of a result file, with the version of its format. Postcard in gzip follows.
-const FILE_MAGIC: &[u8] = b"listcast bench result 5\n";
+const FILE_MAGIC: &[u8] = b"listcast bench result 6\n";
 const MAX_DECOMPRESSED_BYTES: u64 = 64 << 20;
 
 /// What all machines of a run agree on.
@@ -27,6 +27,7 @@ pub struct RunDescription {
     pub replicas: Option<u8>,
     pub write_quorum: Option<u8>,
     pub latency_limit_ms: f64,
+    pub has_absent_members: bool,
 }
 
 impl RunDescription {
@@ -38,6 +39,7 @@ impl RunDescription {
             replicas: arguments.replicas,
             write_quorum: arguments.write_quorum,
             latency_limit_ms: arguments.latency_limit.as_secs_f64() * 1e3,
+            has_absent_members: arguments.has_absent_members(),
         })
     }
 }
@@ -60,6 +62,7 @@ pub struct MachineResult {
     pub description: RunDescription,
     pub machine_index: u32,
     pub setup: Setup,
+    pub backlog: BacklogFigures,
     /// The number of phases of the whole run, if that is known in advance.
     pub planned_phase_count: Option<usize>,
     pub phases: Vec<ScheduledPhase>,
@@ -91,6 +94,7 @@ impl MachineResult {
             audit_measurements,
             logs,
             step,
+            backlog: BacklogFigures::default(),
             planned_phase_count: None,
             clock_error_us: 0,
         }
@@ -98,12 +102,12 @@ impl MachineResult {
 
     pub fn copy_measurements(&mut self, driver: &Driver) {
         (self.phases, self.verdict) = (driver.list_phases(), driver.collect_verdict());
-        self.measurements = driver.collect_measurements();
+        (self.measurements, self.backlog) = (driver.collect_measurements(), driver.get_backlog_figures());
     }
 
-    /// Adds an audit, which replaces an earlier attempt for the same phases.
+    /// Adds an audit, which replaces an earlier attempt of the same scope.
     pub fn record_audit(&mut self, summary: AuditSummary, measurements: Measurements) {
-        self.audits.retain(|earlier| earlier.phase_count < summary.phase_count);
+        self.audits.retain(|earlier| earlier.get_scope() < summary.get_scope());
         self.audits.push(summary);
         self.audit_measurements = measurements;
     }
@@ -161,6 +165,7 @@ pub mod tests {
             replicas: None,
             write_quorum: None,
             latency_limit_ms: 50.0,
+            has_absent_members: false,
         };
         let verdict = Verdict { delivery_count: 10, audited_count: 10, ..Verdict::default() };
         let audit = crate::check::Audit { verdict: verdict.clone(), ..Default::default() };

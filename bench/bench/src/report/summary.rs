@@ -9,7 +9,8 @@ use super::{
 use crate::{
     check::Verdict,
     measure::{
-        Histogram, LogDigest, Measurements, NodeUsage, PhaseStatistics, Role, RoleUsage, Second, SizeClass, Usage,
+        BacklogFigures, Histogram, LogDigest, Measurements, NodeUsage, PhaseStatistics, Role, RoleUsage, Second,
+        SizeClass, Usage,
     },
     phase::{Phase, ScheduledPhase},
 };
@@ -273,6 +274,7 @@ pub struct Report {
     #[serde(flatten)]
     pub setup: Setup,
     pub groups_created_per_second: f64,
+    pub backlog: BacklogFigures,
     /// The phases that at least one machine has completed.
     pub phases: Vec<PhaseSummary>,
     pub overviews: Vec<Overview>,
@@ -291,12 +293,14 @@ impl Report {
             (Measurements::default(), Verdict::default(), Setup::default());
         let (mut machine_indexes, mut steps, mut logs) =
             (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new(), LogDigest::default());
+        let mut backlog = BacklogFigures::default();
         for result in results {
             let (index, is_same_run) = (result.machine_index, is_same_run(first, result));
             ensure!(is_same_run, "the results of machines {} and {index} are from different runs", first.machine_index);
             ensure!(machine_indexes.insert(index), "there are two results of machine {index}");
             measurements.merge(&result.measurements);
             verdict.merge(&result.verdict);
+            backlog.merge(&result.backlog);
             steps.entry(result.step.clone()).or_default().push(index);
             logs.merge_machine(index, &result.logs);
             setup.ready_seconds = setup.ready_seconds.max(result.setup.ready_seconds);
@@ -306,11 +310,12 @@ impl Report {
             setup.created_group_count += result.setup.created_group_count;
         }
         let get_last_attempt =
-            |result: &&MachineResult| result.audits.last().map(|audit| (audit.phase_count, audit.seconds.to_bits()));
+            |result: &&MachineResult| result.audits.last().map(|audit| (audit.get_scope(), audit.seconds.to_bits()));
         let audited = results.iter().max_by_key(get_last_attempt).unwrap_or(first);
         measurements.merge(&audited.audit_measurements);
+        let planned_scope = first.planned_phase_count.map(|count| (count, first.description.has_absent_members));
         let (outcome, verdict) =
-            judge_run(verdict, audited.audits.last(), first.planned_phase_count.unwrap_or(first.phases.len()));
+            judge_run(verdict, audited.audits.last(), planned_scope.unwrap_or((first.phases.len(), false)));
         let is_missing = |index: &u32| {
             !machine_indexes.contains(index)
                 || audited.audits.last().is_some_and(|audit| audit.absent_machines.contains(index))
@@ -338,6 +343,7 @@ impl Report {
             start_time,
             setup,
             groups_created_per_second: setup.created_group_count as f64 / setup.create_seconds,
+            backlog,
             phases: phases.iter().copied().map(summarize).collect(),
             overviews: Overview::summarize_all(&phases, &measurements, results),
             search_result: None,
@@ -357,11 +363,11 @@ impl Report {
     }
 }
 
-/// Combines the last audit of a run of `phase_count` phases with the `immediate` findings of all of them.
-fn judge_run(immediate: Verdict, audit: Option<&AuditSummary>, phase_count: usize) -> (CheckOutcome, Verdict) {
+/// Combines the last audit of a run, which should have `scope`, with the `immediate` findings of the whole run.
+fn judge_run(immediate: Verdict, audit: Option<&AuditSummary>, scope: (usize, bool)) -> (CheckOutcome, Verdict) {
     let (mut outcome, mut verdict) =
         audit.map_or((CheckOutcome::Unfinished, Verdict::default()), |audit| (audit.outcome, audit.verdict.clone()));
-    if audit.is_none_or(|audit| audit.phase_count < phase_count) {
+    if audit.is_none_or(|audit| audit.get_scope() < scope) {
         verdict.delivery_count = verdict.delivery_count.max(immediate.delivery_count);
         outcome = if outcome == CheckOutcome::Failed { outcome } else { CheckOutcome::Unfinished };
     }
@@ -415,6 +421,16 @@ mod tests {
         assert_eq!(report.phases.iter().map(|phase| phase.machines.len()).collect::<Vec<_>>(), [2, 1]);
         later.verdict.record_violation(crate::check::Violation::WrongPayload, format_args!(""));
         assert_eq!(Report::merge_results(&[earlier, later]).unwrap().outcome, CheckOutcome::Failed);
+    }
+
+    #[test]
+    fn run_with_absent_members_is_unfinished_until_their_backlog_is_audited() {
+        let mut result = MachineResult { planned_phase_count: Some(1), ..create_result(0, 1, 1) };
+        result.description.has_absent_members = true;
+        assert_eq!(Report::merge_results(&[result.clone()]).unwrap().outcome, CheckOutcome::Unfinished);
+        result.record_audit(AuditSummary { covers_backlog: true, ..result.audits[0].clone() }, Measurements::default());
+        let report = Report::merge_results(&[result]).unwrap();
+        assert_eq!((report.outcome, report.audits.len()), (CheckOutcome::Passed, 2));
     }
 
     #[test]

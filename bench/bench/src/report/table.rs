@@ -2,6 +2,7 @@
 
 use super::{
     PhaseSummary, Report,
+    backlog::format_backlog,
     machines::format_machines,
     overload::format_overload,
     overview::format_overviews,
@@ -19,6 +20,10 @@ pub fn format_report(report: &Report, has_timeline: bool, has_logs: bool) -> Str
         lines.push(String::new());
         lines.extend(format_phase(phase));
         lines.extend(if is_fleet { format_machines(&phase.machines) } else { Vec::new() });
+    }
+    if report.description.has_absent_members {
+        lines.push(String::new());
+        lines.extend(format_backlog(&report.backlog));
     }
     if has_timeline {
         lines.push(String::new());
@@ -62,7 +67,11 @@ fn format_progress(report: &Report) -> impl Iterator<Item = String> {
     let audits = report.audits.iter().map(|audit| {
         let last_phase = audit.phase_count.checked_sub(1).and_then(|index| report.phases.get(index));
         let name = last_phase.map_or("", |summary| &summary.phase.name);
-        format!("audit of the {} phases up to {name:?} {audit}", audit.phase_count)
+        match audit.get_scope() {
+            (_, true) => format!("audit with the absent members {audit}"),
+            (0, false) => format!("audit of the preload {audit}"),
+            (phase_count, false) => format!("audit of the {phase_count} phases up to {name:?} {audit}"),
+        }
     });
     steps.chain(audits)
 }
