@@ -177,7 +177,7 @@ fn check_fails_if_the_backlog_is_lost() {
     let script = directory.path().join("node.sh");
     fs::write(&script, format!("#!/bin/sh\nLISTCAST_RETENTION=3s exec '{EXECUTABLE}' \"$@\"\n")).unwrap();
     fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
-    let arguments = "--executable ./node.sh --nodes 1 --groups 5 --preload-backlog 10kB --drain-timeout 10s --json
+    let arguments = "--executable ./node.sh --nodes 2 --groups 5 --preload-backlog 10kB --drain-timeout 10s --json
                      --phase duration=1s,rate=10 --phase duration=12s";
     let output = run_bench(directory.path(), arguments);
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
