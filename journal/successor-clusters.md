@@ -45,6 +45,9 @@ the check of pair keys after a restore, two branches of the admission, and the d
 - Every peer needs the new secret. `secret reload` moves a running one, so its subscribers stay connected.
 - Both sides of 144 can still save sends, and nothing merges them. Each keeps its own until the operator moves its nodes.
 - A notice makes an application list its groups, which scans every shard. In a large fleet, one forced shard therefore causes many scans. That was not measured.
+- A copy has its original's `addresses.json` and tokens. In one test run, the command for a copy that was still starting reached the live node, which refused it because nothing was lost.
+  The manual now omits that file from backups. Naming the data directory in the file, and checking that in the clients, was not tried.
+- Copies on the originals' machine also share their markers, so the live cluster skipped sequences at its next restart until the black-box test gave the copies another `--runtime-dir`.
 - The disks of a history that release 0.3.0 has undone are no longer overwritten. Such a peer is refused, and such a controller log stops the next start until its node is stopped.
 
 ## Tests
