@@ -13,7 +13,7 @@ The options go to `listcast bench fleet run`. These variables must be the same o
   RAMP="125 150 200"    percentages of the full load, for RAMP_SECONDS each
   NODE_EXECUTABLE       runs the nodes [LISTCAST]; testing/sim's padded_node pads the directory
   NICENESS=10           of the nodes
-  PORT=7000             port of a HOST without one; the nodes use the next 2 * NODES
+  PORT=7000             port of a HOST without one; the nodes use the next 2 * NODES, and an absent member 2 more
 USAGE
   exit 2
 fi

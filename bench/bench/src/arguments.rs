@@ -53,6 +53,12 @@ pub struct CommonArguments {
     /// Sizes of additional large groups
     #[arg(long, value_delimiter = ',', value_name = "SIZES")]
     pub large_groups: Vec<u32>,
+    /// Number of --site names, which the hosts take in turn. They steer forwarding and placement, and add no delay
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub sites: Option<u16>,
+    /// Give each group members of one site. The groups take the sites in turn
+    #[arg(long, requires = "sites")]
+    pub site_local_groups: bool,
     /// Give every group one more member that is absent during the load, so that every message is retained. It returns at
     /// the end, and must receive them all
     #[arg(long)]
@@ -131,6 +137,11 @@ pub struct CommonArguments {
     pub sampling_window: Option<Duration>,
 }
 
+/// Returns the name of one of `--sites`.
+pub fn format_site_name(index: u32) -> String {
+    format!("site-{index}")
+}
+
 fn parse_preload_size(text: &str) -> Result<u64, String> {
     let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
     bytes.filter(|bytes| (1..=MAX_PRELOAD_BYTES).contains(bytes)).ok_or("expected a size from 1B to 1PB".into())
@@ -143,7 +154,11 @@ impl CommonArguments {
 
     pub fn create_workload(&self, machine_count: u32) -> Result<Workload> {
         let peer_count = self.nodes.checked_mul(machine_count).context("there are too many nodes")?;
-        Ok(Workload::new(self.seed, peer_count, self.groups, self.large_groups.clone())?)
+        let workload = Workload::new(self.seed, peer_count, self.groups, self.large_groups.clone())?;
+        let Some(site_count) = self.sites.filter(|_| self.site_local_groups) else { return Ok(workload) };
+        // In a fleet, each machine is one host.
+        let peers_per_host = if machine_count > 1 { self.nodes } else { 1 };
+        workload.with_site_local_groups(site_count.into(), peers_per_host).context("--site-local-groups")
     }
 
     pub fn create_cluster_options(&self) -> Result<LocalClusterOptions> {
@@ -243,15 +258,12 @@ pub struct LocalArguments {
     ])]
     pub phase: Vec<Phase>,
     /// Nodes that share a --host name
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..), conflicts_with = "site_local_groups")]
     pub nodes_per_host: u32,
     /// Node i uses this port + 2i and the next. Below the ephemeral range, no other program takes them during a restart
     /// [default: free ports]
     #[arg(long, value_name = "PORT")]
     pub base_port: Option<u16>,
-    /// Number of --site names. They steer forwarding and placement, and add no delay
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
-    pub sites: u16,
     /// Measure three servers of this NATS executable instead, with --nodes clients. Needs the cargo feature `nats`
     #[arg(long, value_name = "PATH", conflicts_with_all = [
         "embedded", "absent_member", "preload_backlog", "segment_copies", "seal_size",
@@ -302,7 +314,7 @@ pub struct FleetRunArguments {
     #[arg(long)]
     pub seed_address: Vec<String>,
     /// The --site name of this machine's nodes
-    #[arg(long)]
+    #[arg(long, conflicts_with = "sites")]
     pub site: Option<String>,
     /// Address to listen on [default: the address of this machine's entry in --machines]
     #[arg(long)]

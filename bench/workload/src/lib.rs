@@ -8,6 +8,7 @@
 mod groups;
 mod payload;
 mod permutation;
+mod sites;
 mod traffic;
 
 pub use groups::{Roster, Workload, WorkloadError, format_group_name, parse_group_name};

@@ -197,6 +197,22 @@ fn fleet_shares_the_preload_and_delivers_it() {
 }
 
 #[test]
+fn site_local_groups_have_only_the_peers_of_one_site() {
+    let (directory, process_group) = (tempfile::tempdir().unwrap(), ProcessGroup::new().unwrap());
+    let directory = directory.path();
+    // Each site has two peers, so each group has exactly those, and nobody can join it.
+    let arguments = "--sites 2 --site-local-groups --phase duration=1s,rate=100,joins=10";
+    let (mut machines, _) = start_fleet(directory, &process_group, 2, arguments);
+    let local_report = get_report(directory, &format!("--nodes 4 --groups 50 {arguments}"));
+    wait_for_drivers(directory, &mut machines);
+    for report in [local_report, get_report(directory, "fleet report 0.bin 1.bin")] {
+        let phase = &report["phases"][0];
+        let send_count = phase["acknowledgment"]["count"].as_u64().unwrap();
+        assert!(phase["delivery"]["count"] == 2 * send_count && phase["membership_change"].is_null(), "{phase}");
+    }
+}
+
+#[test]
 fn invalid_arguments_are_refused_before_any_node_starts() {
     let directory = tempfile::tempdir().unwrap();
     for (arguments, expected) in [
@@ -205,6 +221,8 @@ fn invalid_arguments_are_refused_before_any_node_starts() {
         ("--groups 10 --max-group-rate 1", "cannot carry"),
         ("--embedded --churn 2%", "only node processes"),
         ("fleet report absent.bin", "absent.bin"),
+        ("--site-local-groups", "--sites"),
+        ("--nodes 4 --sites 2 --site-local-groups --large-groups 3", "at least 3 peers in each site"),
         ("--preload-backlog 0", "1B to 1PB"),
         ("--preload-backlog 10XB", "1B to 1PB"),
         ("--preload-backlog 1MB --rate 0", "every phase has the rate 0"),

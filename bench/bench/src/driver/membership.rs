@@ -68,7 +68,7 @@ impl Driver {
         let start = state.random.random_range(0..node_count);
         (start..node_count).chain(0..start).map(|index| self.get_application(index)).find(|application| {
             application.is_online()
-                && !roster.contains(application.peer)
+                && roster.can_join(application.peer)
                 && state.joined_pairs.insert((application.peer, group))
         })
     }

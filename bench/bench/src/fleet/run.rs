@@ -10,7 +10,7 @@ use super::{
     setup::{MachineSetup, get_start_second},
 };
 use crate::{
-    arguments::FleetRunArguments,
+    arguments::{FleetRunArguments, format_site_name},
     clock::{Clock, MICROSECONDS_PER_SECOND},
     driver::{Driver, Machine, Preload, validate_phases},
     phase::Phase,
@@ -45,6 +45,13 @@ pub async fn run_machine(arguments: FleetRunArguments) -> Result<()> {
     let machine =
         Machine { index: arguments.machine_index, count: arguments.machines.len() as u32, node_count: common.nodes };
     ensure!(machine.index < machine.count, "--machine-index must be below {}, got {}", machine.count, machine.index);
+    if let Some(site_count) = common.sites {
+        ensure!(
+            machine.count >= site_count.into(),
+            "--sites must be at most {}, the number of --machines, got {site_count}",
+            machine.count
+        );
+    }
     let description = RunDescription::new("listcast", machine.count, common)?;
     validate_phases(&arguments.phase, &description.workload)?;
     let preload = Preload::plan(common, &arguments.phase, machine.count)?;
@@ -183,10 +190,12 @@ fn create_cluster_options(arguments: &FleetRunArguments, addresses: &[SocketAddr
     let address = addresses[arguments.machine_index as usize];
     let get_first_node = |address: &SocketAddr| SocketAddr::new(address.ip(), address.port() + 1).to_string();
     let default_seeds = addresses.iter().take(DEFAULT_SEED_COUNT).map(get_first_node).collect();
+    let numbered_site =
+        arguments.common.sites.map(|count| format_site_name(arguments.machine_index % u32::from(count)));
     Ok(LocalClusterOptions {
         nodes_per_host: usize::MAX,
         host_prefix: format!("machine-{}-", arguments.machine_index),
-        sites: arguments.site.iter().cloned().collect(),
+        sites: arguments.site.clone().or(numbered_site).into_iter().collect(),
         listen_ip: arguments.listen_ip.unwrap_or(address.ip()),
         advertised_ip: Some(address.ip()),
         base_port: Some(address.port() + 1),

@@ -4,7 +4,7 @@ mod overload;
 mod search;
 
 use crate::{
-    arguments::LocalArguments,
+    arguments::{LocalArguments, format_site_name},
     backend::{Backend, EmbeddedBackend},
     check::Auditor,
     clock::{Clock, MICROSECONDS_PER_SECOND},
@@ -133,7 +133,7 @@ async fn start_backend(arguments: &LocalArguments) -> Result<(Arc<dyn Backend>, 
     let options = LocalClusterOptions {
         nodes_per_host: arguments.nodes_per_host as usize,
         base_port: arguments.base_port,
-        sites: (0..arguments.sites).map(|index| format!("site-{index}")).collect(),
+        sites: (0..arguments.common.sites.map_or(1, u32::from)).map(format_site_name).collect(),
         ..arguments.common.create_cluster_options()?
     };
     match &arguments.nats_server {

@@ -85,6 +85,8 @@ fn format_header(report: &Report) -> Vec<String> {
         workload.group_count(),
         workload.seed()
     );
+    title
+        .extend((workload.site_count() > 1).then(|| format!(", each group in one of {} sites", workload.site_count())));
     title.extend(description.replicas.map(|count| format!(", {count} replicas")));
     title.extend(description.write_quorum.map(|count| format!(", write quorum {count}")));
     let setup = format!(
