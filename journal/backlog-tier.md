@@ -36,7 +36,7 @@ Whoever receives a block verifies it. So an answer needs no request ID, a pull c
 | `SegmentId` | A `UniqueId` and the data's length |
 | `CopyId` | A `SegmentId`, the placement's `UniqueId`, and whether the copy is evictable. It is the file's name, so a holder has no other state on its disk |
 
-A primary repeats an *order* every second, and a holder drops one that has not been repeated for 8 s. It runs one pull at a time, at the ordered rate, with four chunks of 256 KiB in flight.
+A primary repeats an *order* every second, and a holder drops one that has not been repeated for 8 s. It runs one pull at a time, at the ordered rate, with 1 MiB in flight.
 If it has the segment intact, it adds a hard link. It reports all its copies at start, at doubling intervals, and then hourly.
 
 ### The shard's state (`state/segments.rs`, `state/extents.rs`)
@@ -85,6 +85,33 @@ That is wrong once an operator has given up rows, because the segment may then b
 **What this step does not give.** The expectation was that a sealed backlog stays readable through today's outages. That holds for lost blocks of messages, and is tested. It does not hold for a new replica whose sources all fail
 during its copy, because its hole has the location rows too. Finding extents through the segments' own lists would cover that case, but step 3 makes such copies short, so it was not built.
 
+## Results
+
+**Latency of sends** (simulated, one run each): 12 storage hosts at 100 Mbit/s, 250 sends of 2,000 bytes a second for 80 s, runs of 16 MiB.
+
+| Pulls | p50, ms | p99, ms | Maximum, ms |
+|---|--:|--:|--:|
+| No sealing | 3.09 | 3.8 | 6.0 |
+| Requests of 256 KiB | 3.10 | 23.0 | 28.9 |
+| **Requests of 8 ms at the order's rate** | 3.11 | 4.4 | 7.6 |
+| The same, and 35 repairs after three holders are killed | 3.11 | 4.4 | 8.4 |
+
+The guess that a low mean rate and the lowest lane suffice was wrong. The source sends a request's blocks in one burst, and the queue in front of its uplink knows no lanes.
+`Lane::Backlog` might let ordinary repairs yield further. It has not been tried.
+
+**CPU of a repair** (measured, real nodes on loopback with an MTU of 1,500, on a shared machine whose load was 80 to 110 on 32 cores): 5.1, 5.8 and 6.3 ms per MB for all processes, in three repairs of 135 MB in
+segments of 8 MiB. **That misses the target of 3 ms.** With segments of 2.5 MiB and a profiler attached, it was 9 to 11 ms. That profile is flat: 23% is wake-ups and context switches, 18% is the holders' disk threads,
+about 9% is the cipher, 3.5% is copying and 1% is checksums. A measurement on an idle machine comes first, and then fewer wake-ups per chunk.
+
+**Checks.** Two in five simulator seeds seal, with blocks of 256 bytes. `testing/sim/src/segments.rs` checks at every step that each listed copy was durable and has not been deleted, compares the primaries' rows with
+their segments every 3 s, and at the end demands the target of copies and no orphan. It catches 14 mutants, at least one for each of the invariants 1 to 7. The check of table changes in invariant 7 has none, because no
+row is dropped yet. `tests/durability/test_sealed_segments.py` and one black-box run use real nodes.
+
+The simulator found two bugs, both of liveness:
+
+- A repair from sources that were all damaged failed, and each failure was charged to the receiving holder. Soon every holder counted as refusing, so the segment could not be built again either. Such a failure is now charged to the segment.
+- With more copies configured than there are hosts, an unlisted copy on a host that already had one was kept as a spare for ever.
+
 ## What step 3 must do
 
 No stored type needs to change, apart from one appended variant of `SegmentEntry` and one field of `Sealing`.
@@ -102,4 +129,4 @@ No stored type needs to change, apart from one appended variant of `SegmentEntry
 8. **Backup.** A pin has to defer only `hold_release`. A restored holder's files are adopted as spare copies whatever its identity, because a report of an unlisted copy of a listed segment leads to a link.
 
 Known limits: the quarantine's clock is in the holder's memory, so a restart starts it again. A review costs time in proportion to the table, about 900 segments per shard and day.
-The two settings are fixed by `init`, so an upgraded cluster has the defaults. A rewrite that is larger than its original cannot happen, so a replacement ignores the size limit.
+The two settings are fixed by `init`, so an upgraded cluster has the defaults. The directory counts hosts only up to five or `replica_count`, so a higher `segment_copy_count` that the hosts cannot meet shows every segment as under-replicated.

@@ -9,9 +9,9 @@ from harness import RELEASE_EXECUTABLE, get_executable
 
 @pytest.fixture
 def run_blackbox(namespaces, tmp_path):
-    def run(*arguments):
+    def run(*arguments, rate=25):
         command = [get_executable("listcast-blackbox", "release"), "run", "--binary", RELEASE_EXECUTABLE]
-        command += ["--output-directory", tmp_path / "run", "--nodes", "6", "--rate", "25", *arguments]
+        command += ["--output-directory", tmp_path / "run", "--nodes", "6", "--rate", str(rate), *arguments]
         result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         assert result.returncode == 0, result.stdout
         return result.stdout
@@ -27,3 +27,10 @@ def test_cluster_recovers_from_network_faults_within_30_seconds(run_blackbox):
 def test_upgrade_from_previous_release_under_load_keeps_every_promise(run_blackbox, find_release):
     output = run_blackbox("--duration", "40s", "--initial-binary", find_release("0.3.0"), "--faults", "upgrade,kill")
     assert " upgrade " in output
+
+
+def test_cluster_that_seals_segments_keeps_every_promise(run_blackbox, monkeypatch, tmp_path):
+    monkeypatch.setenv("LISTCAST_SEAL_SIZE", "1MiB")
+    monkeypatch.setenv("LISTCAST_SHARDS", "1")
+    run_blackbox("--duration", "40s", "--faults", "kill,rollback,drain,restart-all,empty-disk", rate=100)
+    assert any("sealing the retained messages" in path.read_text() for path in (tmp_path / "run").rglob("*.log"))

@@ -110,3 +110,13 @@ def test_member_gets_sealed_messages_whose_only_rows_are_damaged(start_cluster):
     require(damaged_count > 0, f"the files of {replica} have none of the first messages")
     cluster.member_nodes[1].assert_delivery(saved, 60)
     assert replica.get_metric("shard_sealed_read_total") >= damaged_count
+
+
+def test_node_serves_although_its_segment_directory_cannot_be_opened(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    (node,) = cluster.storage_nodes
+    node.create_group("room", [node])
+    node.stop_process()
+    (node.data_directory / "sealed").touch()
+    node.start()
+    node.assert_delivery(node.save_messages(["room"], 1))

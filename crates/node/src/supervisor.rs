@@ -300,15 +300,20 @@ fn recover_peer(
     );
     let log_marker = evidence.map(|evidence| LogMarker::start(evidence, &shards)).transpose()?;
     let (path, inbox) = (data_directory.path.join(SEGMENT_STORE), inbox.clone());
-    let mut segments = FileSegmentStore::open(path.clone(), Arc::new(move || inbox.wake_event_loop()))
-        .map_err(NodeError::for_file("open", &path))?;
-    segments.share_evictable_bytes(&data_directory.path.join(SHARD_STORE), shards.share_evictable_bytes());
+    let mut segments = FileSegmentStore::open(path.clone(), Arc::new(move || inbox.wake_event_loop()));
+    if let Ok(segments) = &mut segments {
+        segments.share_evictable_bytes(&data_directory.path.join(SHARD_STORE), shards.share_evictable_bytes());
+    }
     let monitors = [shards.create_monitor(), controller.create_monitor()];
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;
     let first_incarnation = log_marker.as_ref().and_then(|marker| marker.first_incarnation);
     peer.set_continuity(Continuity { first_incarnation, read_wall_clock: Arc::new(read_wall_clock) });
-    peer.set_segment_store(Box::new(segments));
+    match segments {
+        Ok(segments) => peer.set_segment_store(Box::new(segments)),
+        // Their shards replace the copies.
+        Err(error) => tracing::error!(?path, %error, "cannot open the sealed segments, so this node holds none"),
+    }
     let (mut directory_file, directory) = DirectoryFile::open(&data_directory.path);
     if directory.is_some_and(|directory| !peer.restore_directory(now, &directory))
         || directory_file.read_position().is_some_and(|position| !peer.restore_position(position))

@@ -299,6 +299,21 @@ fn rows_with_a_hole_replace_no_segment() -> TestResult {
     Ok(())
 }
 
+/// Otherwise every holder counts as refusing, and none is left for other repairs or for a replacement.
+#[test]
+fn repair_without_an_intact_source_is_not_tried_on_every_holder() -> TestResult {
+    let mut simulation = start_with_spare_hosts(1)?;
+    lose_rows(&mut simulation, MESSAGE_KIND)?;
+    for holder in list_first_holders(&simulation) {
+        apply_faults(&mut simulation, (0..32).map(|_| Fault::DamageFiles(holder, FileFault::LostWrite)))?;
+    }
+    simulation.advance_time(SECOND * 30)?;
+    let failure_count: u64 =
+        iter_storage_peers().map(|peer| simulation.get_counter(peer, "holder_refusal_count")).sum();
+    assert!((1..=12).contains(&failure_count), "{failure_count} orders have failed");
+    Ok(())
+}
+
 #[test]
 fn unlisted_copy_of_a_segment_that_lacks_copies_is_readmitted_without_a_transfer() -> TestResult {
     let mut simulation = start_with_segments(3)?;

@@ -3,13 +3,14 @@
 //! A copy counts only once its holder's current process has confirmed it, because a disk may be old or empty. The copy of
 //! a holder that is down stays listed for some further repairs, so that it counts again if the holder returns.
 
+use super::orders::REFUSAL_DURATION;
 use super::placement::Holder;
 use crate::service::Server;
 use crate::state::segments::{Placement, Segment, SegmentEntry, SegmentIndex};
 use itertools::Itertools;
 use listcast_holder::{Address, Body, CopyId, CopyState, SegmentId};
 use listcast_wire::{Endpoint, Threshold, ThresholdKind, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A segment lists at most this many copies beyond its target.
@@ -63,8 +64,8 @@ pub(super) struct Copies {
     confirmations: BTreeMap<CopyId, Confirmation>,
     /// The holders with an unlisted copy of a segment that lacks copies.
     spare_holders: BTreeMap<SegmentId, Vec<Holder>>,
-    /// The segments whose last repair has failed.
-    failed_repairs: BTreeSet<SegmentId>,
+    /// The segments whose last repair has failed without an intact source, and when the next one may start.
+    failed_repairs: BTreeMap<SegmentId, Time>,
     /// The segments that lacked copies at the last review.
     pub under_replicated_count: usize,
 }
@@ -137,8 +138,10 @@ impl Server<'_> {
     pub(super) fn record_spare_copy(&mut self, holder: &Holder, segment: SegmentId) -> bool {
         let Some((_, listed)) = self.state.segments.find_segment(segment) else { return false };
         let (copies, target) = (self.list_copies(listed), self.get_copy_target());
-        let has_listed_copy = copies.iter().any(|copy| copy.holder == Some(*holder) && copy.status == Status::Intact);
-        if has_listed_copy || list_counted_holders(&copies, &[Status::Intact]).len() >= target {
+        let counted_holders = list_counted_holders(&copies, &[Status::Intact]);
+        // A second copy on one host would never count.
+        let has_listed_copy = counted_holders.iter().any(|other| other.host == holder.host);
+        if has_listed_copy || counted_holders.len() >= target {
             return false;
         }
         let spares = self.service.segments.copies.spare_holders.entry(segment).or_default();
@@ -213,6 +216,9 @@ impl Server<'_> {
         for (index, holders) in repairs {
             let Some(segment) = self.state.segments.get_segment(index) else { continue };
             let (id, segments) = (segment.id, &self.service.segments);
+            if segments.copies.failed_repairs.get(&id).is_some_and(|&retry_time| self.context.now < retry_time) {
+                continue;
+            }
             let repaired_ids =
                 segments.orders.iter_segments().filter(|&id| self.state.segments.find_segment(id).is_some());
             let repaired_ids = repaired_ids.collect_vec();
@@ -239,15 +245,21 @@ impl Server<'_> {
         }
     }
 
-    /// Handles the end of an order for the listed segment at `index`. A failed one has no `placement`.
-    pub(super) fn finish_repair(&mut self, index: SegmentIndex, holder: Holder, placement: Option<Placement>) {
+    /// Returns whether `id` is listed without an intact copy. A failed order then says nothing about its holder.
+    pub(super) fn postpone_sourceless_repair(&mut self, id: SegmentId) -> bool {
+        let has_no_source = |segment| self.list_copies(segment).iter().all(|copy| copy.status != Status::Intact);
+        let is_sourceless = self.state.segments.find_segment(id).is_some_and(|(_, segment)| has_no_source(segment));
+        if is_sourceless {
+            self.service.segments.copies.failed_repairs.insert(id, self.context.now + REFUSAL_DURATION.get());
+        }
+        is_sourceless
+    }
+
+    /// Lists the new copy that `holder` has of the segment at `index`.
+    pub(super) fn finish_repair(&mut self, index: SegmentIndex, holder: Holder, placement: Placement) {
         let Some(segment) = self.state.segments.get_segment(index) else { return };
         let (id, mut copies) = (segment.id, self.list_copies(segment));
         let Copies { spare_holders, failed_repairs, .. } = &mut self.service.segments.copies;
-        let Some(placement) = placement else {
-            failed_repairs.insert(id);
-            return;
-        };
         failed_repairs.remove(&id);
         spare_holders.entry(id).and_modify(|holders| holders.retain(|other| other.peer != holder.peer));
         copies.retain(|copy| copy.placement.peer != holder.peer);
@@ -292,7 +304,7 @@ impl Server<'_> {
         let Some(segment) = self.state.segments.get_segment(index) else { return false };
         let (copies, known) = (self.list_copies(segment), &self.service.segments.copies);
         let is_beyond_repair = copies.iter().all(|copy| matches!(copy.status, Status::Damaged | Status::Gone))
-            && (known.failed_repairs.contains(&segment.id) || self.list_sources(segment).is_empty());
+            && (known.failed_repairs.contains_key(&segment.id) || self.list_sources(segment).is_empty());
         !has_usable_copy(&copies) && (self.state.header.sealing.loss_index < index || is_beyond_repair)
     }
 

@@ -8,8 +8,8 @@ use listcast_wire::{Endpoint, Threshold, ThresholdKind, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A holder whose order has failed gets no other for this long.
-const REFUSAL_DURATION: Threshold<Duration> =
+/// After a failed order, its holder or, if no source was intact, its segment gets no other for this long.
+pub(super) const REFUSAL_DURATION: Threshold<Duration> =
     Threshold::new(ThresholdKind::Segment, Duration::from_secs(30), Duration::from_secs(3));
 
 struct RunningOrder {
@@ -91,11 +91,11 @@ impl Server<'_> {
     fn end_order(&mut self, RunningOrder { holder, order, .. }: RunningOrder, is_placed: bool) {
         let CopyId { segment, placement: id, is_evictable } = order.copy;
         let placement = is_placed.then_some(Placement { peer: holder.peer, id, is_evictable });
-        if !is_placed {
+        if !is_placed && !self.postpone_sourceless_repair(segment) {
             self.service.segments.orders.refusals.insert(holder.endpoint, self.context.now + REFUSAL_DURATION.get());
         }
         match self.state.segments.find_segment(segment) {
-            Some((index, _)) => self.finish_repair(index, holder, placement),
+            Some((index, _)) => placement.into_iter().for_each(|next| self.finish_repair(index, holder, next)),
             None => self.add_new_copy(segment, holder, placement),
         }
     }

@@ -100,7 +100,11 @@ impl Server<'_> {
         let lost = lost_index.and_then(|index| self.state.segments.get_segment(index));
         let region = lost.and_then(|segment| segment.region.intersect(&get_shard_keys(self.state.shard).into()));
         match region.or_else(|| self.state.find_unsealed_region()) {
-            None => self.append_segment_entry(SegmentEntry::StartRun),
+            None => {
+                let unsealed_bytes = self.state.estimate_unsealed_bytes();
+                tracing::info!(shard = %self.state.shard, unsealed_bytes, "sealing the retained messages");
+                self.append_segment_entry(SegmentEntry::StartRun);
+            }
             Some(region) if self.log.get_commit_index() < *region.indexes.end() => {}
             Some(region) if self.log.get_staged_index() < *region.indexes.end() => {
                 self.environment.needs_checkpoint = true
