@@ -70,8 +70,6 @@ pub enum Entry {
     AdminRead { call_time: Microseconds, marker: AdminMarker },
     /// A shared subscriber released a group.
     Release,
-    /// A disk or a quota is about to be full, so histories may shrink.
-    DiskLimit,
     /// The nodes ran an earlier release until now, whose membership events had no ID and were not recorded.
     Upgrade,
     /// Most nodes may have lost their markers, as in a reboot, so each group may skip sequences once.

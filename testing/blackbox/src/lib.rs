@@ -22,7 +22,7 @@
 //! | `DurableAck` | An answered `ack` holds even if the node loses its disk. | A subscription without a cursor repeats nothing that an answered ack covers. |
 //! | `Gap` | A gap notice comes only if something was missed, after a purge or a whole retention period without progress. | Each notice covers owed messages and follows such a purge or period, or lies below an earlier ack. |
 //! | `Condition` | A send with `expected_sequence` is saved only as that sequence, and refused only if it would get another. | Each saved one has its sequence, and each `sequence_conflict` fits a last sequence that the group can have had. |
-//! | `History` | A history returns every saved message, unless it was purged or a disk was full. | A page is consecutive, starts where it should, and says that it is the last only at the group's end. Its messages count as deliveries for `Integrity`, `OneOrder` and `Refusal`. |
+//! | `History` | A history returns every saved message, unless it was purged. | A page is consecutive, starts where it should, and says that it is the last only at the group's end. Its messages count as deliveries for `Integrity`, `OneOrder` and `Refusal`. |
 //! | `CompactState` | The state of a compact group has each key's last value. | It equals the sends up to its `last_sequence`, which is not stale. `Delivery` demands each key's last value within each membership. |
 //! | `Receipts` | Exactly the members of a message that have not acknowledged it are pending. | No pending peer is a non-member or has an answered ack, and each other member has sent an ack. |
 //! | `Admins` | Exactly one replacement of the same `expected_admins` takes effect. | Each list has one successor, no read is stale or returns a refused list, and each conflict has a contender. |

@@ -22,7 +22,7 @@ pub fn check_features(model: &Model, group: &Group, order: &Order, report: &mut 
                     (previous < last_purged, "starts at a purged message"),
                     (!sequences.iter().copied().eq(previous + 1..=last), "skips a message"),
                     (next_after.map_or(last < observed, |next| next != last), "ends too early"),
-                    (!model.has_disk_limit && last_dropped > order.get_purge_bound(group, time), "starts too late"),
+                    (last_dropped > order.get_purge_bound(group, time), "starts too late"),
                 ];
                 (Promise::History, select_problem(problems))
             }

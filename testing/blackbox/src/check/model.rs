@@ -95,7 +95,6 @@ pub struct Model<'a> {
     pub peers: BTreeMap<&'a str, Peer<'a>>,
     pub clock_error: Microseconds,
     pub retention: Microseconds,
-    pub has_disk_limit: bool,
     pub has_upgrade: bool,
     pub marker_loss_times: Vec<Microseconds>,
     pub start_time: Microseconds,
@@ -120,7 +119,6 @@ impl<'a> Model<'a> {
         let (time, name) = (record.time, record.peer.as_str());
         match record.entry {
             Entry::Anchor { retention, .. } => self.retention = retention,
-            Entry::DiskLimit => self.has_disk_limit = true,
             Entry::Upgrade => self.has_upgrade = true,
             Entry::MarkerLoss => self.marker_loss_times.push(time),
             _ => {}
@@ -175,7 +173,7 @@ impl<'a> Model<'a> {
             Entry::Health { unavailable_shard_count, under_replicated_shard_count } => {
                 peer.is_cluster_healthy = *unavailable_shard_count == 0 && *under_replicated_shard_count == 0;
             }
-            Entry::Anchor { .. } | Entry::DiskLimit | Entry::Upgrade | Entry::MarkerLoss | Entry::Release => {}
+            Entry::Anchor { .. } | Entry::Upgrade | Entry::MarkerLoss | Entry::Release => {}
             Entry::AdminCall { .. } | Entry::AdminReturn { .. } | Entry::AdminRead { .. } => {}
             Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } => {}
         }

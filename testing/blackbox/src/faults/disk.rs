@@ -13,7 +13,6 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{Fault, Injector};
 use crate::cluster::run_command;
-use crate::history::Entry;
 
 /// Damage to these makes another peer or another client, not a damaged disk.
 const CREDENTIAL_FILES: [&str; 4] = ["identity.key", "monitor.token", "api.token", "operator.token"];
@@ -115,7 +114,6 @@ impl Injector<'_> {
         let nodes = self.choose_nodes(1);
         let (directory, copy) = (&nodes[0].data_directory, nodes[0].data_directory.with_extension("copy"));
         self.stop_nodes(&nodes, false).await;
-        self.cluster.history.append("", Entry::DiskLimit);
         fs::rename(directory, &copy)?;
         fs::create_dir(directory)?;
         let size = measure_directory_size(&copy)? + (64 << 20);

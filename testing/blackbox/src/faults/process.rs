@@ -125,7 +125,6 @@ impl Injector<'_> {
 
     pub(super) async fn limit_quota(&mut self) -> Result<()> {
         let nodes = self.choose_nodes(self.cluster.get_nodes().len());
-        self.cluster.history.append("", Entry::DiskLimit);
         for quota in [Some("64KiB"), None] {
             self.report_step(&format!("restart with disk quota {quota:?}"), &nodes);
             for node in &nodes {

@@ -53,21 +53,17 @@ fn catches_a_conflict_for_the_retry_of_a_saved_send() {
 
 #[test]
 fn catches_a_history_that_lacks_or_invents_a_message() {
-    for (first_available_sequence, sequences, next_after, has_disk_limit, expected) in [
-        (1, &[1, 2, 3][..], None, false, &[][..]),
-        (1, &[1, 2], Some(2), false, &[]),
-        (2, &[2, 3], None, true, &[]),
-        (2, &[2, 3], None, false, &[Promise::History]),
-        (1, &[1, 3], None, true, &[Promise::History]),
-        (1, &[1, 2], None, true, &[Promise::History]),
-        (1, &[1], Some(2), true, &[Promise::History]),
-        (1, &[1, 2, 3, 4], None, true, &[Promise::Integrity, Promise::OneOrder, Promise::Delivery]),
+    for (first_available_sequence, sequences, next_after, expected) in [
+        (1, &[1, 2, 3][..], None, &[][..]),
+        (1, &[1, 2], Some(2), &[]),
+        (2, &[2, 3], None, &[Promise::History]),
+        (1, &[1, 3], None, &[Promise::History]),
+        (1, &[1, 2], None, &[Promise::History]),
+        (1, &[1], Some(2), &[Promise::History]),
+        (1, &[1, 2, 3, 4], None, &[Promise::Integrity, Promise::OneOrder, Promise::Delivery]),
     ] {
         let mut history = History::new();
         (2..=3).for_each(|sequence| history.send_and_deliver(sequence));
-        if has_disk_limit {
-            history.add("", Entry::DiskLimit);
-        }
         history.read_page(PageRange::History { after: 0, first_available_sequence, next_after }, sequences);
         history.recover_and_assert(expected);
     }
