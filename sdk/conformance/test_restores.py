@@ -75,9 +75,13 @@ def restore_cluster(environment):
     restart_nodes([*environment.cluster.storage_nodes, environment.node], restore_image)
 
 
-def assert_gap_and_messages(client, sequences, first_missed=6):
-    """Asserts that the next events are the gap after the undone messages, and the messages `sequences`."""
-    gap, *messages = receive_events(client, sequences[-1])
+def assert_gap_and_messages(client, sequences, first_missed=6, may_repeat_image=False):
+    """Asserts that the next events are the gap after the undone messages, and the messages `sequences`.
+
+    With `may_repeat_image`, it ignores `long_absence` and the events that the image has: `joined` and message 1.
+    """
+    events = receive_events(client, sequences[-1])
+    gap, *messages = [event for event in events if not may_repeat_image or get_last_sequence(event) > 1]
     assert (gap["reason"], gap["first_sequence"], gap["last_sequence"]) == ("lost", first_missed, sequences[0] - 1)
     assert describe_sequences(messages) == sequences
 
@@ -156,8 +160,7 @@ def test_late_ack_after_an_undone_leave_skips_no_message(environment, is_shared:
     client.call("ack", group=environment.group, sequence=5)
     sequences = send_messages(environment, 5)
     environment.proxy.is_accepting = True
-    events = receive_events(client, sequences[-1])
-    assert [event["sequence"] for event in events if event.get("sequence", 0) > 1] == sequences
+    assert_gap_and_messages(client, sequences, may_repeat_image=True)
     client.call("close")
     assert environment.get_cursor() == 1
 
@@ -181,8 +184,7 @@ def test_late_ack_of_a_released_group_skips_no_message(environment, is_flushed: 
     environment.proxy.is_accepting = True
     wait_until(lambda: environment.get_cursor() > 0, "the repeated ack")
     assert environment.get_cursor() == 1
-    events = receive_events(client, sequences[-1])
-    assert [event["sequence"] for event in events if event.get("sequence", 0) > 1] == sequences
+    assert_gap_and_messages(client, sequences, may_repeat_image=True)
     client.call("ack", group=environment.group, sequence=sequences[-1])
     client.call("close")
 
@@ -235,8 +237,7 @@ def test_durable_ack_that_is_in_flight_through_a_restore_covers_no_new_message(e
     assert environment.get_cursor() == 1
     if not is_subscribed:
         client.call("subscribe")
-    events = receive_events(client, sequences[-1])
-    assert [event["sequence"] for event in events if event["type"] == "message"] == sequences
+    assert_gap_and_messages(client, sequences)
 
 
 def test_membership_events_after_a_restore_arrive_although_the_lost_history_had_many(environment):

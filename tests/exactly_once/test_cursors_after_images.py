@@ -111,7 +111,7 @@ def read_and_leave_group(language, admin, node):
     return driver
 
 
-def test_ack_of_page_is_saved_or_reported_after_images_undo_leave(start_cluster):
+def test_ack_of_page_is_saved_after_images_undo_leave(start_cluster):
     """A client reads 1 to 6 and leaves. The images end at 1. It reads a page of three new messages, and acks it."""
     cluster = start_cluster(3)
     admin, members = cluster.nodes[0], dict(zip(DRIVER_COMMANDS, cluster.nodes, strict=True))
@@ -130,12 +130,9 @@ def test_ack_of_page_is_saved_or_reported_after_images_undo_leave(start_cluster)
     cluster.start_nodes(cluster.nodes)
     time.sleep(3)
     sequences = [admin.save_message("room", "new") for _ in range(3)]
-    silent_languages = []
     for language, node in members.items():
         page = node.get_json("/v1/groups/room/messages?after=1")
         require([message["sequence"] for message in page["messages"]] == sequences, f"the page is {page}")
         drivers[language].call("ack", group="room", sequence=sequences[-1])
-        has_error = "error" in drivers[language].start_call("close").result(30)
-        if admin.get_cursors("room")[node.peer_id] != sequences[-1] and not has_error:
-            silent_languages.append(language)
-    assert silent_languages == []
+        assert "error" not in drivers[language].start_call("close").result(30), language
+        assert admin.get_cursors("room")[node.peer_id] == sequences[-1], language

@@ -104,15 +104,13 @@ class Worker:
     """A shared subscription of the Python client, which acknowledges every event."""
 
     def __init__(self, client):
-        self.payloads, self.gaps = set(), []
+        self.payloads = set()
         self.task = asyncio.create_task(self.read_events(client))
 
     async def read_events(self, client):
         async for event in await client.subscribe(shared=True):
             if isinstance(event, listcast.Message):
                 self.payloads.add(bytes(event.payload))
-            elif isinstance(event, listcast.Gap):
-                self.gaps.append(event)
             client.ack_message(event)
 
     async def receive_new_messages(self, sender, groups, message_count, label, timeout_s):
@@ -121,13 +119,7 @@ class Worker:
         require(is_received, f"the messages {label!r} are not delivered: {self.task}")
 
     def list_skipped_messages(self, saved):
-        """Returns those of `saved` that were neither delivered nor within a gap."""
-        return [
-            (group, sequence)
-            for (group, sequence), payload in saved.items()
-            if payload not in self.payloads
-            and not any(gap.group == group and gap.first_sequence <= sequence <= gap.last_sequence for gap in self.gaps)
-        ]
+        return [key for key, payload in saved.items() if payload not in self.payloads]
 
 
 async def test_shared_worker_skips_no_send_from_before_recovery(start_cluster):

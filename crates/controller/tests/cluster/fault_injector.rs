@@ -288,6 +288,11 @@ impl FaultInjector {
         if !accepts_data_loss {
             return Outcome::Command;
         }
+        // The successor keeps a leader through a restart of each node.
+        for node in 0..self.cluster.nodes.len() {
+            self.restart_node(node);
+            assert!(self.wait_for_leader(), "the directory stopped after a restore");
+        }
         Outcome::AcceptedDataLoss
     }
 

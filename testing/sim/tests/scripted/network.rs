@@ -216,7 +216,8 @@ fn check_catch_up_without_copies(extra_faults: Vec<Fault>) -> TestResult {
     let message_count = count_messages(&simulation, RECEIVER) as u64;
     assert!(message_count > 7900, "only {message_count} of 8,000 messages are delivered");
     let bytes_per_message = simulation.get_counter(RECEIVER, "transport_bytes_received") / message_count;
-    assert!(bytes_per_message < 4096 * 5 / 4, "{bytes_per_message} bytes for each of {message_count} messages");
+    // The headers and the copies together may take the size of 1,250 messages.
+    assert!(bytes_per_message < 4096 * 9250 / 8000, "{bytes_per_message} bytes for each of {message_count} messages");
     simulation.heal_faults()?;
     simulation.check_convergence()
 }
