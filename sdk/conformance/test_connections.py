@@ -138,7 +138,7 @@ def test_cursors_and_acks_do_not_reach_the_founders_initial_image(environment, t
         send_messages(client, group, 2)
         assert receive_sequences(client, 2) == [1, 2]
 
-        # The client reconnects only after the image has assigned the same sequences again.
+        # The client reconnects only after the image has saved messages of its own.
         proxy.is_accepting = False
         joiner.kill_process()
         founder.kill_process()
@@ -153,7 +153,10 @@ def test_cursors_and_acks_do_not_reach_the_founders_initial_image(environment, t
         assert get_error(client.start_call("receive", count=1)) == ("refused", "invalid_request")
         new_client = environment.connect_client()
         new_client.call("subscribe")
-        assert receive_sequences(new_client, 3) == [1, 2, 3]
+        # A start from the image skips, so the sequences of the lost history name no new message.
+        last_sequence = founder.get_json(f"/v1/groups/{group}")["last_sequence"]
+        assert last_sequence - 2 > 2
+        assert receive_sequences(new_client, 3) == [last_sequence - 2, last_sequence - 1, last_sequence]
 
 
 def test_silently_dropped_connection_is_replaced_and_an_idle_one_is_kept(environments):
