@@ -1,13 +1,15 @@
 //! Prometheus metrics. No label depends on a group or on any other text of a user.
 
 use listcast_frames::OperationKind;
-use listcast_group::{Operation, OperationError, Outcome, Response};
+use listcast_group::{ErrorCode, Operation, OperationError, Outcome, Response};
 use listcast_node::{ClusterStatus, PeerStatus, get_counter_help};
 use prometheus::{
-    Gauge, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry, TextEncoder, core::Collector,
+    Gauge, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
+    core::Collector,
 };
 use std::{
     fmt::Write,
+    sync::OnceLock,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
@@ -36,6 +38,8 @@ pub(crate) struct Metrics {
     registry: Registry,
     latencies: [Histogram; KIND_LABELS.len()],
     errors: IntCounterVec,
+    /// The one of `errors` that an overload increases for most requests.
+    excess_sends: OnceLock<IntCounter>,
 }
 
 impl Metrics {
@@ -54,6 +58,7 @@ impl Metrics {
         Self {
             latencies: KIND_LABELS.map(|label| latencies.with_label_values(&[label])),
             errors: register_metric(&registry, errors),
+            excess_sends: OnceLock::new(),
             registry,
         }
     }
@@ -64,11 +69,16 @@ impl Metrics {
 
     pub fn record_request(&self, kind: OperationKind, duration: Duration, result: &Result<Response, OperationError>) {
         self.latencies[kind as usize].observe(duration.as_secs_f64());
-        if let Err(error) = result {
-            let code = serde_json::json!(error.code);
-            let outcome = if error.outcome == Outcome::Refused { "refused" } else { "unknown" };
-            let labels = [KIND_LABELS[kind as usize], code.as_str().unwrap_or_default(), outcome];
-            self.errors.with_label_values(&labels).inc();
+        let Err(&OperationError { code, outcome, .. }) = result.as_ref() else { return };
+        let find_counter = || {
+            let (code, outcome) =
+                (serde_json::json!(code), if outcome == Outcome::Refused { "refused" } else { "unknown" });
+            self.errors.with_label_values(&[KIND_LABELS[kind as usize], code.as_str().unwrap_or_default(), outcome])
+        };
+        if (kind, code, outcome) == (OperationKind::Send, ErrorCode::Overloaded, Outcome::Refused) {
+            self.excess_sends.get_or_init(find_counter).inc();
+        } else {
+            find_counter().inc();
         }
     }
 

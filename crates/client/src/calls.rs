@@ -17,9 +17,12 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 /// The size that a node counts for a request without its payload, key and members.
 const COMMAND_OVERHEAD_BYTES: usize = 1024;
-/// A node refuses requests to a stalled shard beyond 16 MiB. The limit only applies to the latest run of calls to one
-/// group, because a call to any other group may be for a shard that answers.
+/// A node refuses the operations of one group beyond 32 MiB, so a longer burst waits here. The limit only applies to the
+/// latest run of calls to one group, because a call to any other group may be for a shard that answers.
 const MAX_WRITTEN_BYTES: usize = 12 << 20;
+/// A burst ends this long after it has reached that limit. Unresolved calls that then grow by half are an overload, and are
+/// written for the node to refuse.
+const BURST_DURATION: Duration = Duration::from_millis(150);
 
 pub(crate) type CallResult = Result<Reply, OperationError>;
 
@@ -37,6 +40,8 @@ pub(crate) struct CallTable {
     run_group: Option<GroupName>,
     run_first_id: u64,
     written_byte_count: usize,
+    /// While calls wait for `MAX_WRITTEN_BYTES`: the end of their burst, and the number of unresolved calls at that time.
+    burst: Option<(Instant, usize)>,
     max_call_count: usize,
     max_byte_count: usize,
 }
@@ -62,6 +67,7 @@ impl CallTable {
             run_group: None,
             run_first_id: 0,
             written_byte_count: 0,
+            burst: None,
             max_call_count,
             max_byte_count,
         }
@@ -130,9 +136,25 @@ impl CallTable {
         self.written_byte_count = 0;
     }
 
+    fn get_max_written_bytes(&self) -> usize {
+        let is_overload = self.burst.is_some_and(|(_, call_count)| 2 * self.calls.len() > 3 * call_count);
+        if is_overload { usize::MAX } else { MAX_WRITTEN_BYTES }
+    }
+
+    fn update_burst(&mut self, now: Instant) {
+        if self.calls.last_key_value().is_some_and(|(&id, _)| id < self.next_unsent_id) {
+            self.burst = None;
+        } else if self.written_byte_count >= MAX_WRITTEN_BYTES {
+            let (end_time, call_count) = self.burst.get_or_insert((now + BURST_DURATION, 0));
+            if now < *end_time {
+                *call_count = self.calls.len();
+            }
+        }
+    }
+
     pub fn has_writable(&self) -> bool {
         !self.is_empty()
-            && self.written_byte_count < MAX_WRITTEN_BYTES
+            && self.written_byte_count < self.get_max_written_bytes()
             && self.calls.last_key_value().is_some_and(|(&id, _)| id >= self.next_unsent_id)
     }
 
@@ -157,9 +179,11 @@ impl CallTable {
             }
         }
         let Some(&floor) = self.calls.keys().next() else { return };
+        self.update_burst(now);
+        let max_written_bytes = self.get_max_written_bytes();
         for (&id, call) in self.calls.range_mut(self.next_unsent_id..) {
             if frame.len() >= max_frame_bytes
-                || self.written_byte_count >= MAX_WRITTEN_BYTES
+                || self.written_byte_count >= max_written_bytes
                 || (session.is_none() && call.command != Command::Status)
             {
                 return;

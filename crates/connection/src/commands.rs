@@ -169,9 +169,12 @@ impl<S: Stream> Dispatcher<S> {
         now: Time,
         connection_id: ConnectionId,
         command_id: CommandId,
-        command: Command,
+        mut command: Command,
     ) -> Result<Progress, OperationError> {
         let connection = self.connections.get_mut(&connection_id).expect("the command was read from this connection");
+        if let Command::Request(request) | Command::RequestWithDeadline { request, .. } = &mut command {
+            (request.is_operator, request.source) = (connection.role == Role::Operator, connection_id);
+        }
         let (request, byte_count) = match &command {
             // Its client has given up, and may since have made a later change on another connection.
             Command::RequestWithDeadline { request, deadline_us }
@@ -209,6 +212,13 @@ impl<S: Stream> Dispatcher<S> {
         if connection.has_dropped_change || (connection.is_client_gone && kind.is_none()) {
             return Ok(Progress::Applied);
         }
+        if let Some(request) = request.filter(|_| kind == Some(OperationKind::Send) && !connection.is_output_full())
+            && let Err(error) = peer.check_admission(now, request)
+        {
+            let result = Err(error);
+            self.requests.observe_excess_send(&result);
+            return result.map(|_| Progress::Applied);
+        }
         connection.has_unflushed_acks |= kind == Some(OperationKind::Ack);
         let shown_hash = request
             .filter(|request| matches!(request.operation, Operation::Describe | Operation::DescribeBacklog))
@@ -216,6 +226,8 @@ impl<S: Stream> Dispatcher<S> {
         let byte_count = match request {
             // The peer limits the number of waits, and they say nothing about the shard's progress.
             Some(request) if is_wait(request) => 0,
+            // It also limits the sends, and must see all of them to notice an overload. Acks and credit follow them.
+            _ if kind == Some(OperationKind::Send) => 0,
             _ if shown_hash.is_some_and(|hash| self.requests.show_counts.contains_key(&hash)) => REPEATED_SHOW_BYTES,
             _ => byte_count,
         };
@@ -265,13 +277,12 @@ impl<S: Stream> Dispatcher<S> {
             has_session,
             shown_hash,
         };
-        let is_operator = connection.role == Role::Operator;
         let token = self.start_call(call);
         match command {
             Command::Request(request) | Command::RequestWithDeadline { request, .. } => {
                 self.subscribers.observe_request(peer, &request);
                 self.requests.refused_acks.observe_request(connection_id, token, &request);
-                peer.submit_request(now, token, Request { is_operator, source: connection_id, ..request });
+                peer.submit_request(now, token, request);
             }
             Command::FlushAcks { timeout } => {
                 self.requests.refused_acks.observe_flush(peer, connection_id, token);

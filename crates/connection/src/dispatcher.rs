@@ -20,7 +20,7 @@ const MAX_CONNECTION_COUNT: usize = 4096;
 /// At a stop, the peer keeps its roles for at most this time while shared subscribers finish their messages.
 const DRAIN_DELAY: Duration = Duration::from_secs(1);
 /// The steps of one connection in one turn. A read counts as `READ_STEP_COUNT`.
-const TURN_STEP_COUNT: usize = 1024;
+const TURN_STEP_COUNT: usize = 4096;
 const READ_STEP_COUNT: usize = 128;
 const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -156,6 +156,7 @@ impl<S: Stream> Dispatcher<S> {
             && self.subscribers.sharing.as_ref().is_some_and(|sharing| sharing.has_active_worker());
         self.subscribers.reservations.end_overdue(peer, now, has_successor);
         peer.flush(now, self);
+        self.subscribers.update_lag(now);
         // A local shard's notice arrives in the flush.
         self.update_absence_notice(peer, now);
         self.collect_results(peer, now);

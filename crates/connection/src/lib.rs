@@ -19,6 +19,7 @@ mod commands;
 mod connection;
 mod dispatcher;
 mod handover;
+mod lag;
 mod local_acks;
 mod order;
 mod reader;

@@ -7,7 +7,7 @@ use crate::window::Target;
 use crate::writer::CommandId;
 use crate::{Callback, ClientProbe, CommandResult, ConnectionId, Dispatcher, RequestObserver, Stream};
 use listcast_frames::{Command, OperationKind, Reply, ServerItem};
-use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Sequence, SubscriberId};
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SubscriberId};
 use listcast_peer::{Notice, Peer};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
@@ -31,7 +31,7 @@ pub(crate) struct ConnectionCall {
     pub command_id: CommandId,
     pub start_time: Time,
     pub target: Target,
-    /// Its part of the window. Only a wait for receipts has none.
+    /// Its part of the window. A send and a wait for receipts have none.
     pub byte_count: usize,
     pub kind: Option<OperationKind>,
     pub has_session: bool,
@@ -66,6 +66,11 @@ impl Requests {
         self.last_token += 1;
         self.callers.insert(self.last_token, caller);
         self.last_token
+    }
+
+    /// Reports a send that has been refused at once to the observer.
+    pub fn observe_excess_send(&self, result: &Result<Response, OperationError>) {
+        self.observer.iter().for_each(|observer| observer(OperationKind::Send, Duration::ZERO, result));
     }
 
     pub fn abandon_waits(&mut self, now: Time, tokens: impl IntoIterator<Item = u64>) {
@@ -202,12 +207,13 @@ impl<S: Stream> Dispatcher<S> {
 
     /// Returns the token of `call`.
     pub(crate) fn start_call(&mut self, call: ConnectionCall) -> u64 {
-        let ConnectionCall { connection_id, start_time, target, byte_count, shown_hash, .. } = call;
+        let ConnectionCall { connection_id, start_time, target, byte_count, kind, shown_hash, .. } = call;
         let token = self.requests.add_caller(Caller::Connection(call));
         if let Some(hash) = shown_hash {
             *self.requests.show_counts.entry(hash).or_default() += 1;
         }
         match self.connections.get_mut(&connection_id) {
+            Some(_) if kind == Some(OperationKind::Send) => {}
             Some(connection) if byte_count == 0 => _ = connection.wait_tokens.insert(token),
             Some(connection) => {
                 self.requests.busy_connection_count += usize::from(connection.window.is_empty());

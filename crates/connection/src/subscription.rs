@@ -1,6 +1,7 @@
 //! The subscribers, and the sink through which the member writes their events.
 
 use crate::absence::AbsenceNotice;
+use crate::lag::LagDetector;
 use crate::reservations::Reservations;
 use crate::sharing::{SHARED_ID, Sharing};
 use crate::writer::CommandId;
@@ -61,6 +62,7 @@ impl Subscriber {
 pub(crate) struct Subscribers {
     pub list: SmallVec<[Subscriber; 1]>,
     pub event_count: u64,
+    pub lag: LagDetector,
     pub absence_notice: Option<AbsenceNotice>,
     /// `Some` while the subscribers are shared ones.
     pub sharing: Option<Box<Sharing>>,
@@ -74,6 +76,10 @@ pub(crate) struct Subscribers {
 }
 
 impl Subscribers {
+    pub fn update_lag(&mut self, now: Time) {
+        self.lag.update_state(now, self.list.iter().any(|subscriber| subscriber.is_blocked));
+    }
+
     pub fn add_credit(&mut self, id: ConnectionId, byte_count: u64) {
         if let Some(index) = self.find_index(id) {
             self.list[index].credit = self.list[index].credit.saturating_add_unsigned(byte_count);
@@ -328,6 +334,9 @@ impl<S: Stream> Dispatcher<S> {
             return false;
         }
         self.subscribers.event_count += 1;
+        if let EventRef::Message { group, payload, .. } = event {
+            self.subscribers.lag.record_event(compute_event_cost(group, payload) as usize);
+        }
         if let Some(notice) = &mut self.subscribers.absence_notice {
             notice.observe_event(event, self.subscribers.list[index].client_id.is_some());
         }
@@ -354,6 +363,10 @@ impl<S: Stream> EventSink for Dispatcher<S> {
             self.subscribers.list.iter_mut().for_each(|subscriber| subscriber.is_blocked = true);
         }
         is_written
+    }
+
+    fn is_falling_behind(&self) -> bool {
+        self.subscribers.lag.is_falling_behind()
     }
 
     fn accepts_other_groups(&self) -> bool {

@@ -23,6 +23,8 @@ use std::collections::VecDeque;
 pub struct Forwarder {
     /// What the local peer reports as [`crate::TraceHop::has_subscriber`].
     pub has_subscriber: bool,
+    /// The size of the bodies that [`Self::handle_frame`] has returned since the caller reset this.
+    pub delivered_bytes: usize,
     channel_tag: u8,
     options: ForwardOptions,
     random_seed: u64,
@@ -56,6 +58,7 @@ impl Forwarder {
             arrivals: Arrivals::default(),
             retry_budget: RetryBudget::default(),
             has_subscriber: false,
+            delivered_bytes: 0,
             traces: TraceCollector::default(),
             statistics: ForwardStatistics::default(),
         }
@@ -116,6 +119,7 @@ impl Forwarder {
             }
         };
         self.statistics.delivered_count += u64::from(body.is_some());
+        self.delivered_bytes += body.map_or(0, <[u8]>::len);
         body
     }
 
@@ -138,6 +142,11 @@ impl Forwarder {
             self.statistics.stale_directory_drop_count += expired_frames.len() as u64;
             self.complete_traces(now);
         }
+    }
+
+    /// Returns the actions that [`Self::poll_output`] has yet to return.
+    pub fn get_outputs(&self) -> &VecDeque<ForwardOutput> {
+        &self.outputs
     }
 
     /// Returns the next action. Each input adds a number that the fan-out limit bounds.

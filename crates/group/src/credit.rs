@@ -1,7 +1,8 @@
 //! Explicit flow control of calls: the credit that a primary grants, and the rule by which it does.
 //!
-//! A primary grants every sender the same credit and keeps nothing per sender. It measures only its own queue: the time
-//! that a call waits for its commit. A sender never infers overload from latency. See `journal/admission-control.md`.
+//! Each sender keeps its own calls from queueing, but always has a few in flight. The credit limits the sum of those. A
+//! primary grants every sender the same and keeps nothing per sender: it measures only the time that a call waits for its
+//! commit. See `journal/admission-control.md` and `journal/flow-control.md`.
 
 use listcast_wire::{Backoff, PeerIndex, Time};
 use serde::{Deserialize, Serialize};
@@ -14,19 +15,15 @@ const INITIAL_WINDOW_BYTES: f32 = Credit::INITIAL.window_bytes as f32;
 const MAX_WINDOW_BYTES: f32 = (1 << 20) as f32;
 /// A window under [`CALL_OVERHEAD_BYTES`] is one call and then a pause.
 const MIN_WINDOW_BYTES: f32 = CALL_OVERHEAD_BYTES as f32 / 8.0;
-/// Pipelines may raise the commit latency to twice its base plus this, so that they barely delay other groups.
-const PIPELINE_DELAY: Duration = Duration::from_millis(4);
 /// A standing queue of this length is overload, and takes the window under the initial one.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+/// Senders that offer more than the shard takes keep a queue of about twice this length.
+const SATURATION_DELAY: Duration = Duration::from_millis(50);
 const SHED_PAUSE_PER_PEER: Duration = Duration::from_micros(500);
 const MAX_PAUSE_PER_SENDER: Duration = Duration::from_millis(8);
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The commit latency of a call behind at most this many others is distance or disk time, not queueing.
 const SHORT_QUEUE_CALL_COUNT: usize = 8;
-
-/// The rate of one sender's calls to a shard that has other callers, and its smallest window there.
-const SHARED_BYTES_PER_SECOND: f32 = 8e6;
-const MIN_SHARED_WINDOW_BYTES: u32 = 4 << 10;
 
 /// What one sender may have in flight to one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,12 +49,6 @@ impl Credit {
         let pause_millis = Backoff::add_jitter(pause, random_value).as_millis() as u16;
         Self { window_bytes: CALL_OVERHEAD_BYTES as u32, overload_pause_millis: Some(pause_millis), is_shared: true }
     }
-
-    /// Returns the window of a sender whose calls take `latency`. It is a rate in a shared shard, so distance costs nothing.
-    pub fn get_usable_bytes(self, latency: Duration) -> u32 {
-        let shared_bytes = MIN_SHARED_WINDOW_BYTES.max((SHARED_BYTES_PER_SECOND * latency.as_secs_f32()) as u32);
-        if self.is_shared { self.window_bytes.min(shared_bytes) } else { self.window_bytes }
-    }
 }
 
 #[derive(Debug)]
@@ -75,8 +66,6 @@ pub struct CreditController {
     uncommitted: VecDeque<UncommittedCall>,
     /// The commit latency without a queue.
     idle_latency: Duration,
-    /// The commit latency without pipelines.
-    base_latency: Duration,
     latest_latency: Duration,
     late_since: Option<Time>,
     /// Proportional to the senders in the queue, so that a few are never paused beyond the end of their overload.
@@ -88,24 +77,15 @@ pub struct CreditController {
 impl Default for CreditController {
     fn default() -> Self {
         Self {
-            window_bytes: INITIAL_WINDOW_BYTES,
+            window_bytes: MAX_WINDOW_BYTES,
             uncommitted: VecDeque::new(),
             idle_latency: Duration::MAX,
-            base_latency: Duration::MAX,
             latest_latency: Duration::ZERO,
             late_since: None,
             max_pause: Duration::ZERO,
             update_time: Time::default(),
             usage_sample_time: Time::default(),
         }
-    }
-}
-
-/// Lowers `minimum` to `sample` at once, and raises it slowly if the sample `is_representative`.
-fn track_minimum(minimum: &mut Duration, sample: Duration, is_representative: bool) {
-    *minimum = sample.min(*minimum);
-    if is_representative {
-        *minimum += (sample - *minimum) / 16;
     }
 }
 
@@ -122,30 +102,22 @@ impl CreditController {
         let committed_count = self.uncommitted.iter().take_while(|call| call.log_index <= commit_index).count();
         let Some(newest) = committed_count.checked_sub(1).map(|index| &self.uncommitted[index]) else { return };
         let (latency, is_queue_short) = ((now - newest.time).max(Duration::from_micros(1)), newest.is_queue_short);
-        track_minimum(&mut self.idle_latency, latency, is_queue_short);
-        track_minimum(&mut self.base_latency, latency, is_queue_short || self.window_bytes == INITIAL_WINDOW_BYTES);
+        self.idle_latency = self.idle_latency.min(latency);
+        if is_queue_short {
+            self.idle_latency += (latency - self.idle_latency) / 16;
+        }
         let elapsed = now - std::mem::replace(&mut self.update_time, now);
         let elapsed = elapsed.min(if is_queue_short { MAX_PAUSE } else { latency });
-        let overload_latency = OVERLOAD_DELAY + if is_queue_short { 2 * latency } else { self.idle_latency };
+        let target = OVERLOAD_DELAY + if is_queue_short { 2 * latency } else { self.idle_latency };
         // One stall makes the commits late only for an instant, also if its senders have all stopped.
-        let is_late = latency > overload_latency && committed_count < self.uncommitted.len();
+        let is_late = latency > target && committed_count < self.uncommitted.len();
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let is_queue_standing = self.late_since.is_some_and(|time| now - time >= OVERLOAD_DELAY / 2);
-        let (target, min_bytes) = if self.is_overloaded() || is_queue_standing {
-            (overload_latency, MIN_WINDOW_BYTES)
-        } else {
-            (overload_latency.min(2 * self.base_latency + PIPELINE_DELAY), INITIAL_WINDOW_BYTES)
-        };
-        // Without a queue, the window doubles in each round trip. Otherwise it follows the ratio of the latencies
-        // within two, which keeps the loop stable.
-        self.window_bytes *= if !self.is_overloaded() && 2 * latency <= self.base_latency.min(target) + target {
-            elapsed.div_duration_f32(latency).exp2()
-        } else {
-            // A pause delays the effect of a change, unless the queue is so short that any growth is safe.
-            let loop_delay = if is_queue_short { target } else { target.max(latency) + 2 * self.get_window_pause() };
-            let exponent = elapsed.div_duration_f32(2 * loop_delay);
-            target.div_duration_f32(latency).clamp(0.25, 4.0).powf(exponent)
-        };
+        let min_bytes = if self.is_overloaded() || is_queue_standing { MIN_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
+        // A pause delays the effect of a change, unless the queue is so short that any growth is safe.
+        let loop_delay = if is_queue_short { target } else { target.max(latency) + 2 * self.get_window_pause() };
+        let exponent = elapsed.div_duration_f32(2 * loop_delay);
+        self.window_bytes *= target.div_duration_f32(latency).clamp(0.25, 4.0).powf(exponent);
         if is_queue_standing && now - self.usage_sample_time >= OVERLOAD_DELAY {
             // Most senders use little of their window, so it falls to their mean use at once.
             let senders: BTreeSet<PeerIndex> = self.uncommitted.iter().map(|call| call.sender).collect();
@@ -156,6 +128,12 @@ impl CreditController {
         self.window_bytes = self.window_bytes.clamp(min_bytes, MAX_WINDOW_BYTES);
         self.latest_latency = latency;
         self.uncommitted.drain(..committed_count);
+    }
+
+    /// Returns whether calls have recently queued for their commit, so that the senders offer more than the shard takes.
+    pub fn is_saturated(&self, now: Time) -> bool {
+        now - self.update_time < OVERLOAD_DELAY
+            && self.latest_latency.saturating_sub(self.idle_latency) >= SATURATION_DELAY
     }
 
     fn is_overloaded(&self) -> bool {

@@ -70,6 +70,11 @@ pub trait EventSink {
     /// member then keeps the group's position, and writes no more until the driver resumes the subscriber.
     fn push_event(&mut self, subscriber: SubscriberId, event: EventRef<'_>) -> bool;
 
+    /// Returns whether the subscribers read quickly, and events still wait for them.
+    fn is_falling_behind(&self) -> bool {
+        false
+    }
+
     /// Returns whether the last refusal holds only for that event's group. The member then pauses just that group.
     fn accepts_other_groups(&self) -> bool {
         false

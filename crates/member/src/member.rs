@@ -102,6 +102,27 @@ impl Member {
         }
     }
 
+    /// Fails if `request` is excess load. That is much cheaper than the same refusal from [`Member::submit_request`].
+    pub fn check_admission(&mut self, context: &Context, request: &Request) -> Result<(), OperationError> {
+        self.calls.check_admission(context, request)
+    }
+
+    /// Records that a multicast to `group`, which owes `delivered_bytes` in all, waits on the links to all its `next_hops`.
+    pub fn pause_sends(&mut self, now: Time, group: GroupName, next_hops: Vec<Endpoint>, delivered_bytes: usize) {
+        self.calls.fan_out_pauses.pause_group(now, group, next_hops, delivered_bytes);
+    }
+
+    /// Returns whether this peer's calls keep a queue, because it offers more than a shard takes.
+    pub fn is_saturating(&self) -> bool {
+        self.outbox.saturated_until.is_some()
+    }
+
+    /// Ends the pauses of [`Member::pause_sends`] that are over. Must precede each [`Member::flush`].
+    #[inline]
+    pub fn resume_sends(&mut self, context: &Context, has_backlog: impl Fn(Endpoint) -> bool) {
+        self.calls.resume_groups(context, &mut self.outbox, has_backlog);
+    }
+
     /// Ends a list of groups or a wait for receipts. A call of it that is in flight may still complete with `token`.
     pub fn cancel_query(&mut self, token: u64) {
         self.queries.cancel_query(token);

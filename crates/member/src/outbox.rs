@@ -49,6 +49,8 @@ pub enum MemberOutput {
 pub(crate) struct Outbox {
     pub outputs: VecDeque<MemberOutput>,
     pub statistics: MemberStatistics,
+    /// Until this time, this peer's own calls keep a queue, to which the fetches of saved messages must not yield.
+    pub saturated_until: Option<Time>,
     /// Primaries named by redirects, which are ahead of the directory during a handover.
     hints: FxHashMap<ShardId, (Endpoint, Time)>,
 }
@@ -74,7 +76,10 @@ impl Outbox {
         self.hints.retain(|shard, (_, expiry)| context.now < *expiry && !update.shards.contains(shard));
     }
 
-    pub fn send_to_shard(&mut self, to: Endpoint, lane: Lane, message: ToShard) {
+    pub fn send_to_shard(&mut self, to: Endpoint, lane: Lane, mut message: ToShard) {
+        if let (ToShard::Fetches(fetches), Some(_)) = (&mut message, self.saturated_until) {
+            fetches.iter_mut().for_each(|fetch| fetch.is_backlog = false);
+        }
         self.outputs.push_back(MemberOutput::ToShard { to, lane, message });
     }
 }

@@ -21,8 +21,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{Interest, unix::AsyncFd};
 
-/// The batch limits bound the time for which one kind of input delays the others.
-const MAX_BATCH_DATAGRAMS: usize = 512;
+/// Bounds the time for which commands delay the other inputs.
 const MAX_BATCH_COMMANDS: usize = 1024;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 const SEED_RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -211,9 +210,13 @@ impl<'a> EventLoop<'a> {
         // A task is woken without an event.
         let is_woken = has_signal || (!may_block && inbox.is_woken());
         let mut needs_flush = is_woken || connection_count > 0 || self.has_more_work || self.deadline <= now;
-        let datagram_count = socket.receive_datagrams(batch, MAX_BATCH_DATAGRAMS, |from, datagram| {
+        let mut byte_count = 0;
+        let datagram_count = socket.receive_datagrams(batch, |from, datagram, datagram_count| {
             needs_flush |= self.instance.peer.handle_datagram(now, from, datagram, dispatcher);
+            byte_count += datagram.len();
+            !self.instance.peer.is_batch_full(datagram_count, byte_count)
         });
+        self.instance.peer.finish_batch(now, datagram_count, socket.is_readable);
         self.counters.iteration_count += 1;
         (self.iteration_time, self.input_count, self.has_more_work) =
             (now, connection_count + datagram_count, has_more);
@@ -238,7 +241,6 @@ impl<'a> EventLoop<'a> {
 
     fn write_outputs(&mut self, now: Time) {
         let (Supervisor { dispatcher, socket, .. }, peer) = (&mut *self.supervisor, &mut *self.instance.peer);
-        peer.set_input_backlog(now, socket.is_readable);
         dispatcher.flush(peer, now);
         // Other peers go first: a relay's subtree waits for these datagrams.
         socket.send_datagrams(|buffer| peer.append_transmit(now, buffer));

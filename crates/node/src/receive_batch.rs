@@ -98,17 +98,19 @@ impl ReceiveBatch {
         prefetch_value(&self.0.contents[0][..PREFETCH_BYTES]);
     }
 
-    /// Makes one system call, passes each datagram to `visit`, and returns the number of slots that were filled.
+    /// Makes one system call, passes each datagram to `visit`, and returns how many of `slot_count` slots were filled.
     pub(crate) fn receive_datagrams(
         &mut self,
         socket: &UdpSocket,
+        slot_count: usize,
         mut visit: impl FnMut(SocketAddr, &mut [u8]),
     ) -> io::Result<usize> {
         let (descriptor, timeout) = (socket.as_raw_fd(), std::ptr::null::<libc::timespec>());
         let Buffers { headers, slots, contents } = &mut *self.0;
+        let slot_count = slot_count.min(SLOT_COUNT);
         // SAFETY: Each of the `SLOT_COUNT` headers describes buffers that `self` owns.
         let result =
-            unsafe { libc::syscall(libc::SYS_recvmmsg, descriptor, headers.as_mut_ptr(), SLOT_COUNT, 0, timeout) };
+            unsafe { libc::syscall(libc::SYS_recvmmsg, descriptor, headers.as_mut_ptr(), slot_count, 0, timeout) };
         let message_count = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;
         let messages = headers.iter_mut().zip(slots).zip(contents);
         for ((header, slot), bytes) in messages.take(message_count) {

@@ -15,6 +15,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 /// The requested size of each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// One `recvmmsg` asks for about this much, at the mean size of the messages that the last one has returned.
+const RECEIVE_CALL_BYTES: usize = 64 << 10;
 /// The most datagrams of one `sendmmsg`.
 const SEND_BATCH_COUNT: usize = 16;
 
@@ -33,6 +35,7 @@ pub(crate) struct Socket {
     pub(crate) source_ip: Option<IpAddr>,
     /// Set by the poller's event, and cleared once the socket's queue is empty.
     pub(crate) is_readable: bool,
+    slot_count: usize,
     pub(crate) send_error_count: u64,
 }
 
@@ -64,30 +67,35 @@ impl Socket {
             state,
             source_ip: None,
             is_readable: false,
+            slot_count: SLOT_COUNT,
             send_error_count: 0,
         })
     }
 
-    /// Passes queued datagrams to `visit` until none is left or it has passed at least `limit`. Returns their number.
+    /// Passes queued datagrams to `visit`, with their number so far, until none is left or it has returned false. It then
+    /// still gets those that are already read. Returns their number.
     pub(crate) fn receive_datagrams(
         &mut self,
         batch: &mut ReceiveBatch,
-        limit: usize,
-        mut visit: impl FnMut(SocketAddr, &mut [u8]),
+        mut visit: impl FnMut(SocketAddr, &mut [u8], usize) -> bool,
     ) -> usize {
-        let mut datagram_count = 0;
-        while self.is_readable && datagram_count < limit {
+        let (mut datagram_count, mut has_room) = (0, true);
+        // After an error or a call that returns only empty datagrams, the other inputs get their turn.
+        while self.is_readable && std::mem::take(&mut has_room) {
+            let mut byte_count = 0;
             let visit = |from, datagram: &mut [u8]| {
                 datagram_count += 1;
-                visit(from, datagram);
+                byte_count += datagram.len();
+                has_room = visit(from, datagram, datagram_count);
             };
-            match batch.receive_datagrams(&self.socket, visit) {
+            match batch.receive_datagrams(&self.socket, self.slot_count, visit) {
                 // A short batch has emptied the queue, so the system call that would return EAGAIN is saved.
-                Ok(message_count) => self.is_readable = message_count == SLOT_COUNT,
+                Ok(message_count) => {
+                    self.is_readable = message_count == self.slot_count;
+                    self.slot_count = (RECEIVE_CALL_BYTES * message_count / byte_count.max(1)).clamp(1, SLOT_COUNT);
+                }
                 Err(error) => self.is_readable = error.kind() != io::ErrorKind::WouldBlock,
             }
-            // Errors and empty datagrams count towards the limit too.
-            datagram_count += usize::from(self.is_readable);
         }
         datagram_count
     }
@@ -215,9 +223,10 @@ mod tests {
         while received.len() < expected.len() {
             poller.poll_events(!receiver.is_readable, |_| receiver.is_readable = true);
             crate::receive_batch::RECEIVE_BATCH.with_borrow_mut(|batch| {
-                receiver.receive_datagrams(batch, 1, |from, datagram| {
+                receiver.receive_datagrams(batch, |from, datagram, _| {
                     assert_eq!(from, sender.local_address);
                     received.push(datagram.to_vec());
+                    false
                 })
             });
         }

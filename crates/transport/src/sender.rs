@@ -127,6 +127,12 @@ impl Sender {
         }
     }
 
+    pub fn has_data_backlog(&self) -> bool {
+        self.queue.get_bytes_ahead(Lane::Data) >= 2 * self.window.size()
+            && self.window.is_path_limiting()
+            && self.timeout_count() < FIRST_PROBE_TIMEOUT_COUNT
+    }
+
     pub fn is_idle(&self) -> bool {
         self.segments.is_empty() && !self.queue.has_frames()
     }

@@ -11,11 +11,16 @@ export const MAX_TIMEOUT_MS = 3_600_000;
 const MAX_TIMEOUT_MARGIN_MS = 100;
 const MAX_REQUEST_BYTES = 16 << 20;
 /**
- * A node refuses requests to a stalled shard beyond 16 MiB, and counts at least `MIN_CALL_BYTES` for each. The limit only
- * applies to the latest run of calls to one group, because a call to any other group may be for a shard that answers.
+ * A node refuses the operations of one group beyond 32 MiB, so a longer burst waits here. The limit only applies to the
+ * latest run of calls to one group, because a call to any other group may be for a shard that answers.
  */
 const MAX_WRITTEN_BYTES = 12 << 20;
 const MIN_CALL_BYTES = 1024;
+/**
+ * A burst ends this long after it has reached that limit. Unresolved calls that then grow by half are an overload, and are
+ * written for the node to refuse.
+ */
+const BURST_DURATION_MS = 150;
 /** These refusals describe one attempt only. The others come from the shard, which checks for earlier attempts first. */
 const ATTEMPT_ERROR_CODES = new Set(["unavailable", "overloaded", "session_expired"]);
 
@@ -64,6 +69,8 @@ export class CallTable {
   #runGroup: string | undefined;
   #runFirstId = 0;
   #writtenByteCount = 0;
+  /** While calls wait for `MAX_WRITTEN_BYTES`: the end of their burst, and the number of unresolved calls at that time. */
+  #burst: { readonly endTime: number; callCount: number } | undefined;
 
   constructor(limits: Limits, scheduleFlush: () => void) {
     this.#limits = limits;
@@ -117,14 +124,25 @@ export class CallTable {
     this.#writtenByteCount = 0;
   }
 
+  /** Returns whether the unsent calls must wait for `MAX_WRITTEN_BYTES`. */
+  #holdBurst(now: number): boolean {
+    if (this.#writtenByteCount < MAX_WRITTEN_BYTES) return false;
+    this.#burst ??= { endTime: now + BURST_DURATION_MS, callCount: 0 };
+    if (now < this.#burst.endTime) this.#burst.callCount = this.#calls.size;
+    return 2 * this.#calls.size <= 3 * this.#burst.callCount;
+  }
+
   /** Writes unsent calls in call order. Without a `session`, it stops at the first call that needs an admitted node. */
   writeCalls(connection: Connection, session: string | undefined): void {
-    if (this.#unsentCalls.size === 0) return;
+    if (this.#unsentCalls.size === 0) {
+      this.#burst = undefined;
+      return;
+    }
     const now = performance.now();
     const floor = this.#calls.keys().next().value;
     for (const call of this.#unsentCalls) {
       if (!connection.isWritable || (session === undefined && call.kind !== "local")) return;
-      if (this.#writtenByteCount >= MAX_WRITTEN_BYTES) return;
+      if (this.#holdBurst(now)) return;
       const needsDeadline = call.kind === "write" && call.deadline > now;
       if (needsDeadline && !this.clock.prepareDeadline(now, subtractMargin(call.deadline - now), connection)) return;
       this.#unsentCalls.delete(call);

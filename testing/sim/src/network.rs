@@ -9,6 +9,7 @@ use listcast_wire::Time;
 use rand::RngExt;
 
 use crate::history::PeerNumber;
+use crate::processor::Processor;
 use crate::{Random, RunConfiguration, draw_duration};
 
 /// One-way latencies in microseconds between different sites.
@@ -99,7 +100,7 @@ impl Datagram {
     }
 }
 
-/// The links of one machine.
+/// The links of one machine, and the processor behind them.
 #[derive(Default)]
 pub(crate) struct Interface {
     uplink_idle_time: Time,
@@ -107,6 +108,8 @@ pub(crate) struct Interface {
     /// Added to every datagram that the peer sends.
     pub extra_delay: Duration,
     pub downlink_bytes_per_second: Option<u64>,
+    /// Without one, the machine's processes take no time.
+    pub processor: Option<Box<Processor>>,
 }
 
 pub(crate) struct Network {

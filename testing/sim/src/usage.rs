@@ -16,6 +16,13 @@ pub struct Usage {
     pub cpu_time: Duration,
 }
 
+impl Usage {
+    pub fn record_arrival(&mut self, byte_count: usize) {
+        self.received_datagram_count += 1;
+        self.received_bytes += byte_count as u64;
+    }
+}
+
 macro_rules! implement_operator {
     ($operator:ident, $method:ident) => {
         impl $operator for Usage {

@@ -187,20 +187,23 @@ async fn requests_for_an_unavailable_shard_hold_back_no_other() {
 }
 
 #[tokio::test]
-async fn connections_that_flood_one_group_cause_no_refusal() {
+async fn connections_that_flood_one_group_with_bounded_windows_cause_no_refusal() {
     const FLOOD_SEND_COUNT: usize = 1200;
+    const WINDOW_SEND_COUNT: usize = 20;
     let cluster = start_cluster(1).await;
     let mut socket = JsonSocket::connect(&cluster, 0).await;
     let groups = create_groups(&mut socket, 50, json!([])).await;
     let flood_send = Message::text(create_send(&groups[0], 4096).to_string());
     let floods = join_all((0..12).map(async |_| {
         let mut socket = JsonSocket::connect(&cluster, 0).await;
-        for _ in 0..FLOOD_SEND_COUNT {
-            await_in_time(socket.0.send(flood_send.clone())).await.unwrap();
-        }
-        for _ in 0..FLOOD_SEND_COUNT {
-            let answer = socket.read_frame().await;
-            assert_eq!(answer["type"], "result", "{answer}");
+        for index in 0..FLOOD_SEND_COUNT + WINDOW_SEND_COUNT {
+            if index >= WINDOW_SEND_COUNT {
+                let answer = socket.read_frame().await;
+                assert_eq!(answer["type"], "result", "{answer}");
+            }
+            if index < FLOOD_SEND_COUNT {
+                await_in_time(socket.0.send(flood_send.clone())).await.unwrap();
+            }
         }
     }));
     let other_sends = async {

@@ -24,13 +24,17 @@ async fn subscribe(cluster: &LocalCluster, index: usize, cursors: Value) -> Json
 
 /// Pipelines the sends, and checks that each has the sequence of its ID.
 async fn send_messages(socket: &mut JsonSocket, message_count: u64, payload: &[u8]) {
+    const PIPELINE_LENGTH: usize = 200;
     let payload = STANDARD.encode(payload);
-    for id in 1..=message_count {
-        socket.write_frame(json!({"op": "send", "id": id, "group": "room", "payload": payload})).await;
-    }
-    for _ in 0..message_count {
-        let result = socket.read_frame().await;
-        assert_eq!(result["sequence"], result["id"], "{result}");
+    for first_id in (1..=message_count).step_by(PIPELINE_LENGTH) {
+        let ids = (first_id..=message_count).take(PIPELINE_LENGTH);
+        for id in ids.clone() {
+            socket.write_frame(json!({"op": "send", "id": id, "group": "room", "payload": payload})).await;
+        }
+        for _ in ids {
+            let result = socket.read_frame().await;
+            assert_eq!(result["sequence"], result["id"], "{result}");
+        }
     }
 }
 

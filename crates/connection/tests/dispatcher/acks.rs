@@ -230,8 +230,8 @@ fn flush_fails_after_an_ack_whose_deadline_had_passed_unless_it_was_repeated() {
 #[test]
 fn flush_fails_after_an_ack_that_a_full_window_has_refused() {
     let (mut node, client) = start_with_stalled_disk();
-    let send = json!({"op": "send", "group": "room", "payload": "AAAA".repeat(1365), "timeout_ms": 60_000}).to_string();
-    (0..4500).for_each(|_| client.write_frame(Frame::message(send.clone(), OpCode::Data(Data::Text), true)));
+    // Each takes 1 KiB of the window.
+    (0..18_000).for_each(|_| client.write_command(json!({"op": "join", "group": "room", "timeout_ms": 60_000})));
     node.run_for(10 * SECOND);
     let answer = node.call(&client, create_ack("room", 3));
     assert!(answer["message"].as_str().unwrap().contains("this connection has too many requests"), "{answer}");

@@ -252,13 +252,26 @@ fn count_pongs(client: &Client) -> usize {
 }
 
 #[test]
+fn unresolved_sends_block_no_later_command() {
+    let mut node = Node::start();
+    node.create_group("room", 0);
+    let client = node.connect();
+    node.is_disk_stalled = true;
+    let send = json!({"op": "send", "group": "room", "payload": "AAAA".repeat(1365)}).to_string();
+    (0..9000).for_each(|_| client.write_frame(Frame::message(send.clone(), OpCode::Data(Data::Text), true)));
+    node.run_for(SECOND);
+    assert!(client.socket.borrow().to_node.is_empty(), "the node has stopped reading");
+    let codes = client.take_fields("error", "code");
+    assert!((1000..1500).contains(&codes.len()) && codes.iter().all(|code| code == "overloaded"), "{}", codes.len());
+}
+
+#[test]
 fn client_gets_pongs_while_its_ping_is_queued_behind_waiting_requests() {
     let mut node = Node::start();
     node.create_group("room", 0);
     let client = node.connect();
     node.is_disk_stalled = true;
-    let send = json!({"op": "send", "group": "room", "payload": "AAAA".repeat(1365), "timeout_ms": 60_000}).to_string();
-    (0..8000).for_each(|_| client.write_frame(Frame::message(send.clone(), OpCode::Data(Data::Text), true)));
+    (0..32_000).for_each(|_| client.write_command(json!({"op": "join", "group": "room", "timeout_ms": 60_000})));
     node.run_for(SECOND / 2);
     client.take_frames();
     for _ in 0..2 {

@@ -1,6 +1,10 @@
 //! The calls in flight: numbering, transmission within each shard's credit, retries, timeouts and the sender's fan-out.
 
+mod backlogs;
+mod base_latency;
 mod errors;
+mod fan_out_pauses;
+mod latency_window;
 mod session_counters;
 mod silence;
 #[cfg(test)]
@@ -9,6 +13,7 @@ mod window;
 
 use crate::outbox::{MemberOutput, Outbox};
 use errors::{create_local_error, describe_timeout};
+use latency_window::LatencyWindow;
 use listcast_directory::{Context, ShardId};
 use listcast_group::credit::{CALL_OVERHEAD_BYTES, Credit};
 use listcast_group::delivery::FanOut;
@@ -19,7 +24,7 @@ use rustc_hash::FxHashMap;
 use silence::{MIN_SILENCE_TIMEOUT, Silence};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
-use window::{MAX_BURST_BYTES, ShardWindow};
+use window::{MAX_BURST_BYTES, MAX_OVERLOAD_WAIT, ShardWindow};
 
 /// A call is refused as `overloaded` if the sizes of the unresolved calls of its group, of its shard and of this peer add
 /// up to more. One group gets a third of this and one shard half, so neither causes a refusal elsewhere.
@@ -30,6 +35,8 @@ const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_LOSSY_REPLY_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(1);
+const SATURATION_LIFETIME: Duration = Duration::from_secs(1);
+const OVERLOAD_MESSAGE: &str = "the group's shard is offered more operations than it can take";
 
 struct PendingCall {
     token: u64,
@@ -52,6 +59,9 @@ struct GroupQueue {
     /// The number and the size of the first calls, which were sent to `primary`.
     sent_count: usize,
     sent_bytes: usize,
+    /// Limits `sent_bytes` while the shard has other callers, and once the group has waited for its fan-out.
+    window: LatencyWindow,
+    has_been_paused: bool,
     /// Their share of [`ShardWindow::page_bytes`].
     page_bytes: usize,
     /// Whether the group is in [`ShardWindow::waiting_groups`] or [`ShardWindow::reading_groups`].
@@ -71,6 +81,8 @@ impl GroupQueue {
             pending_bytes: 0,
             sent_count: 0,
             sent_bytes: 0,
+            window: LatencyWindow::default(),
+            has_been_paused: false,
             page_bytes: 0,
             is_waiting: false,
             repeated_count: 0,
@@ -86,9 +98,13 @@ pub(crate) struct Calls {
     pending_bytes: usize,
     queues: FxHashMap<GroupName, GroupQueue>,
     windows: FxHashMap<ShardId, ShardWindow>,
+    backlogs: backlogs::Backlogs,
     deadlines: BTreeSet<(Time, u64)>,
+    /// When the sends of overloading callers are refused unless they have been transmitted, in order.
+    overdue_times: VecDeque<(Time, u64)>,
     retries: Timers<GroupName>,
     pauses: Timers<ShardId>,
+    pub fan_out_pauses: fan_out_pauses::FanOutPauses,
     probes: Timers<ShardId>,
     reply_latency: RoundTripEstimator,
     sample_time: Time,
@@ -107,14 +123,23 @@ impl Calls {
         if let Err(error) = result.and_then(|()| self.session_counters.record_request(&request)) {
             return self.completions.push_back((token, Err(error)));
         }
+        if self.windows.len() == self.windows.capacity() {
+            self.windows.retain(|_, window| !window.is_obsolete(context.now));
+            self.windows.reserve(self.windows.len() + 1);
+        }
         self.last_counter += 1;
         self.pending_bytes += size;
+        if request.operation.as_send().is_some() {
+            self.backlogs.add_send(context.now, request.source, size);
+        }
         self.deadlines.insert((context.now + request.timeout, self.last_counter));
         let window = self.windows.entry(shard).or_default();
         window.pending_bytes += size;
         let page_bytes = estimate_page_size(context, &request, self.queues.contains_key(&group));
-        let has_reserve =
-            window.has_reserve(context.now, is_new_load(&request)) && (window.has_room_for_page() || page_bytes == 0);
+        let has_reserve = window.has_reserve(context.now, is_new_load(&request))
+            && (window.has_room_for_page() || page_bytes == 0)
+            && !self.fan_out_pauses.is_paused(&group);
+        let (source, is_send) = (request.source, is_new_send(&request));
         let call = PendingCall {
             token,
             request,
@@ -137,11 +162,14 @@ impl Calls {
         if queue.counters.len() == 1 && has_reserve && !is_held {
             return self.transmit_next_call(context, outbox, &group);
         }
+        if self.backlogs.is_overloading(context.now, source) && is_send {
+            self.overdue_times.push_back((context.now + MAX_OVERLOAD_WAIT, self.last_counter));
+        }
         self.schedule_group(&group);
         self.fill_window(context, outbox, shard);
     }
 
-    fn check_request(&self, context: &Context, shard: ShardId, request: &Request) -> Result<(), OperationError> {
+    fn check_request(&mut self, context: &Context, shard: ShardId, request: &Request) -> Result<(), OperationError> {
         request.operation.check_limits(context.directory.settings().max_payload_bytes)?;
         let (window, group) = (self.windows.get(&shard), &request.group);
         let group_bytes = self.queues.get(group).map_or(0, |queue| queue.pending_bytes);
@@ -152,9 +180,10 @@ impl Calls {
             );
             return Err(create_local_error(request, false, ErrorCode::Overloaded, message));
         }
-        if is_new_load(request) && window.is_some_and(|window| window.must_refuse(context.now, context.now)) {
-            return Err(OperationError::refused(ErrorCode::Overloaded, describe_overload(request)));
+        if is_new_load(request) && window.is_some_and(|window| window.is_pause_too_long(context.now, context.now)) {
+            return Err(OperationError::refused(ErrorCode::Overloaded, OVERLOAD_MESSAGE));
         }
+        self.check_admission(context, request)?;
         let may_commit_locally = || {
             context.directory.get_primary(shard) == Some(context.local)
                 && (!context.network.is_alone || context.directory.settings().write_quorum == 1)
@@ -166,6 +195,40 @@ impl Calls {
             ));
         }
         Ok(())
+    }
+
+    /// Fails if `request` is a send of an overloading caller, and enough others wait before it.
+    pub fn check_admission(&mut self, context: &Context, request: &Request) -> Result<(), OperationError> {
+        if !self.backlogs.is_overloading(context.now, request.source) || !is_new_send(request) {
+            return Ok(());
+        }
+        let queue = self.queues.get(&request.group);
+        let shard = queue.map_or_else(|| context.directory.find_shard(request.group.get_hash()), |queue| queue.shard);
+        if self.windows.get(&shard).is_some_and(|window| window.is_queue_full(queue, get_request_size(request))) {
+            self.backlogs.record_refusal(context.now, request.source);
+            return Err(OperationError::refused(ErrorCode::Overloaded, OVERLOAD_MESSAGE));
+        }
+        Ok(())
+    }
+
+    /// Transmits the calls of the groups that no longer wait for their fan-out.
+    pub fn resume_groups(&mut self, context: &Context, outbox: &mut Outbox, has_backlog: impl Fn(Endpoint) -> bool) {
+        if self.fan_out_pauses.poll_timeout().is_none() {
+            return;
+        }
+        let were_all_paused = self.fan_out_pauses.are_all_paused();
+        for group in self.fan_out_pauses.take_resumed_groups(context.now, has_backlog) {
+            if let Some(shard) = self.queues.get(&group).map(|queue| queue.shard) {
+                self.schedule_group(&group);
+                self.fill_window(context, outbox, shard);
+            }
+        }
+        if were_all_paused && !self.fan_out_pauses.are_all_paused() {
+            let waiting = self.windows.iter().filter(|(_, window)| !window.waiting_groups.is_empty());
+            Vec::from_iter(waiting.map(|(&shard, _)| shard))
+                .into_iter()
+                .for_each(|shard| self.fill_window(context, outbox, shard));
+        }
     }
 
     /// Lets `group` wait for credit if it has a call to transmit.
@@ -183,13 +246,7 @@ impl Calls {
     fn fill_window(&mut self, context: &Context, outbox: &mut Outbox, shard: ShardId) {
         while let Some(window) = self.windows.get_mut(&shard) {
             let pause_end = window.get_pause_end(context.now);
-            match pause_end {
-                Some(time) => self.pauses.set(shard, time),
-                None if window.pending_bytes == 0 && window.silence.is_none() => {
-                    return drop(self.windows.remove(&shard));
-                }
-                None => {}
-            }
+            pause_end.into_iter().for_each(|time| self.pauses.set(shard, time));
             let Some(group) = window.pop_next_group() else { return };
             let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.shard == shard) else { continue };
             queue.is_waiting = false;
@@ -198,9 +255,18 @@ impl Calls {
             // A call that would time out in flight is refused while that is still true.
             let needed_time = (request.timeout / 2).min(2 * self.reply_latency.get_timeout());
             let is_too_late = context.now + needed_time > submission_time + request.timeout;
-            let is_excess = is_new_load(request) && window.must_refuse(context.now, submission_time);
+            let is_send = transmit_time.is_none() && is_new_send(request);
+            if is_send && window.is_late(context.now, submission_time, queue) {
+                self.backlogs.record_late_send(context.now, request.source, submission_time);
+            }
+            let is_excess = is_send
+                && window.is_overdue(context.now, submission_time)
+                && self.backlogs.is_overloading(context.now, request.source);
             match transmit_time {
-                None if is_excess => self.fail_call(counter, ErrorCode::Overloaded, describe_overload(request)),
+                None if is_excess => self.refuse_excess(context.now, counter),
+                None if is_new_load(request) && window.is_pause_too_long(context.now, submission_time) => {
+                    self.fail_call(counter, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into())
+                }
                 None if is_too_late => {
                     self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request))
                 }
@@ -212,6 +278,16 @@ impl Calls {
                     queue.is_waiting = true;
                     window.reading_groups.push_back(group.clone());
                 }
+                _ if is_send && self.fan_out_pauses.are_all_paused() => {
+                    (queue.is_waiting, queue.has_been_paused) = (true, true);
+                    return window.waiting_groups.push_front(group);
+                }
+                // The end of the pause, or of one of its calls, schedules the group again.
+                _ if is_send && self.fan_out_pauses.is_paused(&group) => {
+                    queue.has_been_paused = true;
+                    continue;
+                }
+                _ if window.is_group_full(queue) => continue,
                 _ if pause_end.is_some() || window.is_full() => {
                     queue.is_waiting = true;
                     return window.waiting_groups.push_front(group);
@@ -234,6 +310,7 @@ impl Calls {
             window.silence.get_or_insert_with(|| Silence::new(context.now + reply_timeout.max(MIN_SILENCE_TIMEOUT)));
         }
         let size = get_request_size(&call.request);
+        window.prepare_transmission(context.now, queue.primary);
         window.in_flight_bytes += size;
         window.page_bytes += call.page_bytes;
         queue.page_bytes += call.page_bytes;
@@ -266,7 +343,7 @@ impl Calls {
         credit: Credit,
     ) -> Option<(GroupName, Operation)> {
         let (PendingCall { token, request, transmit_time, .. }, shard) = self.remove_call(counter)?;
-        let Request { group, operation, .. } = request;
+        let (size, Request { group, operation, .. }) = (get_request_size(&request), request);
         // The replies that one stall has delayed are one sample.
         if let Some(time) = transmit_time.filter(|&time| context.now - self.sample_time >= (context.now - time) / 8) {
             self.reply_latency.add_sample(context.now - time);
@@ -280,8 +357,14 @@ impl Calls {
             queue.backoff.reset();
             self.retries.set(group.clone(), context.now + self.get_reply_timeout(context));
         }
-        let window_bytes = credit.get_usable_bytes(self.reply_latency.smoothed_time());
-        self.windows.entry(shard).or_default().set_credit(context.now, Credit { window_bytes, ..credit });
+        let window = self.windows.entry(shard).or_default();
+        window.set_credit(context.now, credit);
+        if let Some(time) = transmit_time {
+            window.record_answer(context.now, size, context.now - time, self.queues.get_mut(&group));
+            if window.is_saturating() {
+                outbox.saturated_until = Some(context.now + SATURATION_LIFETIME);
+            }
+        }
         self.end_silence(context, outbox, shard);
         self.fill_window(context, outbox, shard);
         let result = result.map_err(|refusal| refusal.into_error(&group));
@@ -375,6 +458,7 @@ impl Calls {
     }
 
     pub fn run_timers(&mut self, context: &Context, outbox: &mut Outbox) {
+        outbox.saturated_until.take_if(|time| *time <= context.now);
         while !self.deadlines.is_empty()
             && let Some(&(deadline, counter)) = self.deadlines.first()
             && deadline <= context.now
@@ -385,6 +469,11 @@ impl Calls {
             self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request));
             self.fill_window(context, outbox, shard);
         }
+        while let Some((_, counter)) = self.overdue_times.pop_front_if(|(time, _)| *time <= context.now) {
+            if self.pending.get(&counter).is_some_and(|call| call.transmit_time.is_none()) {
+                self.refuse_excess(context.now, counter);
+            }
+        }
         while let Some(group) = self.retries.pop_due(context.now) {
             self.repeat_oldest_calls(context, outbox, &group);
         }
@@ -394,6 +483,12 @@ impl Calls {
         while let Some(shard) = self.probes.pop_due(context.now) {
             self.repeat_probe(context, outbox, shard);
         }
+    }
+
+    /// Refuses a waiting send of an overloading caller.
+    fn refuse_excess(&mut self, now: Time, counter: u64) {
+        self.backlogs.record_refusal(now, self.pending[&counter].request.source);
+        self.fail_call(counter, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into());
     }
 
     /// Ends a call that its shard has not answered.
@@ -422,10 +517,15 @@ impl Calls {
         queue.pending_bytes -= size;
         window.pending_bytes -= size;
         self.pending_bytes -= size;
+        if call.request.operation.as_send().is_some() {
+            self.backlogs.remove_send(call.request.source, size);
+        }
         self.deadlines.remove(&(call.submission_time + call.request.timeout, counter));
         if queue.counters.is_empty() {
             self.queues.remove(group);
             self.retries.cancel(group);
+        } else {
+            self.schedule_group(group);
         }
         Some((call, shard))
     }
@@ -438,10 +538,17 @@ impl Calls {
         // An emptied set keeps its root node, which would be a cache miss.
         let deadline =
             if self.deadlines.is_empty() { None } else { self.deadlines.first().map(|(deadline, _)| *deadline) };
-        [deadline, self.retries.get_earliest(), self.pauses.get_earliest(), self.probes.get_earliest()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            deadline,
+            self.retries.get_earliest(),
+            self.pauses.get_earliest(),
+            self.probes.get_earliest(),
+            self.fan_out_pauses.poll_timeout(),
+            self.overdue_times.front().map(|&(time, _)| time),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }
 
@@ -467,8 +574,8 @@ fn is_new_load(request: &Request) -> bool {
     (is_create || request.operation.as_send().is_some()) && request.session.is_none_or(|tag| !tag.is_retry)
 }
 
-fn describe_overload(Request { group, .. }: &Request) -> String {
-    format!("the shard of group {group:?} receives more operations than it can answer")
+fn is_new_send(request: &Request) -> bool {
+    request.operation.as_send().is_some() && is_new_load(request)
 }
 
 /// Returns about the largest size of the page that `request` reads, or 0 if it reads none.

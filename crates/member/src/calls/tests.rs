@@ -3,8 +3,8 @@
 use super::*;
 use listcast_directory::testing::create_admission;
 use listcast_directory::{Change, ClusterSettings, Directory, NetworkConditions};
-use listcast_group::Outcome;
 use listcast_group::credit::CreditController;
+use listcast_group::{Outcome, SubscriberId};
 use listcast_wire::{PeerId, PeerIndex};
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -44,6 +44,10 @@ impl Sender {
     fn acknowledge_send(&mut self, time_ms: u64, counter: u64, credit: Credit) {
         let result = Ok(Response::Sent { sequence: counter });
         self.calls.handle_reply(&create_context(time_ms), &mut self.outbox, counter, result, None, credit);
+    }
+
+    fn has_only_obsolete_windows(&self) -> bool {
+        self.calls.windows.values().all(|window| window.is_obsolete(Time(10_000_000)))
     }
 
     fn take_calls(&mut self, time_ms: u64) -> Vec<Call> {
@@ -189,7 +193,7 @@ fn few_senders_are_not_refused_once_their_overload_has_drained() {
 fn pipelines_are_not_overload() {
     let loads: [fn(u64, usize) -> usize; 3] = [
         |time_ms, _| if time_ms % 10_000 == 0 { 8000 } else { 0 },
-        |time_ms, _| if time_ms < 1000 { 8 } else { 0 },
+        |time_ms, _| if time_ms < 250 { 32 } else { 0 },
         |_, unresolved_count| 4096 - unresolved_count,
     ];
     for results in loads.map(|load| MODEL.run_load(load).0) {
@@ -262,7 +266,7 @@ fn long_pipeline_is_transmitted_in_order_and_a_redirect_repeats_a_bounded_part()
     }
     let expected = (1..=CALL_COUNT).map(|counter| (counter, (counter > 1).then(|| counter - 1)));
     assert!(calls.iter().map(|call| (call.counter, call.previous)).eq(expected));
-    assert!(sender.calls.windows.is_empty() && sender.calls.poll_timeout().is_none());
+    assert!(sender.has_only_obsolete_windows() && sender.calls.poll_timeout().is_none());
 }
 
 #[test]
@@ -329,7 +333,7 @@ fn calls_after_a_split_wait_behind_earlier_ones() {
         counters.extend(sender.take_calls(0).iter().map(|call| call.counter));
         sender.acknowledge_send(0, counter, Credit::INITIAL);
     }
-    assert!(counters.into_iter().eq(1..=21) && sender.calls.windows.is_empty());
+    assert!(counters.into_iter().eq(1..=21) && sender.has_only_obsolete_windows());
 }
 
 #[test]
@@ -366,16 +370,60 @@ fn pages_in_flight_are_bounded_and_delay_no_send_of_another_group() {
 }
 
 #[test]
-fn pipeline_to_a_shared_shard_has_the_same_rate_at_any_distance() {
+fn pipeline_to_a_shared_shard_is_limited_by_the_queue_that_it_causes_and_not_by_distance() {
+    // The shard takes 4,000 calls a second.
     for round_trip_ms in [4, 80] {
-        let mut sender = Sender::default();
-        (0..3000).for_each(|_| sender.submit_request(0, create_send(0, 4000)));
-        let mut calls = sender.take_calls(0);
-        for time_ms in (1..=800 / round_trip_ms).map(|round| round * round_trip_ms) {
-            let credit = Credit { window_bytes: 1 << 20, overload_pause_millis: None, is_shared: true };
-            calls.iter().for_each(|call| sender.acknowledge_send(time_ms, call.counter, credit));
-            calls = sender.take_calls(time_ms);
+        let (mut sender, credit) =
+            (Sender::default(), Credit { window_bytes: 1 << 20, is_shared: true, ..Credit::INITIAL });
+        (0..7000).for_each(|_| sender.submit_request(0, create_send(0, 4000)));
+        let (mut replies, mut busy_until_us, mut max_queue_us, mut saved_count) = (VecDeque::new(), 0, 0, 0);
+        for time_ms in 0..2500 {
+            while let Some((_, counter)) = replies.pop_front_if(|(due_us, _)| *due_us <= time_ms * 1000) {
+                sender.acknowledge_send(time_ms, counter, credit);
+                saved_count += u64::from((1000..1500).contains(&time_ms));
+            }
+            for call in sender.take_calls(time_ms) {
+                busy_until_us = 250 + busy_until_us.max(time_ms * 1000);
+                max_queue_us = max_queue_us.max(busy_until_us - time_ms * 1000);
+                replies.push_back((busy_until_us + round_trip_ms * 1000, call.counter));
+            }
         }
-        assert!((1300..1700).contains(&sender.calls.completions.len()), "{}", sender.calls.completions.len());
+        let summary = format!("{round_trip_ms} ms: {saved_count} saved in 500 ms, a queue of {max_queue_us} us");
+        assert!(saved_count >= 100 && max_queue_us <= 3000 + round_trip_ms * 1000 / 2, "{summary}");
     }
+}
+
+#[test]
+fn overload_by_one_caller_refuses_no_send_of_a_pipelining_one() {
+    let (mut sender, mut in_flight, mut pipelined_count) = (Sender::default(), VecDeque::new(), 0);
+    let create_request = |caller: u32| Request { source: SubscriberId(caller), ..create_send(caller as usize, 8) };
+    let mut results = [[0; 2]; 2];
+    for time_ms in 0..5000 {
+        (0..3).for_each(|_| {
+            sender.calls.submit_request(&create_context(time_ms), &mut sender.outbox, 0, create_request(0))
+        });
+        for _ in std::mem::replace(&mut pipelined_count, 1000)..1000 {
+            sender.calls.submit_request(&create_context(time_ms), &mut sender.outbox, 1, create_request(1));
+        }
+        in_flight
+            .pop_front()
+            .into_iter()
+            .for_each(|counter| sender.acknowledge_send(time_ms, counter, Credit::INITIAL));
+        in_flight.extend(
+            sender
+                .take_calls(time_ms)
+                .iter()
+                .map(|call| call.counter)
+                .filter(|counter| !in_flight.contains(counter))
+                .collect::<Vec<_>>(),
+        );
+        for (caller, result) in sender.calls.completions.drain(..) {
+            results[caller as usize][usize::from(result.is_err())] += 1;
+            pipelined_count -= caller;
+        }
+    }
+    assert!(
+        matches!(results, [[(1000..), (10_000..)], [(1000..), 0]]),
+        "saved and refused sends by caller: {results:?}"
+    );
 }

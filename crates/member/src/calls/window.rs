@@ -1,22 +1,42 @@
 //! The sender's use of one shard's credit.
 
+use super::GroupQueue;
+use super::backlogs::LATE_WAIT;
+use super::base_latency::BaseLatency;
+use super::latency_window::LatencyWindow;
 use super::silence::Silence;
 use listcast_group::GroupName;
 use listcast_group::credit::Credit;
-use listcast_wire::Time;
+use listcast_wire::{Endpoint, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The longest that new load waits for the credit of an overloaded shard before it is refused.
-const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(500);
+/// With a pause of this length, a shard cannot take one call of each of its senders. Any caller's new load is then refused
+/// if it would wait too long.
+const MIN_REFUSING_PAUSE: Duration = Duration::from_millis(200);
+const MAX_PAUSE_WAIT: Duration = Duration::from_millis(500);
+/// The longest that a send of an overloading caller waits.
+pub(super) const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(250);
+/// Such a caller's sends are refused at once while more wait than the shard answers in this time.
+const QUEUE_DURATION: Duration = Duration::from_millis(100);
+/// What an unused window has measured applies for this long.
+const IDLE_LIFETIME: Duration = Duration::from_secs(1);
+/// A sender gets this rate for a group at any latency.
+const MIN_GROUP_BYTES_PER_SECOND: f32 = 1e6;
 /// More than this in flight is a pipeline, which needs the transport's order and congestion control.
 pub(super) const MAX_BURST_BYTES: usize = 8 << 10;
 /// A quarter of what a transport queues for a neighbor. More would be dropped, or be so late that its calls are repeated.
 const MAX_PAGE_BYTES_IN_FLIGHT: usize = 4 << 20;
 
-/// The unresolved calls to one shard. It exists while there are any, or until the end of a pause or a silence.
+/// The unresolved calls to one shard.
 pub(super) struct ShardWindow {
-    window_bytes: usize,
+    credit_bytes: usize,
+    latency_window: LatencyWindow,
+    /// The primary that `base_latency` applies to.
+    primary: Option<Endpoint>,
+    base_latency: Option<BaseLatency>,
+    latest_latency: Duration,
+    is_shared: bool,
     /// The end of the pause, if the shard's last answer reported overload.
     resume_time: Option<Time>,
     last_answer_time: Time,
@@ -36,7 +56,12 @@ pub(super) struct ShardWindow {
 impl Default for ShardWindow {
     fn default() -> Self {
         Self {
-            window_bytes: Credit::INITIAL.window_bytes as usize,
+            credit_bytes: usize::MAX,
+            latency_window: LatencyWindow::default(),
+            primary: None,
+            base_latency: None,
+            latest_latency: Duration::ZERO,
+            is_shared: false,
             resume_time: None,
             last_answer_time: Time::default(),
             is_pipeline: false,
@@ -51,8 +76,59 @@ impl Default for ShardWindow {
 }
 
 impl ShardWindow {
+    /// Adapts this window and that of the call's group, if that has further calls, to an answer.
+    pub fn record_answer(&mut self, now: Time, call_bytes: usize, latency: Duration, queue: Option<&mut GroupQueue>) {
+        let latency = latency.max(Duration::from_micros(1));
+        let queue = queue.filter(|queue| self.is_limiting_group(queue));
+        let is_group_limited = queue.as_ref().is_some_and(|queue| {
+            (self.get_min_group_bytes()..=queue.sent_bytes + call_bytes).contains(&queue.window.get_bytes())
+        });
+        let is_shard_limited = 2 * (self.in_flight_bytes + call_bytes) >= self.latency_window.get_bytes();
+        let base = self.base_latency.get_or_insert_with(|| BaseLatency::new(now, latency));
+        base.add_sample(now, latency, is_group_limited || is_shard_limited);
+        self.latency_window.record_answer(call_bytes, self.in_flight_bytes, latency, base.get_shard_target());
+        if let Some(queue) = queue {
+            queue.window.record_answer(call_bytes, queue.sent_bytes, latency, base.get_group_target());
+        }
+        self.latest_latency = latency;
+    }
+
+    /// Forgets the base latency of another primary, and one from before an idle time.
+    pub fn prepare_transmission(&mut self, now: Time, primary: Option<Endpoint>) {
+        let was_idle = self.in_flight_bytes == 0 && now - self.last_answer_time >= IDLE_LIFETIME;
+        if std::mem::replace(&mut self.primary, primary) != primary || was_idle {
+            self.base_latency = None;
+        }
+    }
+
+    /// Returns whether a new window would do as well.
+    pub fn is_obsolete(&self, now: Time) -> bool {
+        self.pending_bytes == 0
+            && self.silence.is_none()
+            && self.get_pause_end(now).is_none()
+            && now - self.last_answer_time >= IDLE_LIFETIME
+    }
+
+    fn get_window_bytes(&self) -> usize {
+        self.credit_bytes.min(self.latency_window.get_bytes())
+    }
+
+    fn is_limiting_group(&self, queue: &GroupQueue) -> bool {
+        self.is_shared || queue.has_been_paused
+    }
+
+    /// Returns whether the group of `queue` has as much in flight as it may.
+    pub fn is_group_full(&self, queue: &GroupQueue) -> bool {
+        self.is_limiting_group(queue) && queue.sent_bytes >= queue.window.get_bytes().max(self.get_min_group_bytes())
+    }
+
+    fn get_min_group_bytes(&self) -> usize {
+        (MIN_GROUP_BYTES_PER_SECOND * self.latest_latency.as_secs_f32()) as usize
+    }
+
     pub fn set_credit(&mut self, now: Time, credit: Credit) {
-        (self.window_bytes, self.last_answer_time) = (credit.window_bytes.max(1) as usize, now);
+        (self.credit_bytes, self.is_shared, self.last_answer_time) =
+            (credit.window_bytes.max(1) as usize, credit.is_shared, now);
         self.resume_time = credit.overload_pause_millis.map(|pause| now + Duration::from_millis(pause.into()));
     }
 
@@ -60,12 +136,17 @@ impl ShardWindow {
     /// Each timeout would otherwise release another call whose outcome is unknown.
     pub fn handle_timeout(&mut self, transmit_time: Time) {
         if self.last_answer_time <= transmit_time {
-            (self.window_bytes, self.resume_time) = (1, None);
+            (self.credit_bytes, self.resume_time) = (1, None);
         }
     }
 
+    /// Returns whether calls wait for a window that has found the capacity of their path.
+    pub fn is_saturating(&self) -> bool {
+        self.pending_bytes > self.in_flight_bytes && self.latency_window.is_saturated()
+    }
+
     pub fn is_full(&self) -> bool {
-        self.in_flight_bytes >= self.window_bytes
+        self.in_flight_bytes >= self.get_window_bytes()
     }
 
     pub fn has_room_for_page(&self) -> bool {
@@ -82,17 +163,48 @@ impl ShardWindow {
         self.resume_time.filter(|&time| now < time)
     }
 
-    /// Returns whether a group's only call may bypass the waiting groups. Its reserve is a second window, or for
-    /// a call that is not new load, one that overload does not shrink.
+    /// Returns whether a group's only call may bypass the waiting groups. Its reserve is a second window unless calls
+    /// already queue, or for a call that is not new load, one that overload does not shrink.
     pub fn has_reserve(&self, now: Time, is_new_load: bool) -> bool {
+        let window_count = if self.latency_window.is_saturated() { 1 } else { 2 };
         match is_new_load {
-            true => self.in_flight_bytes < 2 * self.window_bytes && self.get_pause_end(now).is_none(),
-            false => self.in_flight_bytes < 2 * self.window_bytes + MAX_BURST_BYTES,
+            true => self.in_flight_bytes < window_count * self.get_window_bytes() && self.get_pause_end(now).is_none(),
+            false => self.in_flight_bytes < 2 * self.get_window_bytes() + MAX_BURST_BYTES,
         }
     }
 
-    /// Returns whether new load from `submission_time` must be refused.
-    pub fn must_refuse(&self, now: Time, submission_time: Time) -> bool {
-        self.resume_time.is_some_and(|time| time.max(now) - submission_time > MAX_OVERLOAD_WAIT)
+    /// Returns whether a send from `submission_time` waits for the shard's capacity, and not for the end of a stall.
+    pub fn is_late(&self, now: Time, submission_time: Time, queue: &GroupQueue) -> bool {
+        let is_saturated = self.latency_window.is_saturated()
+            || self.credit_bytes <= self.latency_window.get_bytes()
+            || (self.is_shared && queue.window.is_saturated())
+            || queue.has_been_paused;
+        let start_time = self.get_pause_end(now).or(Some(now).filter(|_| now - self.last_answer_time < QUEUE_DURATION));
+        is_saturated && start_time.is_some_and(|time| time - submission_time >= LATE_WAIT)
+    }
+
+    /// Returns whether new load from `submission_time` must be refused for a pause.
+    pub fn is_pause_too_long(&self, now: Time, submission_time: Time) -> bool {
+        let is_too_long =
+            |time| time - self.last_answer_time >= MIN_REFUSING_PAUSE && time - submission_time > MAX_PAUSE_WAIT;
+        self.get_pause_end(now).is_some_and(is_too_long)
+    }
+
+    /// Returns whether a send from `submission_time` cannot leave within [`MAX_OVERLOAD_WAIT`].
+    pub fn is_overdue(&self, now: Time, submission_time: Time) -> bool {
+        self.get_pause_end(now).unwrap_or(now) - submission_time > MAX_OVERLOAD_WAIT
+    }
+
+    /// Returns whether a call of `call_bytes` to the group of `queue` would wait longer than [`QUEUE_DURATION`].
+    pub fn is_queue_full(&self, queue: Option<&GroupQueue>, call_bytes: usize) -> bool {
+        let (group_bytes, sent_bytes) =
+            queue.map_or((0, 0), |queue| (queue.pending_bytes - queue.sent_bytes, queue.sent_bytes));
+        let exceeds_duration = |waiting_bytes: usize, in_flight_bytes: usize| {
+            waiting_bytes as f32 > in_flight_bytes as f32 * QUEUE_DURATION.div_duration_f32(self.latest_latency)
+        };
+        // The groups take turns, so each other one precedes the call with at most as much as its own.
+        let turn_bytes = (group_bytes + call_bytes) * self.waiting_groups.len();
+        (group_bytes > 0 && exceeds_duration(group_bytes, sent_bytes.max(call_bytes)))
+            || exceeds_duration(turn_bytes.min(self.pending_bytes - self.in_flight_bytes), self.in_flight_bytes)
     }
 }

@@ -25,6 +25,11 @@ impl Peer {
         }
     }
 
+    /// Fails if `request` is excess load. That is much cheaper than the same refusal from [`Self::submit_request`].
+    pub fn check_admission(&mut self, now: Time, request: &Request) -> Result<(), OperationError> {
+        self.cluster.get_context(now).map_or(Ok(()), |context| self.member.check_admission(&context, request))
+    }
+
     /// Ends a list of groups or a wait for receipts. [`Self::poll_completion`] may still return `token`.
     pub fn cancel_query(&mut self, token: u64) {
         self.member.cancel_query(token);

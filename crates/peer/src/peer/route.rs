@@ -8,12 +8,12 @@ use listcast_directory::Context;
 use listcast_directory::control::Recipient;
 use listcast_forward::ForwardOutput;
 use listcast_group::EventSink;
-use listcast_group::delivery::get_report_period;
+use listcast_group::delivery::{Broadcast, get_report_period};
 use listcast_member::MemberOutput;
 use listcast_shard::ShardOutput;
 use listcast_storage::StorageHealth;
 use listcast_transport::{Destination, Transport};
-use listcast_wire::{Endpoint, Lane, Time};
+use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
 use std::mem::take;
 use std::time::Duration;
 
@@ -105,6 +105,9 @@ impl Peer {
 
     fn flush_member(&mut self, now: Time, sink: &mut dyn EventSink) {
         let Some(context) = self.cluster.get_context(now) else { return };
+        self.member.resume_sends(&context, |to| {
+            if to == context.local { sink.is_falling_behind() } else { self.network.transport.has_backlog(to) }
+        });
         self.member.flush(&context, sink);
         while let Some(output) = self.member.poll_output() {
             match output {
@@ -115,7 +118,15 @@ impl Peer {
                     self.network.send_reports(&context, relay, payloads, primaries)
                 }
                 MemberOutput::Multicast { destinations, lane, body } => {
-                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body);
+                    let first_index = self.forwarder.get_outputs().len();
+                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body.clone());
+                    let outputs = self.forwarder.get_outputs().range(first_index..);
+                    if let Some(hops) = find_backlogs(&context, &self.network.transport, sink, &destinations, outputs)
+                        && let Ok(Broadcast::Message(message)) = listcast_wire::decode(&body)
+                        && let Ok(group) = message.group.parse()
+                    {
+                        self.member.pause_sends(now, group, hops, body.len() * destinations.indexes().len());
+                    }
                 }
             }
         }
@@ -197,7 +208,7 @@ impl Peer {
                 ForwardOutput::Send { to, lane, .. }
                     if lane != Lane::Control && !self.network.transport.has_room_for_repairable_frame(to, lane) => {}
                 ForwardOutput::Send { to, lane: Lane::LastHop, .. }
-                    if is_multicast_late(&context, &self.network.transport, to) => {}
+                    if is_multicast_late(&context, &self.network.transport, to, self.member.is_saturating()) => {}
                 ForwardOutput::Send { to, lane, frame } => {
                     let (directory, destination) = (Some(context.directory), Destination::Admitted(to));
                     if self.network.transport.send_frame(now, directory, destination, lane, frame.clone()).is_err() {
@@ -223,10 +234,31 @@ impl Peer {
     }
 }
 
+/// Returns what a multicast with `outputs` waits for, if that must slow its sender: the local subscriber, or several next hops
+/// and no other.
+fn find_backlogs<'a>(
+    context: &Context,
+    transport: &Transport,
+    sink: &dyn EventSink,
+    destinations: &DestinationSet,
+    outputs: impl Iterator<Item = &'a ForwardOutput>,
+) -> Option<Vec<Endpoint>> {
+    if sink.is_falling_behind() && destinations.indexes().binary_search(&context.local.index).is_ok() {
+        return Some(vec![context.local]);
+    }
+    let find_backlog = |output: &ForwardOutput| match *output {
+        ForwardOutput::Send { to, .. } => transport.has_backlog(to).then_some(to),
+        _ => None,
+    };
+    outputs.map(find_backlog).collect::<Option<Vec<_>>>().filter(|next_hops| next_hops.len() > 1)
+}
+
 /// Returns whether a multicast would wait in the queue to the member `to` until that member's report is overdue. The member
-/// would then fetch the message too, and the copies would keep its link saturated.
-fn is_multicast_late(context: &Context, transport: &Transport, to: Endpoint) -> bool {
-    let get_max_delay = || get_report_period(context.directory.live_peer_count(), Duration::MAX) * 3 / 2;
+/// would then fetch the message too, and the copies would keep its link saturated. The reports take longer while a sender
+/// `is_saturating` its shards.
+fn is_multicast_late(context: &Context, transport: &Transport, to: Endpoint, is_saturating: bool) -> bool {
+    let factor = if is_saturating { 9 } else { 3 };
+    let get_max_delay = || get_report_period(context.directory.live_peer_count(), Duration::MAX) * factor / 2;
     transport.get_queued_bytes() > 0
         && transport.estimate_spare_bytes(context.now, to, Lane::Data, get_max_delay()) == Some(0)
 }

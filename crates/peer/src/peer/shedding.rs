@@ -1,4 +1,4 @@
-//! Load shedding while datagrams arrive faster than this process can handle them.
+//! The size of a batch of datagrams, and load shedding while datagrams arrive faster than this process can handle them.
 //!
 //! Credit slows only senders with a recent reply. The calls of the others would fill a primary's socket, which then drops
 //! its backups' acks too. See `journal/admission-control.md`.
@@ -10,6 +10,12 @@ use listcast_group::protocol::{Call, ToMember, ToShard};
 use listcast_wire::{Endpoint, Lane, Time};
 use std::time::Duration;
 
+/// The limits of a batch bound the time for which one kind of input delays the others.
+const MAX_BATCH_DATAGRAMS: usize = 512;
+/// A subscriber takes 128 KiB after each batch, and its credit is read once per batch. With larger batches it would fall
+/// behind, however fast it is. The limit applies to a batch that has delivered the second size.
+const MAX_BATCH_BYTES: usize = 48 << 10;
+const MIN_DELIVERED_BYTES: usize = 2 << 10;
 /// A backlog in the socket that has lasted this long is shed.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(200);
 
@@ -31,8 +37,18 @@ impl InputBacklog {
 }
 
 impl Peer {
-    /// Records whether the batch of datagrams that began at `now` has left others in the socket.
-    pub fn set_input_backlog(&mut self, now: Time, has_backlog: bool) {
+    /// Returns whether a batch of `datagram_count` datagrams with `byte_count` bytes must end.
+    #[inline]
+    pub fn is_batch_full(&self, datagram_count: usize, byte_count: usize) -> bool {
+        datagram_count >= MAX_BATCH_DATAGRAMS
+            || (byte_count >= MAX_BATCH_BYTES && self.forwarder.delivered_bytes >= MIN_DELIVERED_BYTES)
+    }
+
+    /// Records the end of the batch that began at `now`, and whether it has left datagrams in the socket. Only a batch of
+    /// the largest count shows a backlog.
+    pub fn finish_batch(&mut self, now: Time, datagram_count: usize, has_more_input: bool) {
+        let has_backlog = has_more_input && datagram_count >= MAX_BATCH_DATAGRAMS;
+        self.forwarder.delivered_bytes = 0;
         self.input_backlog.start_time = has_backlog.then(|| self.input_backlog.start_time.unwrap_or(now));
         if self.input_backlog.is_shed(now) {
             self.network.transport.defer_handshakes(now);

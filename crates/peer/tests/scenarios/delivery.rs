@@ -178,12 +178,12 @@ fn primary_with_a_backlog_sheds_sends_but_not_membership_changes() {
     let mut scenario = Scenario::new(3, 1);
     scenario.network.wait_until_settled();
     let primary = scenario.find_primary();
-    scenario.network.call_peer(primary, |peer, now| peer.set_input_backlog(now, true));
+    scenario.network.call_peer(primary, |peer, now| peer.finish_batch(now, usize::MAX, true));
     scenario.network.run_for(Duration::from_secs(1));
     let (sender, send) = ((primary + 1) % 3, Operation::Send { payload: "shed".into(), idempotency_key: None });
     assert_eq!(scenario.network.run_operation(sender, send).unwrap_err().outcome, listcast_group::Outcome::Unknown);
     scenario.network.run_operation(sender, Operation::Join { peer: None }).unwrap();
-    scenario.network.call_peer(primary, |peer, now| peer.set_input_backlog(now, false));
+    scenario.network.call_peer(primary, |peer, now| peer.finish_batch(now, 0, false));
     scenario.send_messages();
     scenario.check_deliveries();
 }

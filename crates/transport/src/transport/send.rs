@@ -7,7 +7,7 @@ use crate::staging::Content;
 use crate::{Destination, MAX_FRAME_SIZE, QueueFull, Source};
 use bytes::Bytes;
 use listcast_directory::Directory;
-use listcast_wire::{Lane, Time};
+use listcast_wire::{Endpoint, Lane, Time};
 use std::time::Duration;
 
 /// A neighbor whose link has been unused for this long is unlikely to send a frame that could carry the acknowledgment of
@@ -44,6 +44,13 @@ impl Transport {
         let start = self.staging.buffer.len();
         encode_frame(&mut self.staging.buffer);
         self.send_content(now, directory, destination, lane, Content::Encoded(start..self.staging.buffer.len()))
+    }
+
+    /// Returns whether a further congestion window of the data lane waits on a link that its path limits, and that
+    /// makes progress.
+    pub fn has_backlog(&self, to: Endpoint) -> bool {
+        let link = self.neighbors.find_admitted(to).and_then(|id| self.neighbors[id].link.as_ref());
+        link.is_some_and(|link| link.sender.has_data_backlog())
     }
 
     fn send_content(

@@ -20,10 +20,13 @@ MAX_TIMEOUT = 3600.0
 # The node's timeout ends this much before the client's, because the node knows more about the outcome.
 MAX_TIMEOUT_MARGIN = 0.1
 MAX_REQUEST_BYTES = 16 << 20
-# A node refuses requests to a stalled shard beyond 16 MiB, and counts at least `MIN_CALL_BYTES` for each. The limit
-# only applies to the latest run of calls to one group, because any other group may be on a shard that answers.
+# A node refuses the operations of one group beyond 32 MiB, so a longer burst waits here. The limit only applies to the
+# latest run of calls to one group, because any other group may be on a shard that answers.
 MAX_WRITTEN_BYTES = 12 << 20
 MIN_CALL_BYTES = 1024
+# A burst ends this long after it has reached that limit. Unresolved calls that then grow by half are an overload, and
+# are written for the node to refuse.
+BURST_DURATION = 0.15
 # These refusals describe one attempt only. The others come from the shard, which checks for earlier attempts first.
 ATTEMPT_ERROR_CODES = frozenset(["unavailable", "overloaded", "session_expired"])
 SESSION_FORMAT = b',"session":{"id":%b,"counter":%d,"floor":%d,"retry":%b}'
@@ -70,6 +73,9 @@ class CallTable:
         self._run_group: object = None
         self._run_first_id = 0
         self._written_byte_count = 0
+        # While calls wait for `MAX_WRITTEN_BYTES`: the end of their burst, and the unresolved calls at that time.
+        self._burst_end_time: float | None = None
+        self._burst_call_count = 0
 
     @property
     def is_empty(self) -> bool:
@@ -108,11 +114,23 @@ class CallTable:
         self._unsent_calls = self._calls.copy()
         self._written_byte_count = 0
 
+    def _hold_burst(self, now: float) -> bool:
+        """Returns whether the unsent calls must wait for `MAX_WRITTEN_BYTES`."""
+        if self._written_byte_count < MAX_WRITTEN_BYTES:
+            return False
+        if self._burst_end_time is None:
+            self._burst_end_time = now + BURST_DURATION
+        if now < self._burst_end_time:
+            self._burst_call_count = len(self._calls)
+        return 2 * len(self._calls) <= 3 * self._burst_call_count
+
     def write_calls(self, connection: Connection, session: bytes | None) -> None:
         """Writes unsent calls in call order. Without `session`, stops at the first one that needs an admitted node."""
         now = self._loop.time()
         floor = next(iter(self._calls), 0)
-        while self._unsent_calls and connection.is_writable and self._written_byte_count < MAX_WRITTEN_BYTES:
+        if not self._unsent_calls:
+            self._burst_end_time = None
+        while self._unsent_calls and connection.is_writable and not self._hold_burst(now):
             call_id, call = next(iter(self._unsent_calls.items()))
             if session is None and call.kind != "local":
                 return

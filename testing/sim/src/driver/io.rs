@@ -37,8 +37,11 @@ impl Driver<'_> {
                 return false;
             }
         }
-        usage.received_datagram_count += 1;
-        usage.received_bytes += datagram.bytes.len() as u64;
+        if let Some(processor) = &mut interface.processor {
+            usage.dropped_datagram_count += u64::from(!processor.push_datagram(datagram));
+            return true;
+        }
+        usage.record_arrival(datagram.bytes.len());
         if !process.is_paused {
             process.handle_datagram(self.now, datagram);
         } else if process.socket_buffer.len() < SOCKET_BUFFER_DATAGRAMS {

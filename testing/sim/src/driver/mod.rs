@@ -17,6 +17,7 @@ use crate::features::FIRST_TOKEN;
 use crate::history::PeerNumber;
 use crate::journal::{Entry, Journal};
 use crate::machine::Machine;
+use crate::network::Interface;
 use crate::upgrades::{NEXT_RELEASE, check_active_version};
 use crate::worker::{Command, IoEvent, Output};
 
@@ -39,6 +40,7 @@ impl Driver<'_> {
     }
 
     fn schedule_wake(&mut self, time: Time) {
+        let time = self.machine.interface.processor.as_ref().map_or(time, |processor| time.max(processor.busy_until));
         let Some(process) = self.machine.get_active_process() else { return };
         if process.wake_time.is_none_or(|wake_time| time < wake_time) {
             process.wake_time = Some(time);
@@ -68,10 +70,11 @@ impl Driver<'_> {
             IoEvent::Wake => {
                 let process = self.machine.get_active_process();
                 let is_due = process.is_some_and(|process| process.wake_time.take_if(|due| *due == self.now).is_some());
-                return if is_due { self.flush_process() } else { Ok(()) };
+                return if is_due { self.run_iteration() } else { Ok(()) };
             }
         };
         match has_input {
+            true if self.machine.interface.processor.is_some() => self.schedule_wake(self.now),
             true if self.environment.configuration.max_scheduling_delay.is_zero() => self.flush_process()?,
             true => self.request_flush(),
             false => {}
@@ -148,6 +151,32 @@ impl Driver<'_> {
             journal.record_entry(Entry::OperatorResult(token, result));
         }
         has_completion
+    }
+
+    /// Flushes the process. One with a CPU cost first takes a batch from its socket buffer.
+    fn run_iteration(&mut self) -> Result<(), Violation> {
+        let Machine { process: Some(process), interface: Interface { processor: Some(processor), .. }, usage, .. } =
+            &mut *self.machine
+        else {
+            return self.flush_process();
+        };
+        let (start_usage, mut datagram_count) = (*usage, 0);
+        while !process.peer.is_batch_full(datagram_count, (usage.received_bytes - start_usage.received_bytes) as usize)
+            && let Some(datagram) = processor.pop_datagram()
+        {
+            datagram_count += 1;
+            usage.record_arrival(datagram.bytes.len());
+            process.handle_datagram(self.now, datagram);
+        }
+        let has_more_input = !processor.socket_buffer.is_empty();
+        process.peer.finish_batch(process.read_clock(self.now), datagram_count, has_more_input);
+        self.flush_process()?;
+        let usage = self.machine.usage - start_usage;
+        self.machine.interface.processor.iter_mut().for_each(|processor| processor.charge_iteration(self.now, usage));
+        // The flush has set its timer before its cost was known.
+        let wake_time = self.machine.get_active_process().and_then(|process| process.wake_time.take());
+        has_more_input.then_some(self.now).or(wake_time).into_iter().for_each(|time| self.schedule_wake(time));
+        Ok(())
     }
 
     fn flush_process(&mut self) -> Result<(), Violation> {

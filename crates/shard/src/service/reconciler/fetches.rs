@@ -133,8 +133,9 @@ impl Server<'_> {
             fetch.through.min(status.last_sequence),
         );
         let range = status.intervals.iter().find_map(|interval| interval.get_overlap(after, through));
-        let mut answer =
-            PendingAnswer { process, id: fetch.id, is_backlog: fetch.is_backlog, status, other_readers: None };
+        // Saved messages do not yield to an excess of new ones.
+        let is_backlog = fetch.is_backlog && !self.service.credit.is_saturated(self.context.now);
+        let mut answer = PendingAnswer { process, id: fetch.id, is_backlog, status, other_readers: None };
         let Some(mut range) = range.filter(|_| fetch.max_bytes > 0) else {
             self.queue_answer(answer, MessageBatch::default(), None);
             return Some(());

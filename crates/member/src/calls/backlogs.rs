@@ -1,0 +1,65 @@
+//! Tells a caller that offers more than its shards take from one that only pipelines.
+//!
+//! The sends of both wait for credit. But a pipeline or a burst has a bounded size, and an overload keeps growing.
+
+use listcast_group::SubscriberId;
+use listcast_wire::Time;
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// A send that has waited this long for a saturated shard is late. Its caller's backlog may then grow by a half, which at
+/// a constant rate takes half this time again.
+pub(super) const LATE_WAIT: Duration = Duration::from_millis(280);
+/// No bounded backlog is larger. A peer takes little more for one group, so it could not see further growth.
+const MAX_BOUNDED_BYTES: usize = 30 << 20;
+/// A caller counts as overloading for this long after its last refusal.
+const OVERLOAD_LIFETIME: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Backlog {
+    /// The size of the unresolved sends.
+    byte_count: usize,
+    /// Applies while a send from before `late_time` is late.
+    max_bytes: usize,
+    /// When a send was last found late.
+    late_time: Option<Time>,
+    overloaded_until: Time,
+}
+
+/// The backlog of each caller that has one or is overloading.
+#[derive(Default)]
+pub(super) struct Backlogs(FxHashMap<SubscriberId, Backlog>);
+
+impl Backlogs {
+    pub fn add_send(&mut self, now: Time, caller: SubscriberId, byte_count: usize) {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|_, backlog| backlog.byte_count > 0 || now < backlog.overloaded_until);
+            self.0.reserve(self.0.len() + 1);
+        }
+        self.0.entry(caller).or_default().byte_count += byte_count;
+    }
+
+    pub fn remove_send(&mut self, caller: SubscriberId, byte_count: usize) {
+        self.0.get_mut(&caller).expect("the send was added").byte_count -= byte_count;
+    }
+
+    /// Records that a send from `submission_time` is late.
+    pub fn record_late_send(&mut self, now: Time, caller: SubscriberId, submission_time: Time) {
+        let backlog = self.0.get_mut(&caller).expect("the send was added");
+        if backlog.late_time.replace(now) < Some(submission_time) {
+            backlog.max_bytes = MAX_BOUNDED_BYTES.min(backlog.byte_count * 3 / 2);
+        }
+        if backlog.byte_count > backlog.max_bytes {
+            backlog.overloaded_until = now + OVERLOAD_LIFETIME;
+        }
+    }
+
+    /// Returns whether the excess of `caller` must be refused.
+    pub fn is_overloading(&self, now: Time, caller: SubscriberId) -> bool {
+        self.0.get(&caller).is_some_and(|backlog| now < backlog.overloaded_until)
+    }
+
+    pub fn record_refusal(&mut self, now: Time, caller: SubscriberId) {
+        self.0.entry(caller).or_default().overloaded_until = now + OVERLOAD_LIFETIME;
+    }
+}
