@@ -1,5 +1,7 @@
 # Admission control
 
+[Flow control](flow-control.md) has since replaced the window for pipelines, the rate of a shared shard and the rule for refusals.
+
 ## Problem
 
 Past its capacity the cluster collapsed. The scheduler gives a primary no more CPU than any other node, so its socket

@@ -7,6 +7,7 @@ mod backlog;
 mod delay;
 mod disk;
 mod network;
+mod overload;
 mod process;
 mod rehearsal;
 
@@ -79,6 +80,8 @@ pub enum Fault {
     Delay,
     /// Silent drops of packets above 1,280 bytes, until the end of the run (needs root)
     SmallMtu,
+    /// Sends to one group at a rate that rises until they are refused
+    Overload,
 }
 
 impl Fault {
@@ -183,6 +186,7 @@ impl<'a> Injector<'a> {
             Fault::Rehearsal => self.rehearse_restore().await,
             Fault::BitRot => self.flip_bits_everywhere().await,
             Fault::LostWrites => self.lose_writes().await,
+            Fault::Overload => self.overload_group().await,
             Fault::SmallMtu => self.lower_mtu(),
             Fault::FullDisk => self.fill_disk().await,
             Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition | Fault::Loss | Fault::Delay => {
