@@ -46,3 +46,8 @@ fn keeps_every_promise_through_skips_of_sequences() {
 fn keeps_every_promise_beside_a_rehearsal() {
     run_blackbox(&["--faults", "rehearsal", "--recovery-timeout", "120s"]);
 }
+
+#[test]
+fn keeps_every_promise_through_an_overload() {
+    run_blackbox(&["--faults", "overload", "--recovery-timeout", "120s"]);
+}

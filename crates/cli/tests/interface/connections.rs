@@ -188,18 +188,29 @@ async fn requests_for_an_unavailable_shard_hold_back_no_other() {
 
 #[tokio::test]
 async fn connections_that_flood_one_group_with_bounded_windows_cause_no_refusal() {
-    const FLOOD_SEND_COUNT: usize = 1200;
-    const WINDOW_SEND_COUNT: usize = 20;
+    flood_one_group(20).await;
+}
+
+#[tokio::test]
+async fn connections_that_flood_one_group_without_a_window_cause_no_refusal_in_other_groups() {
+    flood_one_group(FLOOD_SEND_COUNT).await;
+}
+
+const FLOOD_SEND_COUNT: usize = 1200;
+
+/// Each of 12 connections keeps `window_count` sends unanswered. They may be refused only if that is all of them.
+async fn flood_one_group(window_count: usize) {
     let cluster = start_cluster(1).await;
     let mut socket = JsonSocket::connect(&cluster, 0).await;
     let groups = create_groups(&mut socket, 50, json!([])).await;
     let flood_send = Message::text(create_send(&groups[0], 4096).to_string());
     let floods = join_all((0..12).map(async |_| {
         let mut socket = JsonSocket::connect(&cluster, 0).await;
-        for index in 0..FLOOD_SEND_COUNT + WINDOW_SEND_COUNT {
-            if index >= WINDOW_SEND_COUNT {
+        for index in 0..FLOOD_SEND_COUNT + window_count {
+            if index >= window_count {
                 let answer = socket.read_frame().await;
-                assert_eq!(answer["type"], "result", "{answer}");
+                let is_refused = answer["code"] == "overloaded" && answer["outcome"] == "refused";
+                assert!(answer["type"] == "result" || (is_refused && window_count == FLOOD_SEND_COUNT), "{answer}");
             }
             if index < FLOOD_SEND_COUNT {
                 await_in_time(socket.0.send(flood_send.clone())).await.unwrap();

@@ -202,6 +202,15 @@ fn pipelines_are_not_overload() {
 }
 
 #[test]
+fn backlog_that_grows_for_a_second_is_refused_without_idling_the_shard() {
+    let results = MODEL.run_load(|time_ms, _| if time_ms < 1000 { 8 } else { 0 });
+    let [saved_count, refused_count] =
+        [None, Some(Outcome::Refused)].map(|outcome| results.count_calls(0..1000, outcome));
+    assert!(saved_count >= 1000 && refused_count > 0 && saved_count + refused_count == 8000, "{saved_count} saved");
+    assert!(results.get_max_latency(0..1000) < 1000);
+}
+
+#[test]
 fn overload_from_a_caller_with_bounded_concurrency_ends_in_refusals_and_keeps_the_goodput() {
     let model = Model { calls_per_second: 50, timeout: Duration::from_secs(2), ..MODEL };
     let results = model.run_load(|time_ms, unresolved_count| usize::from(time_ms % 4 == 0 && unresolved_count < 512));
