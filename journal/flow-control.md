@@ -51,9 +51,13 @@ The client libraries hold a burst to one group back at 12 MiB, which would hide 
 - **Fetches that yield to live traffic.** On a saturated uplink they starved: 364 deliveries/s for 1,307 sends/s to four members (simulated). They no longer yield while
   the member's own calls or the primary's commits queue.
 - **Dropping multicasts that would wait 300 ms.** Under overload the repairs doubled the p99, from 1.1 to 2.0 s (simulated). A saturating sender now allows three times as long.
+- **Unacknowledged multicasts on a full link.** They filled its queue whenever the reliable one had drained, and the repairs left a p99 of 2.2 s instead of 0.15 s (simulated).
+  A link that its path limits now carries them reliably.
 
 ## What remains
 
+- Paused sends use 70 to 90% of the members' links (simulated).
+- On a sender's saturated uplink, lost multicasts give a delivery p99 of 1.4 to 2.1 s (simulated).
 - A refusal costs the node about a microsecond (from a profile), so ten times the capacity takes a part of its goodput.
 - The sender sees no backlog of multicasts below 2 MB/s per neighbor, which are unacknowledged, or behind a relay, or of those that the primary starts.
 - Until the first late replies, a slow cluster accepts more than it answers in a second.

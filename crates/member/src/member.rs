@@ -109,6 +109,7 @@ impl Member {
 
     /// Records that a multicast to `group`, which owes `delivered_bytes` in all, waits on the links to all its `next_hops`.
     pub fn pause_sends(&mut self, now: Time, group: GroupName, next_hops: Vec<Endpoint>, delivered_bytes: usize) {
+        self.outbox.record_saturation(now);
         self.calls.fan_out_pauses.pause_group(now, group, next_hops, delivered_bytes);
     }
 

@@ -76,6 +76,12 @@ impl Outbox {
         self.hints.retain(|shard, (_, expiry)| context.now < *expiry && !update.shards.contains(shard));
     }
 
+    /// Records that this peer's sends wait for a shard or for their fan-out.
+    pub fn record_saturation(&mut self, now: Time) {
+        const SATURATION_LIFETIME: Duration = Duration::from_secs(1);
+        self.saturated_until = Some(now + SATURATION_LIFETIME);
+    }
+
     pub fn send_to_shard(&mut self, to: Endpoint, lane: Lane, mut message: ToShard) {
         if let (ToShard::Fetches(fetches), Some(_)) = (&mut message, self.saturated_until) {
             fetches.iter_mut().for_each(|fetch| fetch.is_backlog = false);

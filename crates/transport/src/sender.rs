@@ -127,6 +127,10 @@ impl Sender {
         }
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.queue.has_frames_in_lane(Lane::Data) || (self.is_window_limited() && self.window.is_path_limiting())
+    }
+
     pub fn has_data_backlog(&self) -> bool {
         self.queue.get_bytes_ahead(Lane::Data) >= 2 * self.window.size()
             && self.window.is_path_limiting()

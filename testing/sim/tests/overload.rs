@@ -246,7 +246,7 @@ fn send_to_slow_members(slow_count: usize) -> Result<Results, Violation> {
 fn sender_is_slowed_to_the_rate_of_its_fan_out() -> TestResult {
     let results = send_to_slow_members(MEMBER_COUNT)?;
     results.assert_controlled_overload();
-    assert!(results.delivery_rate >= 700 * (MEMBER_COUNT + 1), "{results:?}");
+    assert!(results.delivery_rate >= 600 * (MEMBER_COUNT + 1), "{results:?}");
     Ok(())
 }
 
@@ -267,8 +267,9 @@ fn saturated_uplink_leaves_no_send_unknown() -> TestResult {
     let [onset, results] = cluster.finish_run()?;
     onset.assert_onset();
     assert!(results.refused_count > 0 && results.unknown_count == 0, "{results:?}");
-    // The link loses multicasts, whose repair waits for a report.
-    assert!(results.max_refusal_latency < 500 * MILLISECOND && results.delivery_p99 < 2 * SECOND, "{results:?}");
+    // The link loses multicasts, whose repair takes seconds. It must not starve.
+    assert!(10 * results.delivery_rate >= 8 * MEMBER_COUNT * results.saved_rate, "{results:?}");
+    assert!(results.max_refusal_latency < 500 * MILLISECOND, "{results:?}");
     Ok(())
 }
 

@@ -35,7 +35,6 @@ const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_LOSSY_REPLY_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(1);
-const SATURATION_LIFETIME: Duration = Duration::from_secs(1);
 const OVERLOAD_MESSAGE: &str = "the group's shard is offered more operations than it can take";
 
 struct PendingCall {
@@ -362,7 +361,7 @@ impl Calls {
         if let Some(time) = transmit_time {
             window.record_answer(context.now, size, context.now - time, self.queues.get_mut(&group));
             if window.is_saturating() {
-                outbox.saturated_until = Some(context.now + SATURATION_LIFETIME);
+                outbox.record_saturation(context.now);
             }
         }
         self.end_silence(context, outbox, shard);

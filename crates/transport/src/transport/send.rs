@@ -88,11 +88,10 @@ impl Transport {
     /// Returns whether a frame of `size` bytes goes unacknowledged.
     pub(super) fn try_reserve_staging(&mut self, now: Time, id: NeighborId, lane: Lane, size: usize) -> bool {
         let neighbor = &mut self.neighbors[id];
-        // Only acknowledgments show that a detour still works. And a frame must not overtake those that are queued.
-        let needs_link = neighbor
-            .link
-            .as_ref()
-            .is_some_and(|link| link.path.current != Path::Direct || link.sender.queue.has_frames_in_lane(Lane::Data));
+        // Only acknowledgments show that a detour still works. And a frame must not overtake those that are queued,
+        // or add to a queue on the path, which would drop it.
+        let needs_link =
+            neighbor.link.as_ref().is_some_and(|link| link.path.current != Path::Direct || link.sender.is_busy());
         let is_eligible =
             lane == Lane::Unreliable || (lane.is_recoverable() && !needs_link && now >= self.cut_path_until);
         is_eligible && self.staging.try_reserve(now, &mut neighbor.staging, size)
