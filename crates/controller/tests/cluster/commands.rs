@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, get_peer_id};
 use listcast_directory::control::{OperatorCommand, ToController};
-use listcast_directory::{ClusterSettings, HostId, ShardReport};
+use listcast_directory::{ClusterSettings, Directory, HostId, ShardReport};
 use listcast_wire::get_encoded_length;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -15,7 +15,10 @@ fn send_command(cluster: &mut Cluster, command: OperatorCommand) {
 #[test]
 fn decommissioned_peers_are_listed_until_every_shard_has_reported_and_then_leave_no_record() {
     let mut cluster = Cluster::start_settled(1, 5, 3);
-    let initial_bytes = get_encoded_length(&cluster.directory);
+    // The hash is a random number, whose varint has 9 or 10 bytes.
+    let get_size =
+        |directory: &Directory| get_encoded_length(directory) - get_encoded_length(&directory.history_hash());
+    let initial_bytes = get_size(&cluster.directory);
     for number in 100..350 {
         send_command(&mut cluster, OperatorCommand::Decommission { peer_id: get_peer_id(number) });
         cluster.run_for(Duration::from_millis(40));
@@ -27,8 +30,9 @@ fn decommissioned_peers_are_listed_until_every_shard_has_reported_and_then_leave
         cluster.send_request(0, ToController::Shards(vec![ShardReport::Decommissioned { shard, version }]));
         cluster.run_for(Duration::from_secs(1));
     }
+    assert_eq!(cluster.directory.iter_decommissioned_after(0).len(), 0);
     // Only the encodings of the version and of the forgotten version have grown.
-    assert!(get_encoded_length(&cluster.directory) <= initial_bytes + 4);
+    assert!(get_size(&cluster.directory) <= initial_bytes + 4);
 }
 
 #[test]
