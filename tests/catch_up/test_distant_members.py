@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from harness import print_line
 from harness.links import delay_nodes, limit_routed_downlink
 from harness.polling import poll_until_async
@@ -19,9 +17,11 @@ async def use_quiet_group(sender, member, delay_s):
         await asyncio.sleep(0.3)
 
 
-@pytest.mark.known_issue(852, is_intermittent=True)
 async def test_member_catches_up_on_distant_link_that_is_nearly_full(routed_traffic):
-    """It is paused for 8 s. Its link has 12 Mbit/s, of which the payloads take 82%, and a round trip of 140 ms."""
+    """It is paused for 8 s. Its link has 12 Mbit/s, of which the payloads take 82%, and a round trip of 140 ms.
+
+    With their headers, the live messages leave 9% of the link, which carries those of the pause in 80 s.
+    """
     await routed_traffic.start_storage(3)
     sender, member = await routed_traffic.start_members(2)
     for group in ["room", "quiet"]:
@@ -36,15 +36,15 @@ async def test_member_catches_up_on_distant_link_that_is_nearly_full(routed_traf
         loop.call_later(11, member.set_paused, False)
         tasks = [asyncio.create_task(use_quiet_group(sender, member, 14)), sender.start_load(["room"], send_rate)]
         lags_s = []
-        for _ in range(13):
+        while len(lags_s) < 13 or (lags_s[-1] > 3 and len(lags_s) < 35):
             await asyncio.sleep(4)
             lags_s.append(round(member.count_missing_messages(["room"]) / send_rate, 1))
+        print_line("lags in s:", *lags_s)
         for task in tasks:
             task.cancel()
     assert lags_s[-1] <= 3, lags_s
 
 
-@pytest.mark.known_issue(865, is_intermittent=True)
 async def test_backlog_arrives_after_route_has_become_longer(routed_traffic):
     """A sender with a round trip of 1 s sends 100 bytes per second to each of 30 rooms.
 

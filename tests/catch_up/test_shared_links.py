@@ -6,6 +6,8 @@ import pytest
 
 from harness import print_line, require
 from harness.links import get_link_bytes, limit_downlinks, limit_shared_downlink
+from harness.packet_filter import heal_network, partition_nodes
+from harness.polling import poll_until_async
 
 # With payloads of 4 KiB, this is 5.5 Mbit/s on a link.
 SEND_RATE = 150
@@ -15,9 +17,9 @@ def get_lag_s(member):
     return round(member.count_missing_messages(["room"]) / SEND_RATE, 1)
 
 
-@pytest.mark.known_issue(851, is_intermittent=True)
-async def test_three_members_of_16_groups_catch_up_after_absence_of_one(traffic):
-    """They share a downlink of 12 Mbit/s, with 8 Mbit/s of payloads. One listener is away for 12 s."""
+@pytest.mark.parametrize(("group_count", "absence_s", "spool_size"), [(16, 12, "1GiB"), (1000, 12, "1GiB"), (1000, 16, "0")])
+async def test_three_members_catch_up_after_absence_of_one(traffic, group_count, absence_s, spool_size):
+    """They share a downlink of 12 Mbit/s, with 8 Mbit/s of payloads. Without a spool, the absence overflows the memory."""
 
     async def measure_lag_s():
         start_bytes = get_link_bytes()
@@ -26,16 +28,16 @@ async def test_three_members_of_16_groups_catch_up_after_absence_of_one(traffic)
         print_line(f"lag {lag_s} s, link use {(get_link_bytes() - start_bytes) * 8 / 10 / 12e6:.0%}")
         return lag_s
 
-    groups, send_rate = [f"room-{index}" for index in range(16)], 250
+    groups, send_rate = [f"room-{index}" for index in range(group_count)], 250
     await traffic.start_storage(5)
     (sender,) = await traffic.start_members(1)
-    members = await traffic.start_members(3, site="remote")
+    members = await traffic.start_members(3, site="remote", arguments=["--spool-size", spool_size])
     for group in groups:
         await sender.create_group(group, members)
     limit_shared_downlink([member.node for member in members], 12_000)
     load = sender.start_load(groups, send_rate)
     require(await measure_lag_s() <= 2, "the member is behind before its listener stops")
-    await members[0].interrupt_subscription(12)
+    await members[0].interrupt_subscription(absence_s)
     for _ in range(8):
         if (lag_s := await measure_lag_s()) <= 2:
             break
@@ -43,7 +45,27 @@ async def test_three_members_of_16_groups_catch_up_after_absence_of_one(traffic)
     assert lag_s <= 2
 
 
-@pytest.mark.known_issue(858, is_intermittent=True)
+async def test_60_members_catch_up_after_partition_of_their_site(traffic):
+    """They share a downlink of 40 Mbit/s, which one copy of the group's messages for each would exceed threefold."""
+    storage = await traffic.start_storage(5)
+    (sender,) = await traffic.start_members(1)
+    members = await traffic.start_members(60, site="remote")
+    await sender.create_group("room", members)
+    nodes = [member.node for member in members]
+    limit_shared_downlink(nodes, 40_000)
+    load = sender.start_load(["room"], 60)
+    await asyncio.sleep(5)
+    partition_nodes(nodes, [application.node for application in [*storage, sender]])
+    await asyncio.sleep(5)
+    heal_network()
+    await asyncio.sleep(30)
+    missing_counts = [member.count_missing_messages(["room"]) for member in members]
+    load.cancel()
+    assert max(missing_counts) <= 5 * 60, missing_counts
+    await poll_until_async(lambda: not any(member.count_missing_messages(["room"]) for member in members), 20)
+    assert traffic.list_violations({"room": members}) == []
+
+
 async def test_20_members_catch_up_after_pause_although_one_keeps_stalling(traffic):
     """They share a downlink of 12 Mbit/s. One of them stays stopped for 90% of the time."""
     await traffic.start_storage(3)
@@ -65,7 +87,6 @@ async def test_20_members_catch_up_after_pause_although_one_keeps_stalling(traff
     assert lags_s[10] <= 2, lags_s
 
 
-@pytest.mark.known_issue(860, is_intermittent=True)
 async def test_member_with_spare_bandwidth_catches_up_beside_one_whose_link_is_full(traffic):
     """They have separate downlinks of 5.6 and 8 Mbit/s, and are both paused for 3 s."""
     await traffic.start_storage(3)
@@ -85,7 +106,6 @@ async def test_member_with_spare_bandwidth_catches_up_beside_one_whose_link_is_f
     assert get_lag_s(fast_member) <= 2
 
 
-@pytest.mark.known_issue(864, is_intermittent=True)
 async def test_members_without_limit_keep_up_beside_members_with_slow_links(traffic):
     """There is no fault. Four members have no limit, and five have 500 kbit/s each."""
     await traffic.start_storage(3)

@@ -17,6 +17,10 @@ const MIN_BYTES_PER_SECOND: f32 = (8 << 10) as f32;
 /// A longer queue reduces the window. It is less than the queue of a loss-based sender varies, so that sender is noticed even by
 /// a link that has never seen the path without it.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(8);
+/// A queue delays datagrams that leave within this time about equally, and jitter does not. The limit on the queue is at least this
+/// multiple of their larger recent differences.
+const PAIR_DURATION: Duration = Duration::from_millis(1);
+const JITTER_MULTIPLE: u32 = 4;
 /// A delay that varies less at the smallest window is that of a longer route.
 const MAX_ROUTE_VARIATION: Duration = Duration::from_millis(2);
 /// The queue is the least delay among this many round trips and over this time, because jitter and the bursts of live traffic let
@@ -54,6 +58,11 @@ pub(crate) struct BacklogWindow {
     /// The shortest round trip of the last complete sample.
     round_trip: Duration,
     sample: Sample,
+    jitter: Duration,
+    /// When the last acknowledged datagram was sent, and its round trip.
+    last_ack: (Time, Duration),
+    /// Whether the next datagram may leave at once, so that even the smallest window sends pairs.
+    is_pair_open: bool,
     /// Acknowledgments before this time are of packets from before the last reduction.
     recovery_end_time: Time,
     /// The last time at which the path had a queue or a loss.
@@ -84,6 +93,9 @@ impl Default for BacklogWindow {
             base_time: Time(0),
             round_trip: Duration::ZERO,
             sample: Sample::new(Time(0)),
+            jitter: Duration::ZERO,
+            last_ack: (Time(0), Duration::ZERO),
+            is_pair_open: false,
             recovery_end_time: Time(0),
             queue_time: Time(0),
             paced_time: Time(0),
@@ -93,15 +105,19 @@ impl Default for BacklogWindow {
 
 impl BacklogWindow {
     pub fn size(&self) -> usize {
-        self.size as usize
+        (self.size as usize).max(BASE_DATAGRAM_SIZE + 1)
     }
 
     /// Returns the time before which pacing allows no transmission.
     pub fn get_pacing_time(&self) -> Time {
+        if self.is_pair_open {
+            return Time(0);
+        }
         Time(self.paced_time.0.saturating_sub(PACING_BURST_DURATION.as_micros() as u64))
     }
 
     pub fn record_transmission(&mut self, now: Time, byte_count: usize) {
+        self.is_pair_open = !self.is_pair_open;
         let share = if self.is_slow_start { PACING_SHARE / 2.0 } else { PACING_SHARE };
         let duration = self.round_trip.mul_f32(share * byte_count as f32 / self.size);
         self.paced_time = self.paced_time.max(now) + duration;
@@ -117,6 +133,12 @@ impl BacklogWindow {
         if self.round_trip.is_zero() {
             (self.round_trip, self.base_time) = (round_trip, now);
             self.size = self.size.max(INITIAL_BYTES_PER_SECOND * round_trip.as_secs_f32().min(0.25));
+        }
+        let send_time = Time(now.0.saturating_sub(round_trip.as_micros() as u64));
+        let (previous_send_time, previous_round_trip) = std::mem::replace(&mut self.last_ack, (send_time, round_trip));
+        if acked_bytes > 0 && send_time - previous_send_time <= PAIR_DURATION {
+            // One change of the route is no jitter.
+self.jitter += round_trip.abs_diff(previous_round_trip).saturating_sub(self.jitter) / 8;
         }
         if now < self.recovery_end_time || acked_bytes == 0 {
             return;
@@ -146,10 +168,12 @@ impl BacklogWindow {
         let weight = (now - std::mem::replace(&mut self.base_time, now)).div_duration_f32(BASE_TIME_CONSTANT);
         let excess = min_round_trip.saturating_sub(self.base_round_trip);
         self.base_round_trip += if is_route { excess } else { excess.mul_f32(weight.min(0.25)) };
-        if min_round_trip > self.base_round_trip + MAX_QUEUEING_DELAY / 2 {
+        self.jitter = self.jitter.mul_f32(1.0 - weight.min(0.25));
+        let max_delay = MAX_QUEUEING_DELAY.max(self.jitter * JITTER_MULTIPLE);
+        if min_round_trip > self.base_round_trip + max_delay / 2 {
             self.queue_time = now;
         }
-        if min_round_trip > self.base_round_trip + MAX_QUEUEING_DELAY {
+        if min_round_trip > self.base_round_trip + max_delay {
             self.reduce_size(now, DRAIN_FACTOR * self.base_round_trip.div_duration_f32(min_round_trip));
         }
     }

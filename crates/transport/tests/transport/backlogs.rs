@@ -56,7 +56,7 @@ fn run_traffic(network: &mut Network, lane: Lane, live_percentage: u64, seconds:
     }
     Outcome {
         spare_percentage: 100 * backlog_bytes / (rate * seconds - live_bytes),
-        max_live_delay_millis: (max_latency - network.delay_micros) / 1000,
+        max_live_delay_millis: max_latency.saturating_sub(network.delay_micros) / 1000,
     }
 }
 
@@ -86,17 +86,18 @@ fn many_backlogs_leave_a_nearly_full_link_to_the_live_traffic() {
 
 #[test]
 fn backlog_recovers_from_a_longer_route_and_tolerates_jitter_and_random_loss() {
-    let changes: [fn(&mut Network); 3] = [
+    let changes: [fn(&mut Network); 4] = [
         |network| network.delay_micros += 40_000,
         |network| network.jitter_micros = 1000,
         |network| network.loss_rate = 0.002,
+        |network| network.bottleneck_jitter_micros = 30_000,
     ];
     for (index, change_path) in changes.into_iter().enumerate() {
         let mut network = create_network(1, 4_000_000, 20);
         run_traffic(&mut network, Lane::Backlog, 10, 2);
         change_path(&mut network);
-        run_traffic(&mut network, Lane::Backlog, 10, 6);
-        let percentage = run_traffic(&mut network, Lane::Backlog, 10, 4).spare_percentage;
+        run_traffic(&mut network, Lane::Backlog, 0, 6);
+        let percentage = run_traffic(&mut network, Lane::Backlog, 0, 4).spare_percentage;
         assert!(percentage >= 80, "change {index}: {percentage}%");
     }
 }

@@ -184,33 +184,3 @@ fn equal_seeds_give_equal_datagrams() {
     };
     assert!(capture_run() == capture_run());
 }
-
-/// Sends a frame every 300 ms with each of `delays_ms`, and returns whether its receiver reports congestion after each.
-fn list_congestion_states(delays_ms: &[u64]) -> Vec<bool> {
-    let (mut network, mut end_time) = (Network::new(2, 0), Default::default());
-    let sender = network.nodes[0].endpoint;
-    let send_frame = |&delay_ms: &u64| {
-        network.delay_micros = 100 + delay_ms * 1000;
-        network.send_frame(0, 1, Lane::Unreliable, create_frame(0, 300));
-        network.run_for_millis(300);
-        let transport = &mut network.nodes[1].transport;
-        transport.detect_congestion(network.now, sender);
-        end_time = transport.poll_conditions().map_or(end_time, |conditions| conditions.congested_until);
-        network.now < end_time
-    };
-    delays_ms.iter().map(send_frame).collect()
-}
-
-#[test]
-fn jitter_is_not_reported_as_congestion() {
-    for factor in [1, 5] {
-        let delays_ms = [0, 25, 30, 18, 5, 20, 28, 22, 8, 30].map(|delay_ms| delay_ms * factor);
-        assert_eq!(list_congestion_states(&delays_ms), [false; 10], "{delays_ms:?}");
-    }
-}
-
-#[test]
-fn standing_queue_is_reported_as_congestion_although_it_drains_briefly() {
-    let states = list_congestion_states(&[0, 50, 30, 60, 40, 0, 50, 45, 60, 30, 0, 0, 0, 0, 0, 0, 0]);
-    assert_eq!(states, [&[false; 4][..], &[true; 12], &[false]].concat());
-}

@@ -76,6 +76,9 @@ pub struct Network {
     /// The bytes per second of one link that all datagrams to the nodes from 2 on share. Its queue holds 50 ms.
     pub bottleneck_rate: Option<u64>,
     bottleneck_idle_time: Time,
+    /// A random extra delay on that link of up to this, which keeps the order of the datagrams.
+    pub bottleneck_jitter_micros: u64,
+    bottleneck_arrival_time: Time,
     /// Every datagram that was transmitted.
     pub capture: Vec<Datagram>,
     pub random: SmallRng,
@@ -100,6 +103,8 @@ impl Network {
             unreachable_address: None,
             bottleneck_rate: None,
             bottleneck_idle_time: Time(0),
+            bottleneck_jitter_micros: 0,
+            bottleneck_arrival_time: Time(0),
             capture: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
             in_transit: BTreeMap::new(),
@@ -240,6 +245,9 @@ impl Network {
             }
             queue_micros += datagram.bytes.len() as u64 * 1_000_000 / rate;
             self.bottleneck_idle_time = Time(self.now.0 + queue_micros);
+            let jitter_micros = self.random.random_range(0..=self.bottleneck_jitter_micros);
+            self.bottleneck_arrival_time.0 = (self.bottleneck_arrival_time.0 + 1).max(self.bottleneck_idle_time.0 + jitter_micros);
+            queue_micros = self.bottleneck_arrival_time.0 - self.now.0;
         }
         for is_duplicate in [false, true] {
             if !is_duplicate || self.random.random_bool(self.duplication_rate) {
