@@ -65,6 +65,8 @@ async def test_groups_with_live_traffic_go_first_after_restart(routed_traffic):
             load.cancel()
         await asyncio.sleep(1)
     fetch_count = member.node.get_metric("member_fetch_total")
-    print_line(f"catch-up {duration_s:.1f} s; new messages {min(latencies_s):.2f} to {max(latencies_s):.2f} s;", fetch_count)
+    print_line(
+        f"catch-up {duration_s:.1f} s; new messages {min(latencies_s):.2f} to {max(latencies_s):.2f} s;", fetch_count
+    )
     assert not remaining_groups and routed_traffic.list_violations({group: [member] for group in groups}) == []
     assert max(latencies_s) < max(2, duration_s / 2)

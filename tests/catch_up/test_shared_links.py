@@ -17,7 +17,9 @@ def get_lag_s(member):
     return round(member.count_missing_messages(["room"]) / SEND_RATE, 1)
 
 
-@pytest.mark.parametrize(("group_count", "absence_s", "spool_size"), [(16, 12, "1GiB"), (1000, 12, "1GiB"), (1000, 16, "0")])
+@pytest.mark.parametrize(
+    ("group_count", "absence_s", "spool_size"), [(16, 12, "1GiB"), (1000, 12, "1GiB"), (1000, 16, "0")]
+)
 async def test_three_members_catch_up_after_absence_of_one(traffic, group_count, absence_s, spool_size):
     """They share a downlink of 12 Mbit/s, with 8 Mbit/s of payloads. Without a spool, the absence overflows the memory."""
 

@@ -43,8 +43,6 @@ pub struct NetworkConditions {
     pub queueing_delay: Duration,
     /// Packets have been lost recently, here or at a neighbor, if the current time is before this one.
     pub lossy_until: Time,
-    /// A primary's notification has recently waited in a standing queue, if the current time is before this one.
-    pub congested_until: Time,
     site_round_trips: [RoundTripEstimator; SITE_ESTIMATE_COUNT],
 }
 
@@ -56,7 +54,6 @@ impl NetworkConditions {
         may_be_isolated: false,
         queueing_delay: Duration::ZERO,
         lossy_until: Time(0),
-        congested_until: Time(0),
         site_round_trips: [RoundTripEstimator::INITIAL; SITE_ESTIMATE_COUNT],
     };
 

@@ -138,7 +138,7 @@ impl BacklogWindow {
         let (previous_send_time, previous_round_trip) = std::mem::replace(&mut self.last_ack, (send_time, round_trip));
         if acked_bytes > 0 && send_time - previous_send_time <= PAIR_DURATION {
             // One change of the route is no jitter.
-self.jitter += round_trip.abs_diff(previous_round_trip).saturating_sub(self.jitter) / 8;
+            self.jitter += round_trip.abs_diff(previous_round_trip).saturating_sub(self.jitter) / 8;
         }
         if now < self.recovery_end_time || acked_bytes == 0 {
             return;

@@ -35,7 +35,6 @@ mod route;
 mod send_queue;
 mod sender;
 mod staging;
-mod standing_queues;
 mod transport;
 
 pub use crypto::{ClusterSecret, Identity};

@@ -34,6 +34,29 @@ fn reports_cost_under_one_datagram_per_send_and_a_lost_last_message_is_repaired_
 }
 
 #[test]
+fn backlog_takes_most_of_the_spare_bandwidth_and_no_message_crosses_the_link_twice() {
+    let options = BacklogOptions { message_count: 10_000, round_trip_ms: 20, live_percentage: 30.0 };
+    let report = run_backlog(&create_fleet(9, 1), &options).unwrap();
+    assert_figure(&report, "missed payloads, % of the spare bandwidth", 80.0..=100.0);
+    assert_figure(&report, "bytes received per delivery", 4096.0..=4400.0);
+}
+
+#[test]
+fn groups_with_live_traffic_do_not_wait_for_the_backlogs_of_idle_groups() {
+    let options = ManyGroupsOptions { message_count: 3, round_trip_ms: 60 };
+    let report = run_many_groups(&FleetOptions { group_count: 10_000, ..create_fleet(9, 1) }, &options).unwrap();
+    assert_figure(&report, "catch-up, s", 0.5..=2.5);
+    assert_figure(&report, "live messages: p99, ms", 0.0..=1000.0);
+}
+
+#[test]
+fn peers_that_restart_together_catch_up_within_seconds() {
+    let report = run_restarts(&create_fleet(100, 3), &RestartOptions { restart_percentage: 30.0 }).unwrap();
+    assert_figure(&report, "missed messages", 300.0..=f64::MAX);
+    assert_figure(&report, "catch-up, s", 0.0..=5.0);
+}
+
+#[test]
 fn large_group_gets_one_copy_per_receiver_and_remote_site() {
     let options = LargeGroupOptions { member_count: 250, send_count: 5, simultaneous_sender_count: 50 };
     let report = run_large_group(&create_fleet(300, 3), &options).unwrap();

@@ -144,9 +144,6 @@ impl Peer {
                 {
                     self.network.transport.record_overload(now);
                 }
-                if matches!(message, ToMember::Statuses(_)) {
-                    self.network.transport.detect_congestion(now, endpoint);
-                }
                 self.member.handle_shard_message(&context, endpoint, message);
                 if is_remote_reply {
                     self.cluster.record_reply(now);

@@ -27,7 +27,6 @@ use crate::redundancy::Redundancy;
 use crate::route::RouteFinder;
 use crate::send_queue::{REPAIRABLE_NEIGHBOR_RESERVE, REPAIRABLE_SHARED_LIMIT, REPAIRABLE_TOTAL_LIMIT};
 use crate::staging::Staging;
-use crate::standing_queues::StandingQueues;
 use crate::{ClusterSecret, Identity, Source, TransportEvent, TransportStatistics};
 use bytes::Bytes;
 use listcast_directory::{Directory, DirectoryUpdate, NetworkConditions, PeerRecord, ProtocolRange, Release};
@@ -60,7 +59,6 @@ pub struct Transport {
     late_acks: DelayEstimator,
     /// Follows the excess of round-trip samples over the usual time.
     queueing: DelayEstimator,
-    standing_queues: StandingQueues,
     local_ip: Option<IpAddr>,
     dialer: Dialer,
     reached_address: Option<SocketAddr>,
@@ -112,7 +110,6 @@ impl Transport {
             has_new_conditions: false,
             late_acks: DelayEstimator::default(),
             queueing: DelayEstimator::default(),
-            standing_queues: StandingQueues::default(),
             local_ip: None,
             dialer: Dialer::default(),
             reached_address: None,
@@ -232,17 +229,6 @@ impl Transport {
     /// Records that a neighbor has reported overload. Slight loss causes no copies for the next seconds.
     pub fn record_overload(&mut self, now: Time) {
         self.redundancy.estimator.record_overload(now);
-    }
-
-    /// Sets [`NetworkConditions::congested_until`] if the latest packet of `endpoint` has waited in a standing queue.
-    pub fn detect_congestion(&mut self, now: Time, endpoint: Endpoint) {
-        const CONGESTION_LIFETIME: Duration = Duration::from_secs(2);
-        let Some(id) = self.neighbors.find_admitted(endpoint) else { return };
-        let session = &self.neighbors[id].session;
-        let Name::Admitted { site, .. } = session.name else { return };
-        if self.standing_queues.add_sample(now, site, session.get_queueing_delay()) {
-            (self.conditions.congested_until, self.has_new_conditions) = (now + CONGESTION_LIFETIME, true);
-        }
     }
 
     /// Authenticates `bytes` for the process `to`, whichever peers relay them. Returns `None` if `directory` lacks that

@@ -246,7 +246,8 @@ impl Network {
             queue_micros += datagram.bytes.len() as u64 * 1_000_000 / rate;
             self.bottleneck_idle_time = Time(self.now.0 + queue_micros);
             let jitter_micros = self.random.random_range(0..=self.bottleneck_jitter_micros);
-            self.bottleneck_arrival_time.0 = (self.bottleneck_arrival_time.0 + 1).max(self.bottleneck_idle_time.0 + jitter_micros);
+            self.bottleneck_arrival_time.0 =
+                (self.bottleneck_arrival_time.0 + 1).max(self.bottleneck_idle_time.0 + jitter_micros);
             queue_micros = self.bottleneck_arrival_time.0 - self.now.0;
         }
         for is_duplicate in [false, true] {

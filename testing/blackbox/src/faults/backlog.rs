@@ -16,9 +16,12 @@ const MINIMUM_BACKLOG_BYTES: u64 = 250_000_000;
 const MAXIMUM_BACKLOG_BYTES: u64 = 1_500_000_000;
 const GROUP_COUNT: usize = 2;
 const BATCH_SIZE: usize = 128;
+/// The 100 MB that are sent while the member catches up exceed its memory, so they pass through its spool.
+const LIVE_BATCH_COUNT: usize = 200;
 
 impl Injector<'_> {
-    /// Sends to an offline member until the backlog is ten times the highest RSS of any node, then starts the member.
+    /// Sends to an offline member until the backlog is ten times the highest RSS of any node, then starts the member
+    /// and goes on sending.
     pub(super) async fn build_backlog(&mut self) -> Result<()> {
         let nodes = self.cluster.get_nodes();
         let (sender, member) = (&nodes[0].client, &nodes[nodes.len() - 1..]);
@@ -47,7 +50,11 @@ impl Injector<'_> {
         } else {
             self.cluster.history.report_fault(description);
         }
-        self.start_nodes(member)
+        self.start_nodes(member)?;
+        for _ in 0..LIVE_BATCH_COUNT {
+            send_batch(sender, &groups, &member_peer).await;
+        }
+        Ok(())
     }
 }
 

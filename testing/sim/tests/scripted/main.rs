@@ -2,6 +2,7 @@
 
 mod absences;
 mod backlog_copies;
+mod catch_up;
 mod disks;
 mod drains;
 mod extra_replica;
