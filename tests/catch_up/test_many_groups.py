@@ -1,4 +1,4 @@
-"""A peer with many groups delivers new messages while it catches up. The environment variables make this a benchmark."""
+"""A peer with many groups delivers new messages while it catches up. Its variables make it a benchmark."""
 
 import asyncio
 import contextlib

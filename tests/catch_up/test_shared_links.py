@@ -21,7 +21,7 @@ def get_lag_s(member):
     ("group_count", "absence_s", "spool_size"), [(16, 12, "1GiB"), (1000, 12, "1GiB"), (1000, 16, "0")]
 )
 async def test_three_members_catch_up_after_absence_of_one(traffic, group_count, absence_s, spool_size):
-    """They share a downlink of 12 Mbit/s, with 8 Mbit/s of payloads. Without a spool, the absence overflows the memory."""
+    """They share a downlink of 12 Mbit/s, with 8 Mbit/s of payloads. Without a spool, the memory overflows."""
 
     async def measure_lag_s():
         start_bytes = get_link_bytes()
@@ -45,6 +45,28 @@ async def test_three_members_catch_up_after_absence_of_one(traffic, group_count,
             break
     load.cancel()
     assert lag_s <= 2
+
+
+async def test_three_members_recover_from_burst_whose_multicasts_are_late(traffic):
+    """The link of the previous test takes 3 s for the burst, so the reminders overtake its multicasts."""
+    groups = [f"room-{index}" for index in range(1000)]
+    await traffic.start_storage(5)
+    (sender,) = await traffic.start_members(1)
+    members = await traffic.start_members(3, site="remote")
+    for group in groups:
+        await sender.create_group(group, members)
+    limit_shared_downlink([member.node for member in members], 12_000)
+    load = sender.start_load(groups, 250)
+    await asyncio.sleep(5)
+    await asyncio.gather(*(sender.send_message(group, 4096) for group in groups))
+    for _ in range(12):
+        await asyncio.sleep(5)
+        lags_s = [round(member.count_missing_messages(groups) / 250, 1) for member in members]
+        print_line("lags in s:", *lags_s)
+        if max(lags_s) <= 1:
+            break
+    load.cancel()
+    assert max(lags_s) <= 1
 
 
 async def test_60_members_catch_up_after_partition_of_their_site(traffic):

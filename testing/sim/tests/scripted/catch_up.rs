@@ -58,6 +58,7 @@ fn members_at_different_positions_share_one_copy_of_their_backlog() -> TestResul
     let primary = simulation.find_primary(GROUP).unwrap();
     let initial_bytes = simulation.get_counter(primary, "transport_bytes_sent");
     apply_faults(&mut simulation, MEMBERS.map(Fault::Start))?;
+    let get_missed_count = |peer| 2500 + 250 * (MEMBERS.end - peer) as u64;
     let has_caught_up = |simulation: &Simulation| {
         MEMBERS.into_iter().all(|peer| simulation.get_counter(peer, "member_delivery_count") >= get_missed_count(peer))
     };

@@ -16,7 +16,7 @@ use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::Fetch;
 use listcast_group::protocol::ToShard;
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use listcast_wire::{Backoff, Endpoint, Lane, RateBudget, RoundTripEstimator, Time, Timers};
 use needs::Need;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -34,6 +34,10 @@ const SIZE_TOLERANCE: usize = 4;
 /// A group stays first in its queue for this size. One that is complete needs no room for its live messages any more, so
 /// backlogs that end one after another need less than backlogs that advance together.
 const GROUP_TURN_BYTES: usize = 4 << 20;
+/// Answers that do not yield to live traffic have 16 KiB a second. If multicasts are late, every member of a site fetches
+/// them, and those copies would keep them late.
+const FOREGROUND_TIME_PER_BYTE: Duration = Duration::from_micros(61);
+const FOREGROUND_BURST_DURATION: Duration = Duration::from_secs(2);
 const MAX_FETCHES_PER_FRAME: usize = 128;
 /// The queued groups that one flush handles. Those that cannot be sent do not fill a window, and may be millions.
 const MAX_FLUSH_GROUP_COUNT: usize = 8192;
@@ -100,7 +104,7 @@ pub(super) struct FetchQueue {
 }
 
 /// What outlasts the streams.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Estimates {
     request_count: u64,
     latency: RoundTripEstimator,
@@ -108,6 +112,7 @@ struct Estimates {
     message_bytes: Option<f32>,
     /// The last window of a backlog, with which the next stream starts.
     window_bytes: Option<usize>,
+    foreground_budget: RateBudget,
 }
 
 impl FetchQueue {
@@ -129,7 +134,7 @@ impl FetchQueue {
     }
 
     pub fn cancel_all(&mut self) {
-        *self = Self { estimates: self.estimates, ..Self::default() };
+        *self = Self { estimates: std::mem::take(&mut self.estimates), ..Self::default() };
     }
 
     pub fn cancel_fetch(&mut self, key: Key) {
@@ -421,13 +426,20 @@ impl Inbox {
         timeout = timeout.max(2 * context.get_round_trip(primary).get_timeout());
         let stream = self.fetches.get_stream(primary);
         stream.record_fetch(byte_count);
-        let is_backlog = (is_divided || stream.has_backlog()) && !(needs_commit && self.acks.needs_confirmation(key));
+        let (has_backlog, target_latency) = (stream.has_backlog(), stream.get_target_latency());
+        let preceding_bytes = stream.in_flight_bytes;
+        let (budget, cost) =
+            (&mut self.fetches.estimates.foreground_budget, FOREGROUND_TIME_PER_BYTE * expected_bytes as u32);
+        let is_backlog = !(needs_commit && self.acks.needs_confirmation(key))
+            && (is_divided
+                || has_backlog
+                || (expected_bytes > 0 && !budget.try_charge_cost(context.now, cost, FOREGROUND_BURST_DURATION)));
         if is_backlog {
-            timeout += 2 * stream.get_target_latency();
+            timeout += 2 * target_latency;
         }
         let request = &mut fetch.requests[index];
         if request.primary.replace(primary) != Some(primary) {
-            (request.start_time, request.preceding_bytes) = (context.now, stream.in_flight_bytes);
+            (request.start_time, request.preceding_bytes) = (context.now, preceding_bytes);
         }
         (request.deadline, request.byte_count) = (Some(context.now + timeout), byte_count);
         request.is_shared = is_divided || (size_class.is_large() && !needs_commit);
