@@ -20,7 +20,7 @@ async def use_quiet_group(sender, member, delay_s):
 async def test_member_catches_up_on_distant_link_that_is_nearly_full(routed_traffic):
     """It is paused for 8 s. Its link has 12 Mbit/s, of which the payloads take 82%, and a round trip of 140 ms.
 
-    With their headers, the live messages leave 9% of the link, which carries those of the pause in 80 s.
+    With their headers, the messages leave under a tenth of the link, so those of the pause take at least 80 s.
     """
     await routed_traffic.start_storage(3)
     sender, member = await routed_traffic.start_members(2)
@@ -42,7 +42,7 @@ async def test_member_catches_up_on_distant_link_that_is_nearly_full(routed_traf
         print_line("lags in s:", *lags_s)
         for task in tasks:
             task.cancel()
-    assert lags_s[-1] <= 3, lags_s
+    assert lags_s[-1] <= 3 and max(lags_s) <= 20, lags_s
 
 
 async def test_backlog_arrives_after_route_has_become_longer(routed_traffic):

@@ -56,7 +56,7 @@ pub struct Report {
     pub is_ignored: bool,
     /// For how long a subscriber with room has waited for the group's next message. `idle_millis` then proves nothing.
     pub wait_millis: Option<u64>,
-    /// Whether the member has a backlog in this group and no room for live messages, so that they would cross its link twice.
+    /// Whether the member has a backlog in this group, and either no room for live messages or a link that they nearly fill.
     pub declines_multicasts: bool,
 }
 

@@ -318,10 +318,10 @@ impl Inbox {
         key
     }
 
-    /// Returns whether the live messages of a group are dropped. With full buffers, a group keeps them only once all that it
-    /// lacks is requested, so that it can become current.
+    /// Returns whether the primary should omit this member from a group's multicasts. That ends once all that the group lacks is
+    /// requested, so that it can become current.
     fn declines_multicasts(&self, key: Key) -> bool {
-        self.buffers.is_full() && self.fetches.is_queued(key)
+        (self.buffers.is_full() || self.fetches.is_crowded_out(key)) && self.fetches.is_queued(key)
     }
 
     fn buffer_multicast(&mut self, key: Key, batch: MessageBatch) {
@@ -329,7 +329,7 @@ impl Inbox {
         let is_next = self.table.entries[key].find_owed_range(0).is_some_and(|(first, _)| batch.after < first);
         let has_room = match buffers::has_values(&batch) {
             true => self.subscriber.is_some() && self.buffers.has_room_for_values(),
-            false => self.buffers.has_reserve() && !self.declines_multicasts(key),
+            false => !self.buffers.is_full() || (self.buffers.has_reserve() && !self.fetches.is_queued(key)),
         };
         if has_room || (is_next && self.subscriber.is_some_and(|subscriber| !subscriber.is_full)) {
             self.buffer_batch(key, batch, Origin::Multicast);

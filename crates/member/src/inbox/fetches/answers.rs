@@ -1,5 +1,6 @@
 //! Completes fetches, by their answers or by multicasts that take their place.
 
+use super::trial::Trial;
 use super::{GroupFetch, MAX_RETRY_DELAY, Request, Target};
 use crate::inbox::buffers::Origin;
 use crate::inbox::table::Key;
@@ -125,6 +126,11 @@ impl Inbox {
             let size = byte_count / batch.messages.len() as f32;
             let mean = estimates.message_bytes.unwrap_or(size);
             estimates.message_bytes = Some(mean + SIZE_SAMPLE_WEIGHT * (size - mean));
+        }
+        if fetch.bytes_per_sequence.is_some() {
+            let head = self.table.entries[key].head;
+            let trial = fetch.trial.get_or_insert_with(|| Trial::new(context.now, head).into());
+            trial.record_answer(context.now, head, batch.through - batch.after);
         }
         // In a compact group, most sequences may have no message.
         let size = byte_count.max(1.0) / (batch.through - batch.after) as f32;

@@ -7,6 +7,7 @@
 mod answers;
 mod needs;
 mod stream;
+mod trial;
 
 use super::buffers::PREFETCH_BYTES;
 use super::table::Key;
@@ -86,6 +87,7 @@ struct GroupFetch {
     is_live: bool,
     /// Set once an answer has shown that a range needs several. It is then divided by this size.
     bytes_per_sequence: Option<f32>,
+    trial: Option<Box<trial::Trial>>,
 }
 
 #[derive(Default)]
@@ -131,6 +133,11 @@ impl FetchQueue {
     /// Returns whether the group `key` has more to fetch than is in flight.
     pub fn is_queued(&self, key: Key) -> bool {
         self.groups.get(&key).is_some_and(|fetch| fetch.queue.is_some())
+    }
+
+    /// Returns whether the backlog of the group `key` arrives much faster without its multicasts, or may.
+    pub fn is_crowded_out(&self, key: Key) -> bool {
+        self.groups.get(&key).and_then(|fetch| fetch.trial.as_ref()).is_some_and(|trial| trial.declines_multicasts())
     }
 
     pub fn cancel_all(&mut self) {
