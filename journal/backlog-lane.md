@@ -34,4 +34,8 @@ Forgetting slowly stopped a backlog for 17 s after its route became 80 ms longer
 
 At 200 ms, one loss in slow start left the window at 55% after 8 s, because it grew by a sixteenth per round trip. The growth now rises while the path shows no queue.
 
+With 30 ms of jitter and no queue, the window then stayed at 1% of the link, which was [855](bug-855-late-multicasts-stop-fetches.md) again. A queue delays two datagrams that leave together about equally, and jitter does not.
+So even the smallest window sends pairs, and the threshold is at least four times their recent difference. That path gets 81%. Peak-holding the difference took one change of route for jitter, and gave 61% after it.
+These changes moved the rows of the first table to 88%, 93% and 84 to 87%, with live delays of up to 44 ms.
+
 **Cost.** A link has about 100 bytes more. A backlog gets little while other traffic keeps a varying queue on its path, until the estimate has followed it after about 20 s. The pause is common only to the flows of one process.

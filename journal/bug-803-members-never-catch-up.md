@@ -16,3 +16,5 @@ Considered and dropped: sending each batch also to those behind merges only posi
 Its live multicasts then already take three quarters of its sender's uplink. One new kind of multicast.
 
 **Test.** `members_whose_copies_together_exceed_the_uplink_of_the_primary_catch_up` in `testing/sim/tests/scripted/partitions.rs`. Without the fix, the copies displace the replication, and a third of the sends fail.
+
+[One mechanism for catching up](catch-up.md) has since replaced this fix. `tests/catch_up/test_shared_links.py` has the scenario.

@@ -17,3 +17,5 @@ The script's member catches up in 50 s, and the two others stay within about 1 s
 **Limit.** See [851](bug-851-site-with-few-busy-groups-never-catches-up.md).
 
 **Test.** `backlog_yields_to_late_multicasts_only_on_a_congested_link` in `crates/member/tests/inbox/fetches.rs`.
+
+[One mechanism for catching up](catch-up.md) has since replaced this fix. `tests/catch_up/test_shared_links.py` has the scenario.

@@ -1,4 +1,4 @@
-# 851: A site with few busy groups never catches up on a nearly full link (open)
+# 851: A site with few busy groups never catches up on a nearly full link
 
 **Who found it.** The model that found [842](bug-842-small-site-never-catches-up.md), of which this is the rest.
 
@@ -10,4 +10,6 @@ They share answers with each other, but not with the member at the other positio
 **Tried.** Yielding to every late multicast that can be buffered kept the other two current for 130 s. But the returning member's lag grew to 74 s, its buffers overflowed, and then all fell behind.
 A fix has to merge a site's positions across groups and shards.
 
-**Test.** `tests/known_bugs/routes/site_with_several_members_never_catches_up.py`, expected to fail.
+**Fix.** [One mechanism for catching up](catch-up.md) has replaced the code above.
+
+**Test.** It is under `tests/catch_up`.

@@ -1,4 +1,4 @@
-# 852: A distant member whose link one group nearly fills never catches up (open)
+# 852: A distant member whose link one group nearly fills never catches up
 
 **Who found it.** The model that fixed [845](bug-845-distant-limited-link-never-catches-up.md), of which this is the rest.
 
@@ -8,4 +8,6 @@
 
 **Tried.** Larger answers, as 845 describes. A fix has to keep two fetches of a group in flight.
 
-**Test.** `tests/known_bugs/routes/distant_nearly_full_link_never_catches_up.py`, expected to fail.
+**Fix.** [One mechanism for catching up](catch-up.md) has replaced the code above.
+
+**Test.** It is under `tests/catch_up`.

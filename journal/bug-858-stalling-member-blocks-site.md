@@ -1,4 +1,4 @@
-# 858: A large site on a busy link does not catch up beside a stalling member (open)
+# 858: A large site on a busy link does not catch up beside a stalling member
 
 **Who found it.** The model that fixed [856](bug-856-paused-site-never-catches-up.md), of which this is the rest.
 
@@ -20,4 +20,6 @@ At 30% load with the stalling member, 1 of 2 runs failed.
   That commit is reverted, because it caused [863](bug-863-many-slow-members-delay-fast-members.md) and made [864](bug-864-slow-members-stall-unlimited-members.md) more frequent.
   864 is the worse bug: it needs no fault, and affects members with unlimited links.
 
-**Test.** `tests/known_bugs/routes/stalling_member_blocks_site_catch_up.py`, expected to fail.
+**Fix.** [One mechanism for catching up](catch-up.md) has replaced the code above.
+
+**Test.** It is under `tests/catch_up`.

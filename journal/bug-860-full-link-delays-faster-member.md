@@ -1,4 +1,4 @@
-# 860: A member with spare bandwidth stays behind beside one whose link is full (open)
+# 860: A member with spare bandwidth stays behind beside one whose link is full
 
 **Who found it.** A model that attacked the fix of [bug 856](bug-856-paused-site-never-catches-up.md). This is the rest of [846](bug-846-slow-member-delays-fast-members.md).
 
@@ -10,4 +10,6 @@ Under 11f5469 it caught up within 24 s, in one run.
 **Tried.** Demoting a member from a rate of 1.25 down and a factor of 1.3 on, after three samples, passed in 1 of 5 runs. The classes did separate.
 But the faster member's rate then fell under 1 at times, probably because it receives multicasts again, and the slower one returned to its class.
 
-**Test.** `tests/known_bugs/routes/full_link_delays_faster_member.py`, expected to fail.
+**Fix.** [One mechanism for catching up](catch-up.md) has replaced the code above.
+
+**Test.** It is under `tests/catch_up`.

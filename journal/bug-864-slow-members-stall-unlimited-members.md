@@ -1,4 +1,4 @@
-# 864: A member with an unlimited link stalls beside slow members of its site (open)
+# 864: A member with an unlimited link stalls beside slow members of its site
 
 **Who found it.** A model that tested the partial fix of [858](bug-858-stalling-member-blocks-site.md), 51c425af.
 
@@ -11,4 +11,6 @@ It then waits for the slow readers' turns of up to 16 s, and its own answer may 
 
 **Tried.** 51c425af is reverted. The largest lag was then 5 to 11 s, and over 8 s in 2 of 5 runs on a loaded machine. Nothing else was tried.
 
-**Test.** `tests/known_bugs/routes/slow_members_stall_unlimited_members.py`, expected to fail in some runs.
+**Fix.** [One mechanism for catching up](catch-up.md) has replaced the code above.
+
+**Test.** It is under `tests/catch_up`.

@@ -1,4 +1,4 @@
-# 865: After its route has become longer, a member fetches slowly beside a distant sender (open)
+# 865: After its route has become longer, a member fetches slowly beside a distant sender
 
 **Who found it.** A model that tested the fix of [855](bug-855-late-multicasts-stop-fetches.md), of which this is the rest.
 
@@ -8,6 +8,6 @@ and the rest within 4 s once the distant sender stops. Nothing is lost. A member
 **Cause (from the code).** `update_queueing_delay` absorbs a longer route at 0.24 ms per second, and `StandingQueues::add_sample` takes the constant excess for a standing queue.
 By calculation, that lasts about 100 s for 40 ms, and 6 min for 100 ms.
 
-**Fix.** None was tried.
+**Fix.** [One mechanism for catching up](catch-up.md) has replaced the code above.
 
-**Test.** `tests/known_bugs/routes/longer_route_slows_backlog.py`, expected to fail.
+**Test.** It is under `tests/catch_up`.
