@@ -49,6 +49,21 @@ fn long_backlog_is_fetched_once_with_a_window_that_grows() {
 }
 
 #[test]
+fn messages_after_a_long_range_without_any_are_fetched() {
+    let mut harness = create_backlogs(1, 1_000_005, usize::MAX);
+    let (id, status) = (harness.fetches.remove(0).id, harness.statuses[&get_group(0)].clone());
+    let batch = listcast_group::delivery::MessageBatch { after: 0, ..create_batch(999_999, 1_000_000) };
+    harness.deliver_message(ToMember::Answers(vec![FetchAnswer {
+        id,
+        status,
+        batch,
+        lost_range: None,
+        other_readers: None,
+    }]));
+    assert!(run_until_delivered(&mut harness, 6).0 <= 2);
+}
+
+#[test]
 fn window_shrinks_to_what_a_slow_link_delivers_in_a_fraction_of_a_second() {
     let mut harness = create_backlogs(1, 100_000, usize::MAX);
     run_until_delivered(&mut harness, 3000);

@@ -425,7 +425,9 @@ impl Inbox {
         let range_bytes = ((through - after) as f32 * message_bytes) as usize;
         let limit_bytes = fetch_bytes.max(message_bytes as usize);
         let expected_bytes = range_bytes.min(limit_bytes);
-        let max_bytes = (SIZE_TOLERANCE * expected_bytes).min(limit_bytes << u32::from(is_divided));
+        // After replaced or skipped sequences, a short range is expected to be empty. A limit of 0 would ask for no message.
+        let min_bytes = if after < through { INITIAL_MESSAGE_BYTES as usize } else { 0 };
+        let max_bytes = (SIZE_TOLERANCE * expected_bytes).max(min_bytes).min(limit_bytes << u32::from(is_divided));
         let (byte_count, size_class) = (expected_bytes + STATUS_BYTES, self.table.entries[key].size_class);
         fetch.turn_bytes = Some(fetch.turn_bytes + byte_count).filter(|&count| count < GROUP_TURN_BYTES).unwrap_or(0);
         self.fetches.in_flight_bytes += byte_count;

@@ -9,17 +9,18 @@ use listcast_wire::Time;
 use std::time::Duration;
 
 /// The time in which the two rates are compared.
-const SAMPLE_DURATION: Duration = Duration::from_secs(2);
-/// It includes the time in which the primary learns of the trial, and the transport's window grows.
-const TRIAL_DURATION: Duration = Duration::from_secs(5);
-/// A trial starts if live messages are this many times as frequent as fetched ones, and succeeds if it multiplies those as much.
-const RATE_FACTOR: f32 = 2.0;
+const SAMPLE_DURATION: Duration = Duration::from_secs(3);
+/// It includes the time in which the primary learns of the trial, and the transport's window grows. Its rate does not count.
+const TRIAL_DURATION: Duration = Duration::from_secs(3);
+/// A trial starts if live messages are this many times as frequent as fetched ones.
+const RATE_FACTOR: f32 = 4.0;
+/// Multicasts stay declined only while the fetches have this part of the live rate. Other members may begin to need them.
+const MIN_DECLINING_SHARE: f32 = 0.75;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Keeping,
-    /// With the sequences per second that were fetched before.
-    Trying(f32),
+    Trying,
     Declining,
     Failed,
 }
@@ -39,7 +40,7 @@ impl Trial {
     }
 
     pub fn declines_multicasts(&self) -> bool {
-        matches!(self.phase, Phase::Trying(_) | Phase::Declining)
+        matches!(self.phase, Phase::Trying | Phase::Declining)
     }
 
     /// Takes an answer that covers `sequence_count` sequences.
@@ -49,13 +50,12 @@ impl Trial {
         let get_rate = |count: u64| count as f32 / duration.as_secs_f32();
         let (fetch_rate, live_rate) = (get_rate(self.fetched_count), get_rate(head.saturating_sub(self.head)));
         let phase = match self.phase {
-            Phase::Keeping if duration >= SAMPLE_DURATION && live_rate > RATE_FACTOR * fetch_rate => {
-                Phase::Trying(fetch_rate)
-            }
-            Phase::Keeping if duration >= SAMPLE_DURATION => Phase::Keeping,
-            Phase::Trying(rate) if duration >= TRIAL_DURATION && fetch_rate > RATE_FACTOR * rate => Phase::Declining,
-            Phase::Trying(_) if duration >= TRIAL_DURATION => Phase::Failed,
-            _ => return,
+            Phase::Trying if duration >= TRIAL_DURATION => Phase::Declining,
+            Phase::Trying | Phase::Failed => return,
+            _ if duration < SAMPLE_DURATION => return,
+            Phase::Keeping if live_rate > RATE_FACTOR * fetch_rate => Phase::Trying,
+            Phase::Declining if fetch_rate < MIN_DECLINING_SHARE * live_rate => Phase::Failed,
+            phase => phase,
         };
         *self = Self { phase, ..Self::new(now, head) };
     }
@@ -79,7 +79,7 @@ mod tests {
 
     #[test]
     fn multicasts_are_declined_only_if_they_crowd_out_the_backlog_and_that_helps() {
-        let results = [[80, 180], [10, 110], [10, 12]].map(run_trial);
+        let results = [[40, 140], [10, 110], [10, 12]].map(run_trial);
         assert_eq!(results, [[false, false], [true, true], [true, false]]);
     }
 }
