@@ -1,4 +1,4 @@
-# 852: A distant member whose link one group nearly fills never catches up
+# 852: A distant member whose link one group nearly fills never catches up (open)
 
 **Who found it.** The model that fixed [845](bug-845-distant-limited-link-never-catches-up.md), of which this is the rest.
 
@@ -8,6 +8,7 @@
 
 **Tried.** Larger answers, as 845 describes. A fix has to keep two fetches of a group in flight.
 
-**Fix.** [One mechanism for catching up](catch-up.md) has replaced the code above.
+**Since then.** [Fetches are pipelined](catch-up.md), and distance no longer matters. But headers leave under a tenth of this link, and the backlog lane uses only about nine tenths of what it has.
+The lag stayed at 10 to 12 s for 140 s. Even a perfect transport would need about 70 s, and the test allows 41.
 
-**Test.** It is under `tests/catch_up`.
+**Test.** `tests/known_bugs/routes/distant_nearly_full_link_never_catches_up.py`, expected to fail.

@@ -30,20 +30,32 @@ Shares are of the bandwidth that the live messages leave, and headers take 10% o
 
 At 200 ms, the windows take about 3 s to open. The simulator's restarts cost no CPU, so that row says little.
 
-MEASURED
+Measured on an idle machine with `listcast bench --nodes 64 --groups 20000 --rate 30000 --restart-share 30% --downtime 3s`, alternately. The nodes used 70% of their 20 cores, and every delivery was right.
+
+| Three runs each | 891d658 | The first version with a spool |
+|---|---|---|
+| Missed messages after a return: p50, s | 0.29, 1.08, 0.31 | 0.11, 0.18, 0.12 |
+| The slowest, s | 0.52, 2.79, 0.55 | 0.47, 2.05, 0.48 |
+| Deliveries per CPU-second of the nodes, before the restart | 18,752, 19,608, 20,182 | 19,200, 20,249, 19,997 |
+
+That is not the slice's 15 s, where starting 900 processes saturated the machines. We have not repeated that run.
+
+The scenarios of 851, 858, 860, 864 and 865 pass on real nodes, and so do those of 803's partition and of 842, the latter also without a spool.
 
 ## What failed, and wrong guesses
 
 - **Deleting the omissions.** If live messages take r of a link and leave s, a spool of size S completes a backlog only below S / (r/s − 1). Beyond that, the multicasts waste the link for good.
   So one flag remains: a report declines a group's multicasts while the buffers are full and the group has unrequested ranges. It has no timer, because each report sets or clears it.
 - **Keeping is not always better.** It ends a backlog at the same time as declining does, but delivers almost nothing until then. In the test of 852, where the live messages fill 91% of the link, the lag grew to 130 s; under 891d658 it stayed at 8 to 9 s.
-  Declining helps only on a link of the member's own, which no peer knows in advance. So a backlog that gets under half the live rate declines for 5 s, and goes on doing so only if its rate has doubled.
+  Declining helps only on a link of the member's own, which no peer knows in advance. So a backlog that gets under a quarter of the live rate declines for 6 s, and goes on only while its rate is near the live one. The lag then stays at 10 to 12 s, so [852](bug-852-nearly-full-distant-link-never-catches-up.md) remains open.
+  A first version started its trial at half the live rate and never ended a successful one. That broke 858: once some members had caught up, the others shared the link with their multicasts.
 - **A window that doubles while answers are fast and halves otherwise** swung between 1 and 4 MB at 200 ms, and gave 61%. Sizing it from the bytes that preceded each answer gave 69%.
 - **Taking the shortest latency from any answer.** After timeouts, a new stream took its own queue for the path, and kept 1.5 s of answers queued. Only an answer behind under 64 KiB may set it now.
 - **Keeping the values of compact groups.** A new subscriber got 2,500 updates of 20 keys instead of 20 values. They are neither spooled nor kept between subscriptions.
 - **Dropping excess fetched messages on insertion** could drop the next one before its delivery, again and again. It now follows the deliveries.
 - **Small answers never yielded.** When a site's multicasts are late, all its members fetch them in small answers. One of seven runs of 842's scenario without a spool then never recovered, on an overloaded machine. We infer that cause, and did not trace it.
-  Such answers now have 16 KiB a second. After a burst of 3 s, three members recover in 45 to 55 s with or without that limit, so most late multicasts are still fetched as well.
+  Such answers now have 16 KiB a second. After a burst of 3 s, three members recover in 45 s to over 60 s with or without that limit, and in 50 s under 891d658. So most late multicasts are still fetched as well.
+- **A size limit in proportion to the expected size.** After an answer that spanned a skip or many replaced values, a short range was expected to take under one byte. A limit of 0 asks for no message, so the member stalled for good. A seed found it, after 1,200 had passed.
 - **Not built: a stream that the primary pushes.** It needs a cursor per member at the primary, and credit that survives lost frames. Fetches of fixed ranges need neither, and are read in parallel.
 
 ## Costs and limits
