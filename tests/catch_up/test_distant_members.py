@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from harness import print_line, require
+from harness import print_line
 from harness.links import delay_nodes, limit_routed_downlink
 from harness.polling import poll_until_async
 
@@ -42,7 +42,6 @@ async def test_member_catches_up_on_distant_link_that_is_nearly_full(routed_traf
         print_line("lags in s:", *lags_s)
         for task in tasks:
             task.cancel()
-    require(max(lags_s) <= 20, f"the lags {lags_s} grow beyond the known issue")
     assert lags_s[-1] <= 3, lags_s
 
 

@@ -96,8 +96,8 @@ fn backlog_recovers_from_a_longer_route_and_tolerates_jitter_and_random_loss() {
         let mut network = create_network(1, 4_000_000, 20);
         run_traffic(&mut network, Lane::Backlog, 10, 2);
         change_path(&mut network);
-        run_traffic(&mut network, Lane::Backlog, 0, 6);
-        let percentage = run_traffic(&mut network, Lane::Backlog, 0, 4).spare_percentage;
+        run_traffic(&mut network, Lane::Backlog, 10, 6);
+        let percentage = run_traffic(&mut network, Lane::Backlog, 10, 4).spare_percentage;
         assert!(percentage >= 80, "change {index}: {percentage}%");
     }
 }

@@ -15,7 +15,7 @@ const TRIAL_DURATION: Duration = Duration::from_secs(3);
 /// A trial starts if live messages are this many times as frequent as fetched ones.
 const RATE_FACTOR: f32 = 4.0;
 /// Multicasts stay declined only while the fetches have this part of the live rate. Other members may begin to need them.
-const MIN_DECLINING_SHARE: f32 = 0.75;
+const MIN_DECLINING_SHARE: f32 = 0.5;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -52,6 +52,8 @@ impl Trial {
         let phase = match self.phase {
             Phase::Trying if duration >= TRIAL_DURATION => Phase::Declining,
             Phase::Trying | Phase::Failed => return,
+            // One loss halves a rate for seconds.
+            Phase::Declining if duration < 2 * SAMPLE_DURATION => return,
             _ if duration < SAMPLE_DURATION => return,
             Phase::Keeping if live_rate > RATE_FACTOR * fetch_rate => Phase::Trying,
             Phase::Declining if fetch_rate < MIN_DECLINING_SHARE * live_rate => Phase::Failed,
