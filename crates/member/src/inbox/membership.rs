@@ -238,6 +238,9 @@ impl Membership {
             return;
         }
         let follows_skip = self.status_index < status.index_floor;
+        if follows_skip {
+            self.rewind_skip_step();
+        }
         (self.status_index, self.intervals) = (status.log_index, std::mem::take(&mut status.intervals));
         let ranges = std::mem::take(&mut status.skipped_ranges);
         self.update_rare_fields(|fields| fields.skipped_ranges = (!ranges.is_empty()).then(|| ranges.into()));

@@ -10,6 +10,7 @@ use super::table::Key;
 use super::{Inbox, Notice};
 use listcast_directory::Context;
 use listcast_group::delivery::GroupStatus;
+use listcast_group::protocol::Interval;
 use listcast_group::{GroupName, Position, Sequence, SubscriberId};
 use listcast_wire::DirectoryVersion;
 
@@ -30,6 +31,18 @@ impl Membership {
         let Some((first, _)) = self.find_skipped_range(sequence) else { return sequence };
         self.update_rare_fields(|fields| fields.undone_sequence = fields.undone_sequence.max(sequence));
         first.saturating_sub(1)
+    }
+
+    /// Moves `delivered` back to the last event if it has passed a skipped range without a gap. A further skip may extend
+    /// that range, and its old end would then look like an undone message. Must precede the status of that skip.
+    pub(super) fn rewind_skip_step(&mut self) {
+        let undone_sequence = self.get_rare_fields().undone_sequence;
+        let Some((first, last)) = self.find_skipped_range(self.delivered.sequence) else { return };
+        if self.cursor_state != CursorState::Unverified && !(first..last).contains(&undone_sequence) {
+            let joins = self.get_intervals().iter().map(Interval::get_join_position);
+            let last_message = Position::from_sequence(first.saturating_sub(1));
+            self.delivered = joins.filter(|join| join.sequence < first).fold(last_message, Position::max);
+        }
     }
 
     /// Drops what this process knows of a lost history. The intervals and skipped ranges must be those of `status`,

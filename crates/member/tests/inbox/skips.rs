@@ -68,6 +68,26 @@ fn skip_without_a_loss_gives_no_gap_and_keeps_the_unsaved_acks() {
 }
 
 #[test]
+fn second_skip_that_a_multicast_reveals_gives_no_gap_and_repeats_no_event() {
+    const SECOND_FLOOR: u64 = 2 * FLOOR;
+    let intervals = [Interval::open(1, JOIN_INDEX)];
+    for last_sequence in [0, 5] {
+        let mut harness = create_reader(last_sequence);
+        restore_membership(&mut harness, last_sequence);
+        harness.statuses.get_mut(&get_group(0)).unwrap().acknowledged.event_id = 0;
+        start_generation(&mut harness);
+        assert!(harness.read_events().is_empty());
+
+        let status = harness.set_status(0, SECOND_FLOOR + 1, &intervals);
+        (status.log_index, status.index_floor) = (SECOND_FLOOR + 10, SECOND_FLOOR);
+        status.skipped_ranges = vec![(last_sequence + 1, SECOND_FLOOR)];
+        harness.deliver_multicast(0, SECOND_FLOOR + 1, 2, BehindMask::ALL);
+        harness.advance_time(SECOND);
+        assert_eq!(harness.read_events(), ["2000001"], "last_sequence {last_sequence}");
+    }
+}
+
+#[test]
 fn running_reader_of_undone_messages_gets_a_gap_and_every_new_message() {
     for is_announced in [false, true] {
         let mut harness = create_reader(5);
