@@ -347,7 +347,8 @@ impl Leader {
             self.draft.changes.push(Change::SetFinalId { final_id });
             self.draft.apply_changes()?;
         }
-        let is_founder_alone = final_id.or(state.directory.final_id()).is_none();
+        // A second voter can lead before the final ID commits. Any mark is then in the log, at the latest with its promotion.
+        let is_founder_alone = voters.len() == 1 && final_id.or(state.directory.final_id()).is_none();
         if is_founder_alone && self.may_be_early_image && !state.directory.is_founder_unproven() {
             self.draft.changes.push(Change::MarkFounderUnproven);
             self.draft.apply_changes()?;

@@ -74,6 +74,23 @@ fn restart_at_any_point_of_adding_the_second_voter_needs_no_operator() {
     }
 }
 
+#[test]
+fn second_voter_that_leads_before_the_final_id_does_not_mark_the_founder_unproven() {
+    for step in 0..120 {
+        let mut cluster = Cluster::new(step, 1, ClusterSettings::default());
+        cluster.add_nodes(3);
+        for node in 1..3 {
+            cluster.get_process(node).controller.may_be_early_image = true;
+        }
+        wait_for_learner(&mut cluster);
+        cluster.run_for(Duration::from_micros(step * 200));
+        cluster.kill_node(0);
+        cluster.start_node(0);
+        cluster.wait_until_settled();
+        assert!(!cluster.directory.is_founder_unproven(), "step {step}");
+    }
+}
+
 /// Returns two nodes that were killed before the founder had promoted the other.
 fn stop_founder_and_learner() -> Cluster {
     let mut cluster = Cluster::new(5, 1, ClusterSettings::default());
