@@ -158,7 +158,7 @@ fn check_group(
     }
     if is_searched {
         linearizability::check_group(index, group, calls, log, &receivers)?;
-        receipts::check_receipts(index.history, calls, log, &receivers)?;
+        receipts::check_receipts(index, calls, log, &receivers)?;
     }
     event_result
 }

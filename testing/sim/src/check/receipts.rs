@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use listcast_group::{ErrorCode, Receipts, Response, Sequence};
 
+use super::index::HistoryIndex;
 use super::membership::{find_owed_range, get_first_sequence};
 use super::messages::GroupLog;
 use super::retention::{get_declared_sequence, get_group_retention};
+use super::skips::SkipFloors;
 use super::subscriptions::Receiver;
 use super::{Promise, Violation};
 use crate::history::{Action, Call, CallResult, History, PeerNumber, Stamp};
@@ -51,9 +53,10 @@ fn find_problem(
         .then(|| format!("{min_count} to {max_count} peers were owed the message"))
 }
 
-/// Returns whether, between `start` and `end`, `sequence` can be unsent, of a deleted group, or of a dropped membership.
+/// Returns whether, between `start` and `end`, `sequence` can be unsent, skipped, of a deleted group, or of a dropped
+/// membership.
 fn may_lack_receipts(
-    (calls, log): (&[&Call], &GroupLog),
+    (floors, calls, log): (&SkipFloors, &[&Call], &GroupLog),
     receivers: &BTreeMap<PeerNumber, Receiver>,
     (start, end): (Stamp, Stamp),
     sequence: Sequence,
@@ -64,13 +67,16 @@ fn may_lack_receipts(
             && call.get_start() < end
             && get_first_sequence(call).is_none_or(|first| first > sequence)
     };
+    // A skipped sequence names no known message, and the next known one is above a floor that is not below it.
+    let next_known = log.messages.range(sequence..).next().map(|(&next, _)| next);
     log.get_last_known_sequence(start) < sequence
+        || next_known.is_some_and(|next| floors.iter().any(|floor| (sequence..next).contains(&floor)))
         || calls.iter().any(is_successor)
         || receivers.values().any(|receiver| receiver.find_last_dropped(end.time) >= Some(sequence))
 }
 
 pub(super) fn check_receipts(
-    history: &History,
+    HistoryIndex { history, floors, .. }: &HistoryIndex,
     calls: &[&Call],
     log: &GroupLog,
     receivers: &BTreeMap<PeerNumber, Receiver>,
@@ -83,7 +89,7 @@ pub(super) fn check_receipts(
                 find_problem((history, calls, log), receivers, stamps, sequence, receipts)
             }
             CallResult::Refused(ErrorCode::InvalidRequest)
-                if !may_lack_receipts((calls, log), receivers, stamps, sequence) =>
+                if !may_lack_receipts((floors, calls, log), receivers, stamps, sequence) =>
             {
                 Some("the group knows every recipient of the message".to_owned())
             }

@@ -532,3 +532,17 @@ fn receipts_list_a_former_member_or_are_refused_once_it_can_have_been_dropped() 
     let answer = CallResult::Acknowledged(Response::Receipts(receipts.into()));
     assert_eq!(check_result(&builder, &answer), Err(Promise::ExactReads));
 }
+
+#[test]
+fn receipts_are_refused_for_a_skipped_sequence_but_not_for_the_messages_around_it() {
+    let floor = 1 << 48;
+    let mut builder = Builder::new();
+    builder.history.marker_loss_time = Some(Time(0));
+    builder.save_message(7, 1).save_message(8, floor + 1);
+    for (sequence, is_skipped) in [(1, false), (2, true), (floor, true), (floor + 1, false)] {
+        let (mut builder, request) = (builder.clone(), Action::GetReceipts { sequence, wait: Duration::ZERO });
+        builder.record_call(0, request, CallResult::Refused(ErrorCode::InvalidRequest));
+        let result = check_history(&builder.history, &[]).map_err(|violation| violation.promise);
+        assert_eq!(result, if is_skipped { Ok(()) } else { Err(Promise::ExactReads) }, "sequence {sequence}");
+    }
+}
