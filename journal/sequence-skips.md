@@ -53,3 +53,5 @@ Docker gives a restarted container a new one, so the image's default command use
 - The founder is not always peer 0, so its index cannot tell a first log that the cluster may be an early image.
 - Asking the controllers for their markers before a first log gave needless skips in 2 of 1,000 simulated seeds.
 - Two scripts that restore a backup seemed to show a loss in 0.3.0, one of them of eight messages. All messages arrived (measured). The scripts counted the documented `lost` gap of each of their eight groups as a fault.
+- Marking the founder unproven whenever a leader had no final ID gave needless skips in about 1 of 1,000 simulated seeds. A second voter can lead before that ID commits, and never has the founder's proof. Now only a sole voter marks it.
+- A member's delivery position may rest at the end of a range that the group has yet to skip. A second skip extended that range, and the position then gave a false `lost` gap (simulated). It now moves back to the last event first.
