@@ -1,4 +1,4 @@
-# 818: On a saturated link, a few sends end as unknown (open)
+# 818: On a saturated link, a few sends end as unknown
 
 **Who found it.** A model, testing the core on real processes.
 
@@ -24,4 +24,6 @@ A later attempt withdrew a call from the transport's queue after two thirds of i
 six runs had 0, 2, 8, 8, 22 and 33 unknown sends with it, and six of an earlier commit 2, 2, 3, 6, 52 and 96. Four other runs with it had 0, 0, 1 and 15. That shows no clear gain, so it was not merged.
 Why the remaining calls time out was not measured. They may be in flight on a stalled link, or have lost a first copy that was sent unacknowledged.
 
-**Test.** Entry 818 of tests/known_bugs/scripts.toml, which is expected to fail. It passes if the processors, not the link, limit the rate.
+**Fix.** The [windows follow the calls' latency](flow-control.md), so the excess waits in the sender, where it can be refused. No send was unknown in four runs on a busy machine.
+
+**Test.** tests/overload/test_saturated_link.py. It also passes if the processors, not the link, limit the rate.

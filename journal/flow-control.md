@@ -54,6 +54,22 @@ The client libraries hold a burst to one group back at 12 MiB, which would hide 
 - **Unacknowledged multicasts on a full link.** They filled its queue whenever the reliable one had drained, and the repairs left a p99 of 2.2 s instead of 0.15 s (simulated).
   A link that its path limits now carries them reliably.
 
+## Results
+
+[Performance](../docs/performance.md#overload) has the alternating comparison. The rows below are measured with `listcast bench --overload 3,10 --duration 5s`, one run each,
+on three cores and before the last change of the list above. The peak is the best probe of 3 s. No send was unknown.
+
+| Traffic | Acknowledged of the peak, at 3 and 10 times | Delivered of owed | Delivery p99, s | Other groups' p99 during a flood, and without, ms |
+|---|--:|--:|--:|--:|
+| Zipf, 200 B | 80%; 64% | 93%; 95% | 2.6; 1.3 | 34; 238; 15 |
+| Zipf, 4 KB | 105%; 91% | 98%; 99% | 0.70; 0.72 | 13; 15; 10 |
+| Uniform, 200 B | not run; 57% | 94% | 1.9 | not run; 295; 22 |
+| One group, 200 B | 67%; 40% | 100% | 0.50; 0.64 | |
+| One group, 4 KB | 194%; 106% | 100% | 0.25; 0.56 | |
+
+The driver generates the sends and reads the deliveries of a node on one thread, and the node now slows it to what it reads. That probably explains much of the last two rows,
+and of the floods at ten times, but it was not isolated.
+
 ## What remains
 
 - Paused sends use 70 to 90% of the members' links (simulated).
