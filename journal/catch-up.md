@@ -40,6 +40,12 @@ Measured on an idle machine with `listcast bench --nodes 64 --groups 20000 --rat
 
 That is not the slice's 15 s, where starting 900 processes saturated the machines. We have not repeated that run.
 
+One run each on real nodes, over loopback on a busy machine, with a Python subscriber that has 64 KiB of credit:
+
+- With one missed message in each of 200,000 groups, the slowest new message took 0.1 s, and the catch-up 14.9 s.
+- With a million cursors and nothing missed in their groups, the first message came 3.2 s after the subscriber began to encode them. The target of 1 s is missed.
+- With 20,000 groups at 60 ms and a subscriber without credit, new messages took up to 4.6 s. We suspect the subscriber's socket buffers, and did not confirm that.
+
 The scenarios of 851, 858, 860, 864 and 865 pass on real nodes, and so do those of 803's partition and of 842, the latter also without a spool.
 
 ## What failed, and wrong guesses

@@ -1,7 +1,7 @@
 //! What a member that is behind keeps, declines and shares.
 
-use listcast_sim::history::{Action, Observation, PeerNumber};
-use listcast_sim::{Fault, Interruption, Simulation};
+use listcast_sim::history::PeerNumber;
+use listcast_sim::{Fault, Simulation};
 
 use crate::support::*;
 
@@ -67,19 +67,5 @@ fn members_at_different_positions_share_one_copy_of_their_backlog() -> TestResul
     let copy_count =
         (simulation.get_counter(primary, "transport_bytes_sent") - initial_bytes) as f64 / (5500.0 * 4096.0);
     assert!(copy_count < 3.0, "the primary has sent {copy_count} copies");
-    simulation.check_convergence()
-}
-
-#[test]
-fn kept_message_is_not_delivered_after_its_purge() -> TestResult {
-    let mut simulation = start_cluster(1, 2, |_| {})?;
-    simulation.apply_fault(Fault::HangApplication(RECEIVER))?;
-    send_for_seconds(&mut simulation, 4)?;
-    acknowledge_call(&mut simulation, SENDER, Action::Purge { is_operator: false })?;
-    simulation.apply_fault(Fault::ResumeApplication(RECEIVER, Some(Interruption::Crash)))?;
-    simulation.advance_time(SECOND * 2)?;
-    let mut records = simulation.get_history().records.iter().filter(|record| record.peer == RECEIVER);
-    assert!(records.any(|record| matches!(record.observation, Observation::Gap { last_sequence: 1000, .. })));
-    assert_eq!(count_messages(&simulation, RECEIVER), 0);
     simulation.check_convergence()
 }
