@@ -42,6 +42,7 @@ Each passes in its restored form.
 | member: pipeline to a shared shard | 200 sends/s and a bound on the queue, instead of 1,625 to 2,125 sends/s | The fixed rate is gone. The new test does not show that the rate is independent of the distance |
 | cli: `send_whose_client_has_gone…` | The client closes both directions | A half-closed request gets its answer now |
 | controller: size of the directory after decommissions | 4 more bytes instead of 2, without the hash | One new version field, and a varint of random length |
+| sim: `kept_message_is_not_delivered_after_its_purge`, and its mutant | Both were new, and are deleted | The script did not catch the mutant, so no test is known to cover that line |
 | Scripts of 212, 228, 244, 516, 527, 636, 763, 769, 816 and 850 | They were expected failures, and now assert the documented limit or upgrade step | These behaviors are not fixed. The test of 850 checks after 15 s, for a stated time of about 10 s |
 
 ## As strict, or stricter
@@ -57,4 +58,4 @@ Each passes in its restored form.
 | sim: two tests of disks | Only the set-up changed, so that it reaches the state under test |
 | Conformance: acks after a new subscription; clock tests; the chat's terminal | The old expectations were those of bugs 783 and 795, and of a drift bound of 0.1% |
 | cli: dead and slow subscribers | Moved to the scenarios with both assertions |
-| Mutants, CI | No mutant and no CI step was removed. The mutants were not run |
+| Mutants, CI | No mutant of 0.3.0 and no CI step was removed. This review ran no mutant |
