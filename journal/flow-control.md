@@ -77,3 +77,23 @@ and of the floods at ten times, but it was not isolated.
 - A refusal costs the node about a microsecond (from a profile), so ten times the capacity takes a part of its goodput.
 - The sender sees no backlog of multicasts below 2 MB/s per neighbor, which are unacknowledged, or behind a relay, or of those that the primary starts.
 - Until the first late replies, a slow cluster accepts more than it answers in a second.
+
+## With all changes of the release so far
+
+Measured at 6d48d9ae against 891d658 on an idle machine with 32 cores, without LTO, in three alternating runs. No delivery was wrong or missing in any run.
+
+```sh
+listcast bench --nodes 5 --groups 20000 --node-cpus 0-19 --driver-cpus 20-31 --rate 30000,200000 --duration 5s
+```
+
+| Offered sends/s | | 891d658 | 6d48d9ae |
+|---|---|---|---|
+| 30,000 | Delivery p99, ms | 8.7; 9.0; 9.5 | 10.0; 9.0; 12.3 |
+| 30,000 | Node CPU per send, µs | 186; 184; 183 | 187; 186; 188 |
+| 200,000 | Deliveries, thousands/s | 23; 25; 21 | 193; 200; 192 |
+| 200,000 | Acknowledged sends, thousands/s | 56; 60; 52 | 47; 48; 46 |
+| 200,000 | Unknown sends, thousands | 60; 44; 104 | 0; 0; 0 |
+| 200,000 | Longest stall, s | 10.0; 10.0; 10.0 | 3.2; 2.7; 2.2 |
+| 200,000 | Largest private memory of a node, MiB | 281; 309; 310 | 566; 389; 400 |
+
+The overload now costs more memory than before, and the stalls of over 2 s are not explained.
