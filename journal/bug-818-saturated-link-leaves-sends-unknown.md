@@ -1,4 +1,4 @@
-# 818: On a saturated link, a few sends end as unknown
+# 818: On a saturated link, a few sends end as unknown (open)
 
 **Who found it.** A model, testing the core on real processes.
 
@@ -24,6 +24,7 @@ A later attempt withdrew a call from the transport's queue after two thirds of i
 six runs had 0, 2, 8, 8, 22 and 33 unknown sends with it, and six of an earlier commit 2, 2, 3, 6, 52 and 96. Four other runs with it had 0, 0, 1 and 15. That shows no clear gain, so it was not merged.
 Why the remaining calls time out was not measured. They may be in flight on a stalled link, or have lost a first copy that was sent unacknowledged.
 
-**Fix.** The [windows follow the calls' latency](flow-control.md), so the excess waits in the sender, where it can be refused. No send was unknown in four runs on a busy machine.
+**Partly fixed.** The [windows follow the calls' latency](flow-control.md), so the excess waits in the sender, where it can be refused. No send was unknown in four runs on a busy machine, and the issue was closed too early:
+on an idle one, 2 of 156,853 sends were unknown. The cause of the rest is not known.
 
-**Test.** tests/overload/test_saturated_link.py. It also passes if the processors, not the link, limit the rate.
+**Test.** tests/overload/test_saturated_link.py, which is expected to fail. It passes if the processors, not the link, limit the rate.

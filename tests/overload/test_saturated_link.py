@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+import pytest
+
 from harness import print_line
 from harness.links import get_link_bytes, limit_shared_uplink
 from harness.traffic import Traffic
@@ -15,6 +17,7 @@ async def send_until(sender, group, end_time):
             await asyncio.sleep(1)
 
 
+@pytest.mark.known_issue(818, is_intermittent=True)
 async def test_no_send_is_unknown_when_senders_with_400_groups_saturate_shared_link(start_cluster):
     """Each of 20 peers has one send of 4 KiB in flight per group. A round takes 2.9 s on the link of 100 Mbit/s."""
     traffic, groups = Traffic(start_cluster()), [f"group-{index}" for index in range(400)]
