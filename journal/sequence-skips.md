@@ -23,7 +23,8 @@ Consecutive sequences across every restart, an unattended restart and safe integ
   A process whose marker matches inherits the first incarnation of its chain, and so proves its log for any configuration that it or a predecessor in the chain has joined.
 - **The decision** (`replication/src/continuity.rs`) needs N − W + 1 proven members, because each committed entry is on one of them. If the controllers have restarted too and some log is unproven, it also needs half of the members.
   Otherwise a restored majority could have served in a later configuration, of which the proven ones know nothing.
-- **A founder** that starts alone and unproven may be an early image (110). It records that in the directory, and the first log of each shard then skips.
+- **A forming cluster** may be an early image (110) if its founder starts alone, or if its controllers recover before every shard has served. Their leader records that in the directory, unless it is the founder and has
+  its proof. The first log of each shard then skips.
 - **The skip** is one log batch, to the floor that accepted losses already use: 1,024,000 indexes per second since 2020, below 2^52 until 2159. A log uses fewer, and no group has a sequence above its log's index.
 - **Groups skip lazily** (`shard/src/state/group/skips.rs`), and remember their last eight skipped ranges and those that precede a retained message. An idle group costs nothing.
 - **Members** (`member/src/inbox/skips.rs`) learn the ranges from a status. A position within one is that of an undone message, and gives a `lost` gap.
@@ -53,5 +54,6 @@ Docker gives a restarted container a new one, so the image's default command use
 - The founder is not always peer 0, so its index cannot tell a first log that the cluster may be an early image.
 - Asking the controllers for their markers before a first log gave needless skips in 2 of 1,000 simulated seeds.
 - Two scripts that restore a backup seemed to show a loss in 0.3.0, one of them of eight messages. All messages arrived (measured). The scripts counted the documented `lost` gap of each of their eight groups as a fault.
-- Marking the founder unproven whenever a leader had no final ID gave needless skips in about 1 of 1,000 simulated seeds. A second voter can lead before that ID commits, and never has the founder's proof. Now only a sole voter marks it.
+- Marking the founder unproven whenever a leader had no final ID gave needless skips in about 1 of 1,000 simulated seeds. A second voter can lead before that ID commits, and never has the founder's proof. So only a sole voter marked it.
+  That gave sequence 1 twice from images that were taken between the second voter and the first log (simulated). A needless skip before the first message harms no program, so any recovery now counts.
 - A member's delivery position may rest at the end of a range that the group has yet to skip. A second skip extended that range, and the position then gave a false `lost` gap (simulated). It now moves back to the last event first.

@@ -92,7 +92,8 @@ impl Directory {
         self.contents.lineage.generations.front().map(|&(_, generation_id)| generation_id)
     }
 
-    /// Returns whether the founder has started alone from what may be an image, whose original has served since.
+    /// Returns whether the controllers of the forming cluster have started from what may be images, whose originals have
+    /// served since.
     pub fn is_founder_unproven(&self) -> bool {
         self.contents.lineage.is_founder_unproven
     }

@@ -162,6 +162,10 @@ impl Simulation {
     }
 
     fn stop_peer(&mut self, peer: PeerNumber, outcome: Option<CrashOutcome>) {
+        if self.cluster.machines[peer].is_storage && self.history.calls.iter().all(|call| call.get_response().is_none())
+        {
+            self.history.marker_loss_time.get_or_insert(self.cluster.now);
+        }
         self.drive_machine(peer, |driver| driver.stop_process(outcome));
     }
 

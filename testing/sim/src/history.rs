@@ -241,7 +241,8 @@ pub struct History {
     pub disk_shortages: Vec<(Time, Time)>,
     /// The sequence after which every group starts, which is 0 unless an operator accepted a loss before the first call.
     pub sequence_floor: Sequence,
-    /// When a power loss or a disk fault first left a peer without the proof that its disk is current.
+    /// When a power loss or a disk fault first left a peer without the proof that its disk is current, or a stop of a
+    /// storage peer before any acknowledged call did so for the forming cluster.
     pub marker_loss_time: Option<Time>,
     /// The operator's recoveries that may have lost data, in order.
     pub accepted_losses: Vec<crate::check::AcceptedLoss>,

@@ -69,6 +69,8 @@ const MIN_ROSTER_INTERVAL_PEER_COUNT: usize = 10_000;
 const FULL_DELTA_REQUEST_COUNT: usize = 64;
 /// A longer gap between two flushes means that the process was paused, and that its timeouts prove nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(350);
+/// The founder's first start has this [`Generation::number`].
+const FOUNDING_GENERATION_NUMBER: u64 = 1;
 
 pub(crate) struct Leader {
     /// The generation and the term.
@@ -347,9 +349,15 @@ impl Leader {
             self.draft.changes.push(Change::SetFinalId { final_id });
             self.draft.apply_changes()?;
         }
-        // A second voter can lead before the final ID commits. Any mark is then in the log, at the latest with its promotion.
+        // An image can only start a generation, and only the founder's marker goes back to the creation of the cluster.
         let is_founder_alone = voters.len() == 1 && final_id.or(state.directory.final_id()).is_none();
-        if is_founder_alone && self.may_be_early_image && !state.directory.is_founder_unproven() {
+        let has_restarted = is_founder_alone || self.leadership.0.number > FOUNDING_GENERATION_NUMBER;
+        let is_forming = || state.tables.assignments.values().any(|assignment| assignment.active.is_none());
+        if self.may_be_early_image
+            && has_restarted
+            && !state.directory.is_founder_unproven()
+            && (state.tables.assignments.is_empty() || is_forming())
+        {
             self.draft.changes.push(Change::MarkFounderUnproven);
             self.draft.apply_changes()?;
         }

@@ -75,20 +75,27 @@ fn restart_at_any_point_of_adding_the_second_voter_needs_no_operator() {
 }
 
 #[test]
-fn second_voter_that_leads_before_the_final_id_does_not_mark_the_founder_unproven() {
-    for step in 0..120 {
-        let mut cluster = Cluster::new(step, 1, ClusterSettings::default());
-        cluster.add_nodes(3);
-        for node in 1..3 {
+fn recovery_marks_only_a_forming_cluster_as_unproven() {
+    let restart_unproven = |cluster: &mut Cluster| {
+        (0..3).for_each(|node| cluster.kill_node(node));
+        for node in 0..3 {
+            cluster.start_node(node);
             cluster.get_process(node).controller.may_be_early_image = true;
         }
-        wait_for_learner(&mut cluster);
-        cluster.run_for(Duration::from_micros(step * 200));
-        cluster.kill_node(0);
-        cluster.start_node(0);
         cluster.wait_until_settled();
-        assert!(!cluster.directory.is_founder_unproven(), "step {step}");
-    }
+    };
+    let mut cluster = Cluster::new(1, 1, ClusterSettings::default());
+    cluster.add_nodes(3);
+    (1..3).for_each(|node| cluster.get_process(node).controller.may_be_early_image = true);
+    cluster.wait_until_settled();
+    restart_unproven(&mut cluster);
+    assert!(!cluster.directory.is_founder_unproven());
+
+    let mut cluster = Cluster::new(1, 1, ClusterSettings::default());
+    cluster.add_nodes(3);
+    wait_for_learner(&mut cluster);
+    restart_unproven(&mut cluster);
+    assert!(cluster.directory.is_founder_unproven());
 }
 
 /// Returns two nodes that were killed before the founder had promoted the other.

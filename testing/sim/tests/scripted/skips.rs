@@ -106,3 +106,25 @@ fn first_logs_skip_only_if_the_founder_may_be_an_image_from_before_the_second_vo
     }
     Ok(())
 }
+
+#[test]
+fn images_of_a_forming_cluster_reuse_no_sequence() -> TestResult {
+    fn create_group_and_send(simulation: &mut Simulation) -> Result<Sequence, Violation> {
+        simulation.wait_until_healthy()?;
+        acknowledge_call(simulation, SENDER, Action::Create { members: vec![SENDER], is_open: true })?;
+        save_sequence(simulation)
+    }
+    for image_time in (0..100).map(|step| MILLISECOND * (5 * step)) {
+        let mut configuration = RunConfiguration::new(1, STORAGE_PEERS.len(), 1);
+        configuration.settings.initial_shard_count = 1;
+        let mut simulation = Simulation::start(configuration)?;
+        simulation.advance_time(image_time)?;
+        let images = Vec::from_iter((0..=SENDER).map(|peer| simulation.copy_image(peer)));
+        let undone_sequence = create_group_and_send(&mut simulation)?;
+        (0..).zip(&images).try_for_each(|(peer, image)| simulation.restore_image(peer, image))?;
+        apply_faults(&mut simulation, (0..=SENDER).map(Fault::Start))?;
+        let sequence = create_group_and_send(&mut simulation)?;
+        assert!(sequence > undone_sequence, "images from {image_time:?} give sequence {sequence} again");
+    }
+    Ok(())
+}
