@@ -67,7 +67,7 @@ impl Release {
             parse_number(env!("CARGO_PKG_VERSION_MINOR")),
             parse_number(env!("CARGO_PKG_VERSION_PATCH")),
         ],
-        protocols: ProtocolRange { min: 4, max: 4 },
+        protocols: ProtocolRange { min: 4, max: 5 },
     };
 
     /// Returns the number as `--version` prints it, if it is known.
@@ -88,6 +88,14 @@ impl Directory {
     /// The protocol version that peers may use. Only a restore lowers it.
     pub fn active_version(&self) -> ProtocolVersion {
         self.contents.active_version
+    }
+
+    /// Returns whether this peer may send to others, and store, what release 0.4.0 does not know.
+    ///
+    /// Only the creator of a message or log entry asks. Its receiver accepts it in any case, because its directory may
+    /// be older. Applying an entry must not depend on the answer, which differs between replicas and replays.
+    pub fn is_version_5_active(&self) -> bool {
+        self.active_version() >= 5
     }
 
     /// Returns the release of the current process of the peer at `index`, which must not be vacant.
@@ -115,7 +123,7 @@ mod tests {
     use crate::{Change, ClusterSettings};
     use listcast_wire::{decode, encode};
 
-    const NEXT_RELEASE: Release = Release { number: [0, 5, 1], protocols: ProtocolRange { min: 4, max: 5 } };
+    const NEXT_RELEASE: Release = Release { number: [0, 6, 1], protocols: ProtocolRange { min: 5, max: 6 } };
 
     #[test]
     fn snapshot_keeps_the_releases_and_a_new_occupant_inherits_none() {
@@ -124,10 +132,10 @@ mod tests {
         changes.extend([0, 1, 3, 4].map(|index| Change::SetRelease { index: PeerIndex(index), release: NEXT_RELEASE }));
         changes.extend([1, 4].map(|index| Change::Remove { index: PeerIndex(index) }));
         changes.push(create_admission(4, "site", 4));
-        changes.extend([5, 4].map(|version| Change::ActivateVersion { version }));
+        changes.extend([6, 5].map(|version| Change::ActivateVersion { version }));
         directory.apply_changes(changes).unwrap();
         let directory: Directory = decode(&encode(&directory)).unwrap();
-        assert_eq!((directory.active_version(), directory.get_release(PeerIndex(3))), (5, NEXT_RELEASE));
-        assert!(directory.iter_outdated_peers(5).map(|(index, _)| index.0).eq([2, 4]));
+        assert_eq!((directory.active_version(), directory.get_release(PeerIndex(3))), (6, NEXT_RELEASE));
+        assert!(directory.iter_outdated_peers(6).map(|(index, _)| index.0).eq([2, 4]));
     }
 }
