@@ -16,5 +16,6 @@ mod state;
 mod status;
 mod stream;
 mod trace;
+mod transport;
 
 pub use server::ApiServer;

@@ -1,13 +1,14 @@
 //! Accepts HTTP connections, and limits those that have shown no token in number and in time.
 
 use crate::presence::{ClientPresence, MAX_PROBE_COUNT, Presence, ProbedSocket};
-use crate::{limits::Limits, state::ApiState};
+use crate::{limits::Limits, state::ApiState, transport::Transport};
 use axum::{Extension, Router};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use listcast_auth::Role;
 use listcast_connection::{ClientProbe, is_change};
 use listcast_group::{ErrorCode, OperationError, Request, Response};
 use listcast_node::Node;
+use listcast_tls::TlsAcceptor;
 use listcast_unix_socket::UnixStream;
 use socket2::{SockRef, TcpKeepalive};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -36,10 +37,10 @@ const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// The time after which the kernel passes on a connection that has sent nothing.
 const ACCEPT_DELAY_SECONDS: libc::c_int = 7;
 
-pub(crate) type Socket = Either<TcpStream, UnixStream>;
+type Socket = Either<TcpStream, UnixStream>;
 
 pub(crate) enum Listener {
-    Tcp(TcpListener),
+    Tcp(TcpListener, Option<TlsAcceptor>),
     Unix(UnixListener),
 }
 
@@ -128,7 +129,7 @@ impl Listener {
     pub fn configure_queue(&self) -> io::Result<()> {
         let socket = match self {
             Self::Unix(listener) => SockRef::from(listener),
-            Self::Tcp(listener) => {
+            Self::Tcp(listener, _) => {
                 set_tcp_option(listener, libc::TCP_DEFER_ACCEPT, ACCEPT_DELAY_SECONDS)?;
                 SockRef::from(listener)
             }
@@ -150,6 +151,7 @@ impl Listener {
                     let connection = ConnectionState { presence, resolved: resolved.clone(), permit: OnceLock::new() };
                     let task = state.tasks.spawn(serve_connection(
                         socket,
+                        self.get_tls_acceptor(),
                         router.clone(),
                         connection.into(),
                         state.stopped.clone(),
@@ -182,6 +184,13 @@ impl Listener {
         }
     }
 
+    fn get_tls_acceptor(&self) -> Option<TlsAcceptor> {
+        match self {
+            Self::Tcp(_, acceptor) => acceptor.clone(),
+            Self::Unix(_) => None,
+        }
+    }
+
     /// Returns a duplicate of the socket's descriptor, and the socket.
     async fn accept_socket(&self) -> io::Result<(OwnedFd, Socket)> {
         match self {
@@ -189,7 +198,7 @@ impl Listener {
                 let (stream, _) = listener.accept().await?;
                 Ok((stream.as_fd().try_clone_to_owned()?, Either::Right(stream.try_into()?)))
             }
-            Self::Tcp(listener) => {
+            Self::Tcp(listener, _) => {
                 let (stream, _) = listener.accept().await?;
                 stream.set_nodelay(true)?;
                 // Keepalives end the subscription of an idle client whose machine has vanished.
@@ -202,17 +211,29 @@ impl Listener {
     }
 }
 
-async fn serve_connection(socket: Socket, router: Router, state: Arc<ConnectionState>, stopped: CancellationToken) {
+async fn serve_connection(socket: Socket, tls_acceptor: Option<TlsAcceptor>, router: Router, state: Arc<ConnectionState>, stopped: CancellationToken) {
     let resolved = &state.resolved;
     let _guard = resolved.drop_guard_ref();
+    let deadline = Instant::now() + AUTHENTICATION_TIMEOUT;
+    let transport = match (socket, tls_acceptor) {
+        (Either::Left(stream), Some(acceptor)) => {
+            match stopped.run_until_cancelled(timeout_at(deadline, acceptor.accept_stream(stream))).await {
+                Some(Ok(Ok(stream))) => Transport::Tls(stream.into()),
+                Some(Ok(Err(error))) => return tracing::debug!(%error, "a TLS handshake has failed"),
+                Some(Err(_)) | None => return,
+            }
+        }
+        (Either::Left(stream), None) => Transport::Tcp(stream),
+        (Either::Right(stream), _) => Transport::Unix(stream),
+    };
     let service = TowerToHyperService::new(Extension(HttpConnection(Arc::downgrade(&state))).layer(router));
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.max_buf_size(MAX_BUFFER_BYTES).half_close(true);
-    let socket = ProbedSocket { socket, presence: state.presence.clone() };
+    let socket = ProbedSocket::new(transport, state.presence.clone());
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service).with_upgrades());
     tokio::select! {
         _ = &mut connection => return,
-        Err(_) = timeout(AUTHENTICATION_TIMEOUT, resolved.cancelled()) => {
+        Err(_) = timeout_at(deadline, resolved.cancelled()) => {
             tracing::debug!(timeout = ?AUTHENTICATION_TIMEOUT, "closing an API connection without a token");
         }
         () = stopped.cancelled() => {}

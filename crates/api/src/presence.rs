@@ -7,11 +7,10 @@
 //! That also tells a client that has closed only its sending side from one that has gone. Its later close sends nothing,
 //! so only a recent acknowledgment counts.
 
-use crate::listener::Socket;
+use crate::transport::{AsyncStream, Transport};
 use listcast_connection::MAX_INPUT_GAP;
 use listcast_node::{count_unacknowledged_bytes, had_slow_handshake, measure_input_ages};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use socket2::SockRef;
 use std::io::{self, IoSlice};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
@@ -52,6 +51,8 @@ pub(crate) struct ClientPresence {
 }
 
 struct OutputState {
+    /// Present from the end of the TLS handshake, if any, until a WebSocket takes it. A probe needs its keys.
+    transport: Option<Transport>,
     /// The time of the handshake or of the last response, or `None` from a gap until the next probe: the request
     /// that follows a retransmitted one may be as old.
     write_time: Option<Instant>,
@@ -63,6 +64,10 @@ struct OutputState {
 }
 
 impl OutputState {
+    fn pin_stream(&mut self) -> Pin<&mut dyn AsyncStream> {
+        self.transport.as_mut().expect("it is present while a ProbedSocket exists").pin_stream()
+    }
+
     fn is_recent(&self) -> bool {
         self.write_time.is_some_and(|time| time.elapsed() < MAX_INPUT_GAP)
     }
@@ -71,7 +76,7 @@ impl OutputState {
 impl ClientPresence {
     pub fn new(socket: OwnedFd) -> Self {
         let write_time = (!had_slow_handshake(&socket)).then(Instant::now);
-        let output = OutputState { write_time, is_unflushed: false, early_byte_count: 0, input_end: None };
+        let output = OutputState { transport: None, write_time, is_unflushed: false, early_byte_count: 0, input_end: None };
         Self { socket, output: Mutex::new(output) }
     }
 
@@ -83,7 +88,9 @@ impl ClientPresence {
         // A Unix socket reports a full close by itself.
         let ages = flags.contains(PollFlags::RDHUP).then(|| measure_input_ages(&self.socket)).flatten();
         let Some((data_age, ack_age)) = ages else { return Presence::Present };
-        let input_end = if data_age >= ack_age + MAX_INPUT_GAP { InputEnd::Late } else { InputEnd::Unprobed };
+        // A TLS client announces its close with data, so the ages cannot show that it has waited.
+        let is_tls = matches!(self.lock_output().transport, Some(Transport::Tls(_)));
+        let input_end = if is_tls || data_age >= ack_age + MAX_INPUT_GAP { InputEnd::Late } else { InputEnd::Unprobed };
         match (*self.lock_output().input_end.get_or_insert(input_end), count_unacknowledged_bytes(&self.socket)) {
             (InputEnd::Late, _) => Presence::Gone,
             (_, None) => Presence::Present,
@@ -144,7 +151,7 @@ impl ClientPresence {
     fn write_prefix(&self, byte_count: usize) -> bool {
         let mut output = self.lock_output();
         for &byte in RESPONSE_PREFIX.iter().take(byte_count).skip(output.early_byte_count) {
-            if output.is_unflushed || SockRef::from(&self.socket).send_with_flags(&[byte], libc::MSG_NOSIGNAL).is_err()
+            if output.is_unflushed || !output.transport.as_mut().is_some_and(|transport| transport.write_byte(&self.socket, byte))
             {
                 return false;
             }
@@ -167,17 +174,27 @@ impl ClientPresence {
 
 /// The server's end of a connection. It omits what [`ClientPresence`] has written of a response.
 pub(crate) struct ProbedSocket {
-    pub socket: Socket,
-    pub presence: Arc<ClientPresence>,
+    presence: Arc<ClientPresence>,
+}
+
+impl ProbedSocket {
+    pub fn new(transport: Transport, presence: Arc<ClientPresence>) -> Self {
+        presence.lock_output().transport = Some(transport);
+        Self { presence }
+    }
+
+    pub fn into_transport(self) -> Transport {
+        self.presence.lock_output().transport.take().expect("it is present while a ProbedSocket exists")
+    }
 }
 
 impl AsyncRead for ProbedSocket {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        self.presence.lock_output().pin_stream().poll_read(context, buffer)
     }
 }
 
@@ -187,7 +204,7 @@ impl AsyncWrite for ProbedSocket {
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
@@ -195,23 +212,22 @@ impl AsyncWrite for ProbedSocket {
         (output.write_time, output.is_unflushed) = (output.is_recent().then(Instant::now), true);
         let omitted_count = output.early_byte_count.min(slices.iter().map(|slice| slice.len()).sum());
         output.early_byte_count -= omitted_count;
-        drop(output);
         match omitted_count {
-            0 => Pin::new(&mut self.socket).poll_write_vectored(context, slices),
+            0 => output.pin_stream().poll_write_vectored(context, slices),
             _ => Poll::Ready(Ok(omitted_count)),
         }
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        self.presence.lock_output().pin_stream().is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.presence.lock_output().is_unflushed = false;
-        Pin::new(&mut self.socket).poll_flush(context)
+        self.presence.lock_output().pin_stream().poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.presence.lock_output().pin_stream().poll_shutdown(context)
     }
 }

@@ -4,14 +4,16 @@ use crate::{http::build_router, listener::Listener, state::ApiState, stream::cre
 use axum::Router;
 use listcast_frames::NodeAddresses;
 use listcast_node::{Node, NodeError, load_tokens};
+use listcast_tls::TlsAcceptor;
 use listcast_unix_socket::bind_listener;
 use std::{
     fs, io,
+    net::Ipv4Addr,
     path::Path,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 /// The time that connections have to write their last results after the node has stopped.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -26,12 +28,25 @@ impl ApiServer {
     /// Serves the API of `node` on `listener` and on an abstract Unix socket, in tasks of the current runtime. It writes
     /// the tokens and the addresses to the node's data directory, where clients and commands find them.
     pub fn start(listener: TcpListener, node: Node) -> io::Result<Self> {
+        Self::start_with_tls(listener, node, None)
+    }
+
+    /// Like [`Self::start`]. With `tls_acceptor`, `listener` serves only TLS, and the clients that have the data directory
+    /// get a further listener on the loopback interface, since they would know no name or CA to verify.
+    pub fn start_with_tls(listener: TcpListener, node: Node, tls_acceptor: Option<TlsAcceptor>) -> io::Result<Self> {
+        let api = listener.local_addr()?;
+        if tls_acceptor.is_none() && !api.ip().to_canonical().is_loopback() {
+            tracing::warn!(%api, "the API serves tokens and payloads in plain text on a public address; pass --tls-cert and --tls-key");
+        }
+        let local_listener = tls_acceptor.is_some().then(bind_loopback).transpose()?;
+        let local_api = local_listener.as_ref().map(TcpListener::local_addr).transpose()?;
         let tokens = load_tokens(node.data_directory()).map_err(io::Error::other)?;
         let socket_name = format!("listcast-{}-{}", node.peer_id(), std::process::id());
         let unix_listener =
             bind_listener(&socket_name).inspect_err(|error| tracing::warn!(%error, "the API has no Unix socket"));
         let api_socket = unix_listener.is_ok().then_some(socket_name);
-        let addresses = NodeAddresses { listen: node.local_address(), api: listener.local_addr()?, api_socket };
+        let addresses =
+            NodeAddresses { listen: node.local_address(), api, local_api, api_socket };
         if let Err(error) = write_addresses(node.data_directory(), &addresses) {
             // A node on a full disk still has data to serve.
             tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);
@@ -40,7 +55,8 @@ impl ApiServer {
         let state = Arc::new(ApiState::new(node, tokens));
         let server = Self { router: build_router(state.clone()), state };
         server.state.node.set_connection_hooks(create_hooks(&server.state));
-        server.serve_listener(Listener::Tcp(listener));
+        server.serve_listener(Listener::Tcp(listener, tls_acceptor));
+ local_listener.into_iter().for_each(|listener| server.serve_listener(Listener::Tcp(listener, None)));
         unix_listener.into_iter().for_each(|listener| server.serve_listener(Listener::Unix(listener)));
         Ok(server)
     }
@@ -65,6 +81,13 @@ impl ApiServer {
         }
         result
     }
+}
+
+fn bind_loopback() -> io::Result<TcpListener> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    // `Listener::configure_queue` sets the backlog.
+    socket.listen(1)
 }
 
 /// Renames a complete file into position, so that no reader sees a partial one.

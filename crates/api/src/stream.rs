@@ -13,7 +13,6 @@ use listcast_connection::{CommandResult, Protocol, create_interrupted_error};
 use listcast_frames::{Command, PEER_ID_HEADER, Reply, json::ErrorBody, refuse_invalid};
 use listcast_node::{ConnectionHooks, Node, UpgradedConnection};
 use std::{io, sync::Arc};
-use tokio_util::either::Either;
 
 /// Opens a WebSocket: JSON text frames, or binary frames with the subprotocol `listcast.binary.v2` or `v1`.
 #[utoipa::path(get, path = "/v1/stream",
@@ -40,11 +39,8 @@ pub(crate) async fn open_stream(
 async fn hand_over_socket(node: Node, upgrade: OnUpgrade, protocol: Protocol, role: Role) -> io::Result<()> {
     let upgraded = upgrade.await.map_err(io::Error::other)?;
     let parts = upgraded.downcast::<TokioIo<ProbedSocket>>().expect("the listener serves only this type");
-    let socket = match parts.io.into_inner().socket {
-        Either::Left(stream) => stream.into_std()?.into(),
-        Either::Right(stream) => stream.into(),
-    };
-    node.serve_connection(UpgradedConnection { socket, input: parts.read_buf, protocol, role });
+    let (socket, tls) = parts.io.into_inner().into_transport().into_parts()?;
+    node.serve_connection(UpgradedConnection { socket, tls, input: parts.read_buf, protocol, role });
     Ok(())
 }
 

@@ -1,11 +1,12 @@
 //! The options that select a node.
 
 use crate::duration::parse_duration;
+use crate::http_client::{create_unanswered_error, exchange_request};
 use anyhow::{Context, bail};
 use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER, Role};
 use listcast_client::{Client, ClientOptions, ConnectError, Credentials, ErrorCode, OperationError, Outcome};
 use listcast_node::belongs_to_cluster;
-use reqwest::{Method, StatusCode, header::AUTHORIZATION};
+use hyper::{Method, Request, Response, StatusCode, body::Bytes, header::AUTHORIZATION, http::request::Builder};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs,
@@ -23,15 +24,18 @@ pub struct ConnectionArguments {
     /// The data directory of a node on this machine, which holds its API address and tokens
     #[arg(long = "data-dir", env = "LISTCAST_DATA_DIR", value_name = "DIR")]
     data_directory: Option<PathBuf>,
-    /// The node's API address, if not that of --data-dir
+    /// The node's API address, if not that of --data-dir; https://HOST:PORT selects TLS
     #[arg(long, env = "LISTCAST_API", value_name = "HOST:PORT")]
     api: Option<String>,
-    /// A token of the node, with --api
+    /// A token of the node or of the cluster, with --api
     #[arg(long, env = "LISTCAST_TOKEN", hide_env_values = true, requires = "api")]
     token: Option<String>,
     /// A file that holds a token, with --api [default: the one in --data-dir that the command needs]
     #[arg(long, env = "LISTCAST_TOKEN_FILE", value_name = "FILE", requires = "api", conflicts_with = "token")]
     token_file: Option<PathBuf>,
+    /// A PEM file of the certificates to trust with an https:// address [default: those of the system]
+    #[arg(long, env = "LISTCAST_CA_FILE", value_name = "FILE", requires = "api")]
+    ca_file: Option<PathBuf>,
     /// The timeout of each operation
     #[arg(long, env = "LISTCAST_TIMEOUT", default_value = "10s", value_parser = parse_duration)]
     pub timeout: Duration,
@@ -77,28 +81,41 @@ impl ConnectionArguments {
         role: Role,
         send: impl AsyncFn(String) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let (options, client, start_time) = (self.create_options(role)?, self.create_http_client()?, Instant::now());
+        let (options, start_time) = (self.create_options(role)?, Instant::now());
         let is_retryable =
             |error: &OperationError| error.code == ErrorCode::Unavailable && error.outcome == Outcome::Refused;
         let mut should_retry = false;
         loop {
-            let challenge = async { fetch_challenge(&client, options.load_credentials()?.address).await }.await;
+            let challenge = self.fetch_challenge(&options).await;
             should_retry = should_retry
                 || challenge.is_err()
-                || !(self.skips_readiness_wait || is_node_ready(&client, &options).await);
+                || !(self.skips_readiness_wait || self.is_node_ready(&options).await);
             match async { send(challenge?).await }.await {
                 Err(error)
                     if should_retry
                         && error.downcast_ref().is_some_and(is_retryable)
                         && start_time.elapsed() < options.connect_timeout => {}
-                result => return result,
+                result => return result.map_err(|error| error.downcast().map_or_else(|error| error, convert_connect_error)),
             }
             tokio::time::sleep(CONNECT_RETRY_INTERVAL).await;
         }
     }
 
-    fn create_http_client(&self) -> reqwest::Result<reqwest::Client> {
-        reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).timeout(self.timeout).build()
+    async fn probe_path(&self, options: &ClientOptions, request: Builder) -> anyhow::Result<Response<Bytes>> {
+        let credentials = options.load_credentials().map_err(convert_connect_error)?;
+        exchange_request(&credentials, self.ca_file.as_deref(), request, Vec::new(), self.timeout).await
+    }
+
+    async fn is_node_ready(&self, options: &ClientOptions) -> bool {
+        self.probe_path(options, Request::get("/healthz")).await.is_ok_and(|response| response.status().is_success())
+    }
+
+    async fn fetch_challenge(&self, options: &ClientOptions) -> anyhow::Result<String> {
+        let response = self.probe_path(options, Request::head("/v1/status")).await?;
+        match response.headers().get(CHALLENGE_HEADER).and_then(|value| value.to_str().ok()) {
+            Some(challenge) => Ok(challenge.to_owned()),
+            None => Err(convert_connect_error(ConnectError::Unverified(options.load_credentials()?.address))),
+        }
     }
 
     /// Sends one HTTP request without fields. It takes effect at most once: a repeated drain could stop a restarted node.
@@ -130,16 +147,14 @@ impl ConnectionArguments {
         role: Role,
         challenge: String,
     ) -> anyhow::Result<T> {
-        let (client, has_effect) = (self.create_http_client()?, !method.is_safe());
+        let has_effect = !method.is_safe();
         // The node may have moved, and a process at its old address may have relayed the challenge.
-        let Credentials { address, token, .. } = self.load_credentials(role)?;
-        let answer = ChallengeAnswer::new(&token, &challenge);
-        let request = client
-            .request(method, format!("http://{address}{path}"))
-            .body(body)
-            .timeout(self.answer_timeout.unwrap_or(self.timeout));
-        let convert_error = |error| convert_http_error(error, &address, has_effect);
-        let response = request.header(AUTHORIZATION, &answer.authorization).send().await.map_err(convert_error)?;
+        let credentials = self.load_credentials(role)?;
+        let answer = ChallengeAnswer::new(&credentials.token, &challenge);
+        let request = Request::builder().method(method).uri(path).header(AUTHORIZATION, &answer.authorization);
+        let timeout = self.answer_timeout.unwrap_or(self.timeout);
+        let response = exchange_request(&credentials, self.ca_file.as_deref(), request, body, timeout).await?;
+        let address = credentials.address;
         let (proof, status) = (response.headers().get(PROOF_HEADER), response.status());
         if proof.is_none() && status != StatusCode::UNAUTHORIZED {
             // A proxy may have forwarded the request before it answered by itself.
@@ -151,7 +166,7 @@ impl ConnectionArguments {
                 if status == StatusCode::UNAUTHORIZED { ConnectError::Unauthorized } else { ConnectError::Unverified };
             return Err(OperationError::from(create_error(address)).into());
         }
-        let body = response.bytes().await.map_err(convert_error)?;
+        let body = response.into_body();
         let describe_answer = || format!("cannot read the answer from {address}, which has status {status}");
         if !status.is_success() {
             return Err(serde_json::from_slice::<OperationError>(&body).with_context(describe_answer)?.into());
@@ -166,6 +181,7 @@ impl ConnectionArguments {
             (None, None) => bail!("no node is selected: pass --data-dir, or --api with --token or --token-file"),
         };
         options.role = role;
+        options.ca_file = self.ca_file.clone();
         options.timeout = self.timeout;
         let is_unused = |directory: &PathBuf| {
             self.api.is_none() && !directory.join(role.token_file_name()).exists() && !belongs_to_cluster(directory)
@@ -186,28 +202,8 @@ impl ConnectionArguments {
     }
 }
 
-async fn is_node_ready(client: &reqwest::Client, options: &ClientOptions) -> bool {
-    let Ok(Credentials { address, .. }) = options.load_credentials() else { return false };
-    client.get(format!("http://{address}/healthz")).send().await.is_ok_and(|response| response.status().is_success())
-}
-
-async fn fetch_challenge(client: &reqwest::Client, address: String) -> Result<String, OperationError> {
-    let request = client.head(format!("http://{address}/v1/status")).build();
-    let response = client.execute(request.map_err(|_| ConnectError::InvalidAddress(address.clone()))?).await;
-    let response = response.map_err(|error| convert_http_error(error, &address, false))?;
-    let challenge = response.headers().get(CHALLENGE_HEADER).and_then(|value| value.to_str().ok());
-    Ok(challenge.ok_or(ConnectError::Unverified(address))?.to_owned())
-}
-
-fn convert_http_error(error: reqwest::Error, address: &str, has_effect: bool) -> OperationError {
-    let is_unknown = has_effect && !error.is_connect() && !error.is_builder();
-    let message = format!("no answer from the node at {address}: {}", anyhow::Error::new(error).root_cause());
-    create_unanswered_error(message, is_unknown)
-}
-
-fn create_unanswered_error(message: String, is_unknown: bool) -> OperationError {
-    let outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
-    OperationError { outcome, ..OperationError::refused(ErrorCode::Unavailable, message) }
+fn convert_connect_error(error: ConnectError) -> anyhow::Error {
+    OperationError::from(error).into()
 }
 
 #[cfg(test)]
@@ -224,6 +220,7 @@ mod tests {
             api: None,
             token: None,
             token_file: None,
+            ca_file: None,
             timeout,
             answer_timeout: None,
             skips_readiness_wait: false,

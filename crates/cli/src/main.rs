@@ -9,6 +9,7 @@ mod commands;
 mod configuration;
 mod connection;
 mod expected_settings;
+mod http_client;
 mod line_printer;
 mod log_queue;
 mod member_list;

@@ -4,9 +4,14 @@ use crate::{ClientOptions, options::Credentials, socket::Socket};
 use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER};
 use listcast_frames::{PEER_ID_HEADER, binary::SUBPROTOCOL};
 use listcast_group::{ErrorCode, OperationError};
+use listcast_tls::{ClientStream, connect_stream, create_client_config, is_certificate_error};
 use listcast_unix_socket::UnixStream;
 use listcast_wire::{Backoff, PeerId};
-use std::{io, path::PathBuf, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 use tokio::{net::TcpStream, time};
 use tokio_tungstenite::{
     client_async,
@@ -17,7 +22,7 @@ use tokio_util::either::Either;
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
 
-pub(crate) type Stream = Either<UnixStream, TcpStream>;
+pub(crate) type Stream = Either<UnixStream, Either<TcpStream, Box<ClientStream>>>;
 
 /// Why a client has no connection.
 #[derive(Debug, thiserror::Error)]
@@ -31,11 +36,23 @@ pub enum ConnectError {
         cause: io::Error,
     },
     /// The address is not `HOST:PORT`.
-    #[error("the API address must be HOST:PORT or an http:// or ws:// URL with a port, got {0:?}")]
+    #[error("the API address must be HOST:PORT or an http://, https://, ws:// or wss:// URL with a port, got {0:?}")]
     InvalidAddress(String),
+    /// The trusted certificates cannot be used.
+    #[error("{0}")]
+    InvalidCaFile(String),
+    /// The server's certificate is not trusted, has expired, or is for another name.
+    #[error("cannot verify the TLS certificate of {address}: {cause}")]
+    Untrusted {
+        /// The API's address.
+        address: String,
+        /// The defect of the certificate.
+        cause: String,
+    },
     /// The node rejected the token.
     #[error(
-        "the node at {0} rejected the token; expected that of api.token or another token file in its data directory"
+        "the node at {0} rejected the token; expected that of api.token or another token file in its data directory, \
+         or one from `token create` that is neither expired nor revoked"
     )]
     Unauthorized(String),
     /// The server did not prove that it has the token, so it may be another program on a stopped node's address.
@@ -55,10 +72,11 @@ impl From<ConnectError> for OperationError {
     fn from(error: ConnectError) -> Self {
         let code = match error {
             ConnectError::Unauthorized(_) => ErrorCode::Unauthorized,
-            ConnectError::InvalidAddress(_) => ErrorCode::InvalidRequest,
-            ConnectError::File { .. } | ConnectError::Unverified(_) | ConnectError::Unreachable { .. } => {
-                ErrorCode::Unavailable
-            }
+            ConnectError::InvalidAddress(_) | ConnectError::InvalidCaFile(_) => ErrorCode::InvalidRequest,
+            ConnectError::File { .. }
+            | ConnectError::Unverified(_)
+            | ConnectError::Untrusted { .. }
+            | ConnectError::Unreachable { .. } => ErrorCode::Unavailable,
         };
         Self::refused(code, error.to_string())
     }
@@ -68,7 +86,7 @@ async fn wait_for_retry(backoff: &mut Backoff) {
     time::sleep(Backoff::add_jitter(backoff.next_delay(MIN_BACKOFF, MAX_BACKOFF), rand::random())).await;
 }
 
-/// Retries [`open_socket`] for `connect_timeout`, unless the address or the token is wrong.
+/// Retries [`open_socket`] for `connect_timeout`, unless the address, the certificate or the token is wrong.
 pub(crate) async fn open_first_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
     let start = time::Instant::now();
     let mut backoff = Backoff::default();
@@ -114,12 +132,12 @@ pub(crate) async fn open_next_socket(
 async fn open_socket(options: &ClientOptions) -> Result<(Socket, PeerId), ConnectError> {
     let timeout = options.connect_timeout.max(Duration::from_secs(1));
     let credentials = options.load_credentials()?;
-    let (_, response) = request_upgrade(&credentials, None, timeout).await?;
+    let (_, response) = request_upgrade(&credentials, options.ca_file.as_deref(), None, timeout).await?;
     let challenge = get_header(&response, CHALLENGE_HEADER).ok_or(ConnectError::Unverified(credentials.address))?;
     // The node may have moved, and a process at its old address may have relayed the challenge.
     let credentials = options.load_credentials()?;
     let answer = ChallengeAnswer::new(&credentials.token, challenge);
-    let (socket, response) = request_upgrade(&credentials, Some(&answer), timeout).await?;
+    let (socket, response) = request_upgrade(&credentials, options.ca_file.as_deref(), Some(&answer), timeout).await?;
     let address = credentials.address;
     if response.status() == StatusCode::UNAUTHORIZED {
         return Err(ConnectError::Unauthorized(address));
@@ -139,6 +157,7 @@ fn get_header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
 /// Returns the response to one handshake, and the socket if the server has accepted it.
 async fn request_upgrade(
     credentials: &Credentials,
+    ca_file: Option<&Path>,
     answer: Option<&ChallengeAnswer>,
     timeout: Duration,
 ) -> Result<(Option<Socket>, Response), ConnectError> {
@@ -147,18 +166,29 @@ async fn request_upgrade(
     let Some(uri) = uri.filter(|uri| uri.port().is_some() && uri.path() == "/v1/stream") else {
         return Err(ConnectError::InvalidAddress(address));
     };
+    let host = uri.host().unwrap_or_default().to_owned();
+    let tls_config = credentials.is_tls.then(|| create_client_config(ca_file)).transpose();
+    let tls_config = tls_config.map_err(|error| ConnectError::InvalidCaFile(error.to_string()))?;
     let mut request = ClientRequestBuilder::new(uri).with_sub_protocol(SUBPROTOCOL);
     if let Some(answer) = answer {
         request = request.with_header("Authorization", &answer.authorization);
     }
     let handshake = async {
-        let stream = open_stream(&address, credentials.socket_name.as_deref()).await?;
+        let stream = match (open_stream(&address, credentials.socket_name.as_deref()).await?, tls_config) {
+            (Either::Right(Either::Left(stream)), Some(config)) => {
+                Either::Right(Either::Right(connect_stream(config, &host, stream).await?.into()))
+            }
+            (stream, _) => stream,
+        };
         client_async(request, stream).await
     };
     match time::timeout(timeout, handshake).await {
         // The node sends no frame before the first command, so the library has buffered none.
         Ok(Ok((socket, response))) => Ok((Some(Socket::new(socket.into_inner())), response)),
         Ok(Err(tungstenite::Error::Http(response))) => Ok((None, *response)),
+        Ok(Err(tungstenite::Error::Io(error))) if is_certificate_error(&error) => {
+            Err(ConnectError::Untrusted { address, cause: error.to_string() })
+        }
         Ok(Err(error)) => Err(ConnectError::Unreachable { address, cause: error.to_string() }),
         Err(_) => Err(ConnectError::Unreachable { address, cause: format!("no answer within {timeout:?}") }),
     }
@@ -173,5 +203,5 @@ async fn open_stream(address: &str, socket_name: Option<&str>) -> io::Result<Str
     }
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
-    Ok(Either::Right(stream))
+    Ok(Either::Right(Either::Left(stream)))
 }

@@ -32,6 +32,8 @@ pub struct ClientOptions {
     pub acks_membership_events: bool,
     /// The cluster that the application's stored cursors came from. The client fails in any other. Default: the first.
     pub cluster_id: Option<String>,
+    /// A PEM file of the certificates to trust with an `https://` or `wss://` address. Default: those of the system.
+    pub ca_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]
@@ -45,6 +47,8 @@ enum Target {
 pub struct Credentials {
     /// The API's `HOST:PORT`.
     pub address: String,
+    /// Whether `address` needs TLS.
+    pub is_tls: bool,
     /// The name of the API's abstract Unix socket, which the client tries before `address`.
     pub socket_name: Option<String>,
     /// The token. The client proves that it has it, and never sends it.
@@ -58,12 +62,20 @@ impl fmt::Debug for Credentials {
 }
 
 impl ClientOptions {
-    /// Targets `address`, which is `HOST:PORT` or an `http://` or `ws://` URL.
+    /// Targets `address`, which is `HOST:PORT` or a URL. The schemes `https` and `wss` select TLS.
     pub fn new(address: impl fmt::Display, token: impl AsRef<str>) -> Self {
         let url = address.to_string();
-        let address = url.trim().trim_start_matches("http://").trim_start_matches("ws://");
-        let address = address.trim_end_matches('/').trim_end_matches("/v1/stream").to_owned();
-        Self::with_target(Target::Fixed(Credentials { address, socket_name: None, token: trim_token(token.as_ref()) }))
+        let (is_tls, address) = match url.trim().split_once("://") {
+            Some(("https" | "wss", address)) => (true, address),
+            Some(("http" | "ws", address)) => (false, address),
+            _ => (false, url.trim()),
+        };
+        let mut address = address.trim_end_matches('/').trim_end_matches("/v1/stream").to_owned();
+        if is_tls && (address.ends_with(']') || !address.contains(':')) {
+            address.push_str(":443");
+        }
+        let token = trim_token(token.as_ref());
+        Self::with_target(Target::Fixed(Credentials { address, is_tls, socket_name: None, token }))
     }
 
     /// Targets the node of `data_directory`. Each connection attempt reads the address and the token from it, so the
@@ -84,6 +96,7 @@ impl ClientOptions {
             subscription_window_bytes: 256 << 10,
             acks_membership_events: true,
             cluster_id: None,
+            ca_file: None,
         }
     }
 
@@ -94,13 +107,18 @@ impl ClientOptions {
     /// Returns the address and the token that a connection attempt would use now.
     pub fn load_credentials(&self) -> Result<Credentials, ConnectError> {
         match &self.target {
+            Target::Fixed(credentials) if self.ca_file.is_some() && !credentials.is_tls => {
+                let message = format!("a CA file needs an https:// or wss:// address, got {:?}", credentials.address);
+                Err(ConnectError::InvalidCaFile(message))
+            }
             Target::Fixed(credentials) => Ok(credentials.clone()),
             Target::DataDirectory(directory) => {
                 let path = directory.join(NodeAddresses::FILE_NAME);
                 let addresses: NodeAddresses = serde_json::from_str(&read_text(&path)?)
                     .map_err(|error| ConnectError::File { path, cause: error.into() })?;
                 let token = trim_token(&read_text(&directory.join(self.role.token_file_name()))?);
-                Ok(Credentials { address: addresses.api.to_string(), socket_name: addresses.api_socket, token })
+                let address = addresses.local_api.unwrap_or(addresses.api).to_string();
+                Ok(Credentials { address, is_tls: false, socket_name: addresses.api_socket, token })
             }
         }
     }

@@ -118,6 +118,8 @@ impl Socket {
                 let byte_count = ready!(Pin::new(&mut self.stream).poll_write(context, &self.output))?;
                 self.output.advance(byte_count);
             }
+            // A TLS stream buffers the records that its socket has not accepted.
+            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
             let Some(frame) = self.control_frame.take() else { return Poll::Ready(Ok(())) };
             self.push_frame(frame);
         }

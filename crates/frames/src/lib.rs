@@ -41,6 +41,9 @@ pub struct NodeAddresses {
     pub listen: SocketAddr,
     /// The TCP address of the local API.
     pub api: SocketAddr,
+    /// A loopback address that serves the same API without TLS, if `api` has TLS.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub local_api: Option<SocketAddr>,
     /// The name of the abstract Unix socket that serves the same API, on Linux.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub api_socket: Option<String>,

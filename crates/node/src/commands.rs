@@ -137,7 +137,7 @@ impl EventLoop<'_> {
         }
     }
 
-    fn add_connection(&mut self, now: Time, UpgradedConnection { socket, input, protocol, role }: UpgradedConnection) {
+    fn add_connection(&mut self, now: Time, UpgradedConnection { socket, tls, input, protocol, role }: UpgradedConnection) {
         if self.supervisor.query_handler.is_none() {
             return tracing::error!("serve_connection was called before set_connection_hooks");
         }
@@ -145,7 +145,7 @@ impl EventLoop<'_> {
         let id = dispatcher.allocate_id();
         match self.supervisor.poller.register_connection(socket, id) {
             Ok(registration) => {
-                dispatcher.add_connection(now, id, SocketStream::new(registration), protocol, role, &input)
+                dispatcher.add_connection(now, id, SocketStream::new(registration, tls), protocol, role, &input)
             }
             Err(error) => tracing::warn!(%error, "cannot register an API connection"),
         }

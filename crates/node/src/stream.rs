@@ -6,11 +6,12 @@ use crate::poller::Registration;
 use bytes::Bytes;
 use listcast_auth::Role;
 use listcast_connection::{CommandResult, MAX_INPUT_GAP, Protocol, RequestObserver, Stream, StreamState};
+use listcast_tls::TlsSession;
 use listcast_wire::Time;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
-use std::io;
+use std::io::{self, IoSlice, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::time::Duration;
@@ -22,6 +23,8 @@ const ACKNOWLEDGMENT_TIMEOUT_MILLISECONDS: u32 = 15_000;
 pub struct UpgradedConnection {
     /// A non-blocking TCP or Unix socket.
     pub socket: OwnedFd,
+    /// The TLS session of `socket`, if it has one.
+    pub tls: Option<Box<TlsSession>>,
     /// The bytes that were read past the handshake.
     pub input: Bytes,
     /// The negotiated encoding.
@@ -57,8 +60,14 @@ impl Node {
     }
 }
 
-/// Makes no system call that is known to return `EAGAIN`.
+/// The plaintext of a connection.
 pub(crate) struct SocketStream {
+    socket: PolledSocket,
+    tls: Option<Box<TlsSession>>,
+}
+
+/// Makes no system call that is known to return `EAGAIN`.
+struct PolledSocket {
     registration: Registration,
     has_input: bool,
     has_ended: bool,
@@ -68,19 +77,28 @@ pub(crate) struct SocketStream {
 }
 
 impl SocketStream {
-    pub(crate) fn new(registration: Registration) -> Self {
+    pub(crate) fn new(registration: Registration, tls: Option<Box<TlsSession>>) -> Self {
         let (has_ended, is_full, has_write_interest, was_unacknowledged) = Default::default();
-        Self { registration, has_input: true, has_ended, is_full, has_write_interest, was_unacknowledged }
+        let socket = PolledSocket { registration, has_input: true, has_ended, is_full, has_write_interest, was_unacknowledged };
+Self { socket, tls }
     }
 
     pub(crate) fn handle_readiness(&mut self, has_input: bool, has_ended: bool) {
-        self.has_input |= has_input;
-        self.has_ended |= has_ended;
-        self.is_full = false;
+        self.socket.has_input |= has_input;
+        self.socket.has_ended |= has_ended;
+        self.socket.is_full = false;
     }
 }
 
-impl Stream for SocketStream {
+impl Drop for SocketStream {
+    fn drop(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            tls.write_close_notify(&mut self.socket);
+        }
+    }
+}
+
+impl PolledSocket {
     fn read_into(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
         if !std::mem::take(&mut self.has_input) && !self.has_ended {
             return Err(io::ErrorKind::WouldBlock.into());
@@ -91,45 +109,81 @@ impl Stream for SocketStream {
         Ok(byte_count)
     }
 
-    fn write_from(&mut self, bytes: &[u8]) -> io::Result<usize> {
+    fn write_slices(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
         if self.is_full {
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        let result = rustix::net::send(&self.registration.socket, bytes, SendFlags::NOSIGNAL);
-        self.is_full = result == Err(Errno::AGAIN) || result.is_ok_and(|byte_count| byte_count < bytes.len());
+        let (socket, length) = (&self.registration.socket, slices.iter().map(|slice| slice.len()).sum());
+        let result = match slices {
+            [bytes] => rustix::net::send(socket, bytes, SendFlags::NOSIGNAL),
+            _ => rustix::net::sendmsg(socket, slices, &mut Default::default(), SendFlags::NOSIGNAL),
+        };
+        self.is_full = result == Err(Errno::AGAIN) || result.is_ok_and(|byte_count| byte_count < length);
         if std::mem::replace(&mut self.has_write_interest, self.is_full) != self.is_full {
             self.registration.set_write_interest(self.is_full)?;
         }
         Ok(result?)
     }
+}
+
+impl Write for PolledSocket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_slices(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.write_slices(slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Stream for SocketStream {
+    fn read_into(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        match &mut self.tls {
+            Some(tls) => tls.read_into(buffer, |records| self.socket.read_into(records)),
+            None => self.socket.read_into(buffer),
+        }
+    }
+
+    fn write_from(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            Some(tls) => tls.write_from(bytes, &mut self.socket),
+            None => self.socket.write(bytes),
+        }
+    }
 
     /// Keepalives cover only an idle connection, and `TCP_USER_TIMEOUT` would also end that of a slow reader, whose
     /// machine answers each window probe.
     fn is_dead(&mut self) -> bool {
-        let is_unacknowledged = read_tcp_info(&self.registration.socket).is_some_and(|(info, _)| {
+        let is_unacknowledged = read_tcp_info(&self.socket.registration.socket).is_some_and(|(info, _)| {
             let has_unanswered_data = info.tcpi_unacked > 0 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv;
             (has_unanswered_data || info.tcpi_probes > 1)
                 && info.tcpi_last_ack_recv >= ACKNOWLEDGMENT_TIMEOUT_MILLISECONDS
         });
-        std::mem::replace(&mut self.was_unacknowledged, is_unacknowledged) && is_unacknowledged
+        std::mem::replace(&mut self.socket.was_unacknowledged, is_unacknowledged) && is_unacknowledged
     }
 
     fn is_silent(&mut self, duration: Duration) -> bool {
-        read_tcp_info(&self.registration.socket).is_some_and(|(info, _)| {
+        read_tcp_info(&self.socket.registration.socket).is_some_and(|(info, _)| {
             let silent_milliseconds = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
             info.tcpi_unacked > 0 && Duration::from_millis(silent_milliseconds.into()) > duration
         })
     }
 
+    /// With TLS it includes the overhead of the records, so a byte seems unacknowledged for a little longer.
     fn count_unacknowledged_bytes(&self) -> Option<u64> {
-        count_unacknowledged_bytes(&self.registration.socket)
+        count_unacknowledged_bytes(&self.socket.registration.socket)
     }
 
     fn poll_state(&mut self) -> StreamState {
-        let state = poll_socket_state(&self.registration.socket);
-        self.has_input |= state.has_input;
-        self.has_ended |= state.has_ended;
-        state
+        let state = poll_socket_state(&self.socket.registration.socket);
+        self.socket.has_input |= state.has_input;
+        self.socket.has_ended |= state.has_ended;
+        let has_buffered_input = self.tls.as_ref().is_some_and(|tls| tls.has_buffered_input());
+        StreamState { has_input: state.has_input || has_buffered_input, ..state }
     }
 
     /// This clock also counts a suspension of the machine.

@@ -5,10 +5,20 @@ import { describeError, RefusedError } from "./errors.js";
 import type { ConnectionState } from "./types.js";
 
 /**
- * The node to connect to. `address` is `HOST:PORT` or an `http://` or `ws://` URL. With `dataDirectory`, each
+ * The node to connect to. `address` is `HOST:PORT` or a URL. An `https://` or `wss://` address selects TLS, which
+ * trusts the certificates in the PEM file `caFile`, or else those of Node.js. With `dataDirectory`, each
  * connection attempt reads the address and the token from it, so the client follows a node that restarts on another port.
  */
-export type Target = { address: string; token: string } | { dataDirectory: string };
+export type Target = FixedTarget | { dataDirectory: string };
+type FixedTarget = { address: string; token: string; caFile?: string | undefined };
+
+/** What one connection attempt needs. */
+export interface Credentials {
+  /** A `ws://` or `wss://` URL without a path. */
+  address: string;
+  token: string;
+  trustedCertificates: string | undefined;
+}
 
 /** The timeouts and limits of a client. */
 export interface Limits {
@@ -37,6 +47,7 @@ export type ClientOptions = Target &
 const OPTION_TYPES = {
   address: "a string",
   token: "a string",
+  caFile: "a string",
   dataDirectory: "a string",
   connectTimeoutMs: "a non-negative number",
   ackDelayMs: "a non-negative number",
@@ -68,21 +79,37 @@ function hasDataDirectory(target: Target): target is { dataDirectory: string } {
   return "dataDirectory" in target && typeof target.dataDirectory === "string";
 }
 
-/** Returns the API's `HOST:PORT` and its bearer token. */
-export async function loadCredentials(target: Target): Promise<{ address: string; token: string }> {
-  const { address, token } = hasDataDirectory(target) ? await readDataDirectory(target.dataDirectory) : target;
-  const hostAndPort = /^(?:(?:http|ws):\/\/)?([^/\s]+:\d+)(?:\/v1\/stream)?\/?$/.exec(String(address).trim())?.[1];
-  if (hostAndPort === undefined || !URL.canParse(`ws://${hostAndPort}`)) {
-    const message = `address must be HOST:PORT or an http:// or ws:// URL with a port, got ${JSON.stringify(address)}`;
+/** Returns the credentials that `target` has now. */
+export async function loadCredentials(target: Target): Promise<Credentials> {
+  const { address, token, caFile } = hasDataDirectory(target) ? await readDataDirectory(target.dataDirectory) : target;
+  const match = /^(?:(?:http|ws)(s?):\/\/)?([^/\s]+?)(?::(\d+))?(?:\/v1\/stream)?\/?$/.exec(String(address).trim());
+  const [, tlsSuffix, host, port] = match ?? [];
+  const url = `${tlsSuffix ? "wss" : "ws"}://${host}:${port ?? 443}`;
+  if (!(tlsSuffix || port) || !URL.canParse(url)) {
+    const message = "address must be HOST:PORT or an http://, https://, ws:// or wss:// URL with a port";
+    throw new RefusedError("invalid_request", `${message}, got ${JSON.stringify(address)}`);
+  }
+  if (caFile && !tlsSuffix) {
+    const message = `caFile needs an https:// or wss:// address, got ${JSON.stringify(address)}`;
     throw new RefusedError("invalid_request", message);
   }
-  return { address: hostAndPort, token: token.trim() };
+  return { address: url, token: token.trim(), trustedCertificates: caFile ? await readCaFile(caFile) : undefined };
 }
 
-async function readDataDirectory(dataDirectory: string): Promise<{ address: string; token: string }> {
+async function readCaFile(path: string): Promise<string> {
   try {
-    const addresses: { api: string } = JSON.parse(await readFile(join(dataDirectory, "addresses.json"), "utf8"));
-    return { address: addresses.api, token: await readFile(join(dataDirectory, "api.token"), "utf8") };
+    return await readFile(path, "utf8");
+  } catch (error) {
+    throw new RefusedError("invalid_request", `cannot read the CA file ${path}: ${describeError(error)}`);
+  }
+}
+
+async function readDataDirectory(dataDirectory: string): Promise<FixedTarget> {
+  try {
+    const text = await readFile(join(dataDirectory, "addresses.json"), "utf8");
+    const addresses: { api: string; local_api?: string } = JSON.parse(text);
+    const token = await readFile(join(dataDirectory, "api.token"), "utf8");
+    return { address: addresses.local_api ?? addresses.api, token };
   } catch (error) {
     const message = `cannot read the files that a running node writes to ${dataDirectory}: ${describeError(error)}`;
     throw new RefusedError("unavailable", message);

@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 pub async fn run_dashboard(connection: ConnectionArguments, output: Output) -> anyhow::Result<()> {
     connection.call_route::<Value>(Method::GET, "/v1/status").await?;
     let credentials = connection.load_credentials(listcast_auth::Role::Dashboard)?;
-    let mut url = Url::parse_with_params(&format!("http://{}/", credentials.address), [("token", credentials.token)])?;
+    let scheme = if credentials.is_tls { "https" } else { "http" };
+    let mut url = Url::parse_with_params(&format!("{scheme}://{}/", credentials.address), [("token", credentials.token)])?;
     let parameters = url.query().map(str::to_owned);
     url.set_query(None);
     url.set_fragment(parameters.as_deref());

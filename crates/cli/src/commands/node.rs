@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use listcast_api::ApiServer;
 use listcast_node::{DEFAULT_RUNTIME_DIRECTORY, MulticastSource, Node, NodeError, NodeOptions};
+use listcast_tls::TlsAcceptor;
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
@@ -36,6 +37,12 @@ pub struct NodeArguments {
     /// The TCP address of the local API [default: 127.0.0.1 with the port of --listen]
     #[arg(long, env = "LISTCAST_API", value_name = "IP:PORT")]
     api: Option<SocketAddr>,
+    /// A PEM file with the certificate chain of --api, which then serves only TLS; a change takes effect within 2 s
+    #[arg(long, env = "LISTCAST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// A PEM file with the private key of --tls-cert
+    #[arg(long, env = "LISTCAST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
     /// A peer through which to join; repeat the option or separate peers with commas
     #[arg(long = "seed", env = "LISTCAST_SEED", value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Vec<String>,
@@ -72,6 +79,12 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     // The API is bound first, so that a node that cannot serve never joins the cluster.
     let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, arguments.listen.port()).into());
     let listener = TcpListener::bind(api_address).await.with_context(|| format!("cannot bind --api {api_address}"))?;
+    let tls_acceptor = match (arguments.tls_cert.clone(), arguments.tls_key.clone()) {
+        (Some(certificate_path), Some(key_path)) => Some(TlsAcceptor::load_files(certificate_path, key_path)?),
+        (None, None) => None,
+        // The parser does not check the values of a configuration file against each other.
+        _ => anyhow::bail!("--tls-cert and --tls-key must be set together"),
+    };
     let data_directory = arguments.data_directory.clone();
     let expected_settings = arguments.expected_settings.clone();
     // A conversion of the storage can take minutes, and may be interrupted at any point.
@@ -80,7 +93,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         () = stop_signal.wait() => return Ok(()),
     };
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
-    let server = ApiServer::start(listener, node.clone())?;
+    let server = ApiServer::start_with_tls(listener, node.clone(), tls_acceptor.clone())?;
     // This does not wait for admission, which may need nodes that the operator starts only after this one.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot notify the service manager at NOTIFY_SOCKET");

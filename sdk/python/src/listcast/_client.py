@@ -308,20 +308,22 @@ async def connect(
     token: str | None = None,
     *,
     data_directory: str | PathLike[str] | None = None,
+    ca_file: str | PathLike[str] | None = None,
     limits: Limits | None = None,
     on_state_change: StateListener | None = None,
 ) -> Client:
     """Connects to a node. It need not be admitted yet: operations wait for that within their timeouts.
 
-    Pass either `address` (`HOST:PORT` or an `http://` or `ws://` URL) and `token`, or the node's `data_directory`. Each
-    connection attempt reads the directory, so the client follows a node that restarts on another port.
+    Pass either `address` (`HOST:PORT` or a URL) and `token`, or the node's `data_directory`. Each connection attempt
+    reads the directory, so the client follows a node that restarts on another port. An `https://` or `wss://` address
+    selects TLS, which trusts the certificates in the PEM file `ca_file`, or else those of the system.
     `on_state_change` receives each new `Client.connection_state` and its cause.
     """
     target: Target
     if address is not None and token is not None and data_directory is None:
         check_type("address", address, str)
         check_type("token", token, str)
-        target = Credentials(address, token)
+        target = Credentials(address, token, None if ca_file is None else Path(ca_file))
     elif address is None and token is None and data_directory is not None:
         target = Path(data_directory)
     else:

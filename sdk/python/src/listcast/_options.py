@@ -7,7 +7,7 @@ from pathlib import Path
 
 from ._errors import RefusedError
 
-ADDRESS_PATTERN = re.compile(r"(?:(?:http|ws)://)?([^/\s]+:(\d+))(?:/v1/stream)?/?")
+ADDRESS_PATTERN = re.compile(r"(?:(?:http|ws)(s?)://)?([^/\s]+?)(?::(\d+))?(?:/v1/stream)?/?")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -36,24 +36,30 @@ class Credentials:
 
     address: str
     token: str = field(repr=False)
+    ca_file: Path | None = None
 
 
 Target = Credentials | Path
 
 
 def load_credentials(target: Target) -> Credentials:
-    """Returns the credentials of `target`, with the address as `HOST:PORT`."""
+    """Returns the credentials of `target`, with the address as a `ws://` or `wss://` URL without a path."""
     credentials = read_data_directory(target) if isinstance(target, Path) else target
     match = ADDRESS_PATTERN.fullmatch(credentials.address.strip())
-    if match is None or int(match[2]) > 65535:
-        message = f"address must be HOST:PORT or an http:// or ws:// URL with a port, got {credentials.address!r}"
+    if match is None or not (match[1] or match[3]) or int(match[3] or 0) > 65535:
+        message = "address must be HOST:PORT or an http://, https://, ws:// or wss:// URL with a port"
+        raise RefusedError("invalid_request", f"{message}, got {credentials.address!r}")
+    if credentials.ca_file is not None and not match[1]:
+        message = f"ca_file needs an https:// or wss:// address, got {credentials.address!r}"
         raise RefusedError("invalid_request", message)
-    return Credentials(match[1], credentials.token.removeprefix("\ufeff").strip())
+    url = f"{'wss' if match[1] else 'ws'}://{match[2]}:{match[3] or 443}"
+    return Credentials(url, credentials.token.removeprefix("\ufeff").strip(), credentials.ca_file)
 
 
 def read_data_directory(data_directory: Path) -> Credentials:
     try:
-        address = json.loads((data_directory / "addresses.json").read_bytes())["api"]
+        addresses = json.loads((data_directory / "addresses.json").read_bytes())
+        address = addresses["local_api" if "local_api" in addresses else "api"]
         return Credentials(str(address), (data_directory / "api.token").read_text("utf-8"))
     except (OSError, ValueError, KeyError, TypeError) as error:
         message = f"cannot read the files that a running node writes to {data_directory}: {error}"

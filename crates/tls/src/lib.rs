@@ -1,0 +1,29 @@
+//! TLS for the listeners of a node and for their clients. See `journal/tls.md`.
+//!
+//! Invariants:
+//! - A handshake runs in a task of the runtime. An event loop gets a [`TlsSession`] only after it.
+//! - A certificate is replaced only by a complete one that matches its key.
+
+mod acceptor;
+mod connector;
+mod session;
+
+pub use acceptor::{ServerStream, TlsAcceptor};
+pub use connector::{ClientStream, connect_stream, create_client_config, is_certificate_error};
+pub use session::TlsSession;
+
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use std::{fmt::Display, io, path::Path};
+
+fn create_file_error(kind: &str, path: &Path, cause: impl Display) -> io::Error {
+    io::Error::other(format!("cannot read the {kind} file {path:?}: {cause}"))
+}
+
+/// Returns the certificates of a PEM file, of which there must be at least one.
+fn read_certificates(kind: &str, path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    match certificates.map_err(|error| create_file_error(kind, path, error))? {
+        certificates if certificates.is_empty() => Err(create_file_error(kind, path, "it has no PEM certificate")),
+        certificates => Ok(certificates),
+    }
+}
