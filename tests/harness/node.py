@@ -97,7 +97,7 @@ class Node:
                 addresses = json.loads((self.data_directory / "addresses.json").read_text())
             except (OSError, ValueError):
                 return False
-            self.address, self.api_address = addresses["listen"], addresses["api"]
+            self.address, self.api_address = addresses["listen"], addresses.get("local_api", addresses["api"])
         return self.send_http("GET", "/healthz", timeout_s=2)[0] == 200
 
     def wait_until_ready(self, timeout_s: float = TIMEOUT) -> None:

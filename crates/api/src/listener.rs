@@ -211,7 +211,13 @@ impl Listener {
     }
 }
 
-async fn serve_connection(socket: Socket, tls_acceptor: Option<TlsAcceptor>, router: Router, state: Arc<ConnectionState>, stopped: CancellationToken) {
+async fn serve_connection(
+    socket: Socket,
+    tls_acceptor: Option<TlsAcceptor>,
+    router: Router,
+    state: Arc<ConnectionState>,
+    stopped: CancellationToken,
+) {
     let resolved = &state.resolved;
     let _guard = resolved.drop_guard_ref();
     let deadline = Instant::now() + AUTHENTICATION_TIMEOUT;

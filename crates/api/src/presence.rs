@@ -76,7 +76,8 @@ impl OutputState {
 impl ClientPresence {
     pub fn new(socket: OwnedFd) -> Self {
         let write_time = (!had_slow_handshake(&socket)).then(Instant::now);
-        let output = OutputState { transport: None, write_time, is_unflushed: false, early_byte_count: 0, input_end: None };
+        let output =
+            OutputState { transport: None, write_time, is_unflushed: false, early_byte_count: 0, input_end: None };
         Self { socket, output: Mutex::new(output) }
     }
 
@@ -151,7 +152,8 @@ impl ClientPresence {
     fn write_prefix(&self, byte_count: usize) -> bool {
         let mut output = self.lock_output();
         for &byte in RESPONSE_PREFIX.iter().take(byte_count).skip(output.early_byte_count) {
-            if output.is_unflushed || !output.transport.as_mut().is_some_and(|transport| transport.write_byte(&self.socket, byte))
+            if output.is_unflushed
+                || !output.transport.as_mut().is_some_and(|transport| transport.write_byte(&self.socket, byte))
             {
                 return false;
             }
@@ -189,11 +191,7 @@ impl ProbedSocket {
 }
 
 impl AsyncRead for ProbedSocket {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         self.presence.lock_output().pin_stream().poll_read(context, buffer)
     }
 }

@@ -45,8 +45,7 @@ impl ApiServer {
         let unix_listener =
             bind_listener(&socket_name).inspect_err(|error| tracing::warn!(%error, "the API has no Unix socket"));
         let api_socket = unix_listener.is_ok().then_some(socket_name);
-        let addresses =
-            NodeAddresses { listen: node.local_address(), api, local_api, api_socket };
+        let addresses = NodeAddresses { listen: node.local_address(), api, local_api, api_socket };
         if let Err(error) = write_addresses(node.data_directory(), &addresses) {
             // A node on a full disk still has data to serve.
             tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);
@@ -56,7 +55,7 @@ impl ApiServer {
         let server = Self { router: build_router(state.clone()), state };
         server.state.node.set_connection_hooks(create_hooks(&server.state));
         server.serve_listener(Listener::Tcp(listener, tls_acceptor));
- local_listener.into_iter().for_each(|listener| server.serve_listener(Listener::Tcp(listener, None)));
+        local_listener.into_iter().for_each(|listener| server.serve_listener(Listener::Tcp(listener, None)));
         unix_listener.into_iter().for_each(|listener| server.serve_listener(Listener::Unix(listener)));
         Ok(server)
     }

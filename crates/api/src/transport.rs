@@ -42,7 +42,9 @@ impl Transport {
     pub fn into_parts(self) -> io::Result<(OwnedFd, Option<Box<TlsSession>>)> {
         match self {
             Self::Tcp(stream) => Ok((stream.into_std()?.into(), None)),
-            Self::Tls(stream) => TlsSession::take_stream(*stream).map(|(socket, session)| (socket.into(), Some(session))),
+            Self::Tls(stream) => {
+                TlsSession::take_stream(*stream).map(|(socket, session)| (socket.into(), Some(session)))
+            }
             Self::Unix(stream) => Ok((stream.into(), None)),
         }
     }

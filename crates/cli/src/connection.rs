@@ -3,10 +3,10 @@
 use crate::duration::parse_duration;
 use crate::http_client::{create_unanswered_error, exchange_request};
 use anyhow::{Context, bail};
+use hyper::{Method, Request, Response, StatusCode, body::Bytes, header::AUTHORIZATION, http::request::Builder};
 use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER, Role};
 use listcast_client::{Client, ClientOptions, ConnectError, Credentials, ErrorCode, OperationError, Outcome};
 use listcast_node::belongs_to_cluster;
-use hyper::{Method, Request, Response, StatusCode, body::Bytes, header::AUTHORIZATION, http::request::Builder};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs,
@@ -95,7 +95,9 @@ impl ConnectionArguments {
                     if should_retry
                         && error.downcast_ref().is_some_and(is_retryable)
                         && start_time.elapsed() < options.connect_timeout => {}
-                result => return result.map_err(|error| error.downcast().map_or_else(|error| error, convert_connect_error)),
+                result => {
+                    return result.map_err(|error| error.downcast().map_or_else(|error| error, convert_connect_error));
+                }
             }
             tokio::time::sleep(CONNECT_RETRY_INTERVAL).await;
         }

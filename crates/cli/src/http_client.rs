@@ -8,7 +8,7 @@ use listcast_tls::{connect_stream, create_client_config, is_certificate_error};
 use std::{io, path::Path, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{sleep, timeout_at};
 use tokio_util::either::Either;
 
 /// Sends `request`, whose URI is a path, and reads the whole response. The error is a [`ConnectError`] if a retry cannot
@@ -20,7 +20,8 @@ pub async fn exchange_request(
     body: Vec<u8>,
     timeout: Duration,
 ) -> anyhow::Result<Response<Bytes>> {
-    let deadline = Instant::now() + timeout;
+    // Unlike an addition, this saturates.
+    let deadline = sleep(timeout).deadline();
     let authority = address.parse::<hyper::http::uri::Authority>().ok().filter(|authority| authority.port().is_some());
     let authority = authority.ok_or_else(|| ConnectError::InvalidAddress(address.clone()))?;
     let request = request.header(HOST, address).body(Full::from(body))?;

@@ -137,7 +137,11 @@ impl EventLoop<'_> {
         }
     }
 
-    fn add_connection(&mut self, now: Time, UpgradedConnection { socket, tls, input, protocol, role }: UpgradedConnection) {
+    fn add_connection(
+        &mut self,
+        now: Time,
+        UpgradedConnection { socket, tls, input, protocol, role }: UpgradedConnection,
+    ) {
         if self.supervisor.query_handler.is_none() {
             return tracing::error!("serve_connection was called before set_connection_hooks");
         }

@@ -79,8 +79,9 @@ struct PolledSocket {
 impl SocketStream {
     pub(crate) fn new(registration: Registration, tls: Option<Box<TlsSession>>) -> Self {
         let (has_ended, is_full, has_write_interest, was_unacknowledged) = Default::default();
-        let socket = PolledSocket { registration, has_input: true, has_ended, is_full, has_write_interest, was_unacknowledged };
-Self { socket, tls }
+        let socket =
+            PolledSocket { registration, has_input: true, has_ended, is_full, has_write_interest, was_unacknowledged };
+        Self { socket, tls }
     }
 
     pub(crate) fn handle_readiness(&mut self, has_input: bool, has_ended: bool) {

@@ -13,7 +13,7 @@ const receivedEvents: GroupEvent[] = [];
 const operations: Record<string, (command: Command) => unknown> = {
   async connect({ data_directory, address, token, timeout_ms, max_pending_operations, window_bytes, ...fields }) {
     client = await Client.connect({
-      ...(data_directory ? { dataDirectory: data_directory } : { address, token }),
+      ...(data_directory ? { dataDirectory: data_directory } : { address, token, caFile: fields.ca_file }),
       timeoutMs: timeout_ms,
       maxPendingOperations: max_pending_operations,
       subscriptionWindowBytes: window_bytes,

@@ -10,7 +10,8 @@ pub async fn run_dashboard(connection: ConnectionArguments, output: Output) -> a
     connection.call_route::<Value>(Method::GET, "/v1/status").await?;
     let credentials = connection.load_credentials(listcast_auth::Role::Dashboard)?;
     let scheme = if credentials.is_tls { "https" } else { "http" };
-    let mut url = Url::parse_with_params(&format!("{scheme}://{}/", credentials.address), [("token", credentials.token)])?;
+    let mut url =
+        Url::parse_with_params(&format!("{scheme}://{}/", credentials.address), [("token", credentials.token)])?;
     let parameters = url.query().map(str::to_owned);
     url.set_query(None);
     url.set_fragment(parameters.as_deref());

@@ -34,8 +34,7 @@ async def open_first_connection(target: Target, limits: Limits) -> Connection:
         try:
             return await open_connection(target, limits.connect_timeout)
         except RefusedError as error:
-            is_untrusted = isinstance(error.__cause__, ssl.SSLCertVerificationError)
-            if error.code != "unavailable" or is_untrusted or loop.time() >= deadline:
+            if error.code != "unavailable" or is_certificate_error(error.__cause__) or loop.time() >= deadline:
                 raise
         await asyncio.sleep(next(delays))
 
@@ -112,7 +111,12 @@ async def request_upgrade(
     except (OSError, ValueError, WSError) as error:
         if isinstance(error, WSInvalidStatusError) and error.response:
             return None, error.response
-        raise RefusedError("unavailable", f"cannot connect to the node API at {address}: {error!r}") from error
+        cause = f"its TLS certificate is not valid: {error}" if is_certificate_error(error) else repr(error)
+        raise RefusedError("unavailable", f"cannot connect to the node API at {address}: {cause}") from error
+
+
+def is_certificate_error(error: BaseException | None) -> bool:
+    return isinstance(error, ssl.SSLCertVerificationError)
 
 
 async def perform_handshake(

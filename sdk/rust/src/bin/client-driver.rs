@@ -33,6 +33,7 @@ struct Command {
     data_directory: Option<String>,
     address: String,
     token: String,
+    ca_file: Option<std::path::PathBuf>,
     timeout_ms: Option<u64>,
     max_pending_operations: usize,
     window_bytes: u64,
@@ -89,6 +90,7 @@ async fn connect_client(command: Command) -> Result<Client, OperationError> {
         None => ClientOptions::new(command.address, command.token),
     };
     options.timeout = command.timeout_ms.map_or(options.timeout, Duration::from_millis);
+    options.ca_file = command.ca_file;
     options.max_pending_operations = command.max_pending_operations;
     options.subscription_window_bytes = command.window_bytes;
     options.acks_membership_events = command.acks_membership_events.unwrap_or(true);
