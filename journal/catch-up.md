@@ -60,7 +60,9 @@ The scenarios of 851, 858, 860, 864 and 865 pass on real nodes, and so do those 
 - **Keeping the values of compact groups.** A new subscriber got 2,500 updates of 20 keys instead of 20 values. They are neither spooled nor kept between subscriptions.
 - **Dropping excess fetched messages on insertion** could drop the next one before its delivery, again and again. It now follows the deliveries.
 - **Small answers never yielded.** When a site's multicasts are late, all its members fetch them in small answers. One of seven runs of 842's scenario without a spool then never recovered, on an overloaded machine. We infer that cause, and did not trace it.
-  Such answers now have 16 KiB a second. After a burst of 3 s, three members recover in 45 s to over 60 s with or without that limit, and in 50 s under 891d658. So most late multicasts are still fetched as well.
+  Such answers now have 16 KiB a second. After a burst of 3 s, three members recover in 45 s to over 60 s with or without that limit, and in 50 s under 891d658. So most late multicasts were still fetched as well.
+  A member now learns how late they are from each multicast that overtakes its fetch, and awaits announced messages for 1.5 times as long (`lateness.rs`). The lag of that burst was 520 messages after 40 s without
+  it, and 140 after 25 s with it (measured, one run each; the link allows 14 s). The first reminders of a burst still cause fetches, because they all precede the first late multicast.
 - **A size limit in proportion to the expected size.** After an answer that spanned a skip or many replaced values, a short range was expected to take under one byte. A limit of 0 asks for no message, so the member stalled for good. A seed found it, after 1,200 had passed.
 - **Not built: a stream that the primary pushes.** It needs a cursor per member at the primary, and credit that survives lost frames. Fetches of fixed ranges need neither, and are read in parallel.
 

@@ -47,7 +47,7 @@ async def test_three_members_catch_up_after_absence_of_one(traffic, group_count,
     assert lag_s <= 2
 
 
-async def test_lag_of_three_members_shrinks_after_burst_whose_multicasts_are_late(traffic):
+async def test_three_members_catch_up_after_burst_whose_multicasts_are_late(traffic):
     """The link of the previous test takes 3 s for the burst, so the reminders overtake its multicasts."""
     groups = [f"room-{index}" for index in range(1000)]
     await traffic.start_storage(5)
@@ -59,12 +59,13 @@ async def test_lag_of_three_members_shrinks_after_burst_whose_multicasts_are_lat
     load = sender.start_load(groups, 250)
     await asyncio.sleep(5)
     await asyncio.gather(*(sender.send_message(group, 4096) for group in groups))
-    lags_s = []
-    for _ in range(8):
-        await asyncio.sleep(5)
-        lags_s.append(max(member.count_missing_messages(groups) for member in members) / 250)
+    await asyncio.sleep(2)
+    require(members[0].count_missing_messages(groups) > 250, "the burst has left no lag")
+    has_caught_up = await poll_until_async(
+        lambda: all(member.count_missing_messages(groups) <= 250 for member in members), 58
+    )
     load.cancel()
-    assert lags_s[-1] <= max(1, lags_s[0] - 0.5), lags_s
+    assert has_caught_up
 
 
 async def test_60_members_catch_up_after_partition_of_their_site(traffic):

@@ -298,6 +298,9 @@ impl Inbox {
         let key = self.record_sequence(context, &group, sequence);
         let membership = &mut self.table.entries[key];
         membership.size_class = size_class;
+        if sequence <= membership.announced_sequence && !size_class.is_large() {
+            self.record_late_multicast(context.now, key, sequence);
+        }
         if !self.table.entries[key].has_status()
             && !behind_mask.contains(context.local.index)
             && sequence > self.table.get_watermark(key).sequence

@@ -227,3 +227,26 @@ fn late_multicast_keeps_the_fetch_of_a_backlog() {
     harness.fetches.truncate(1);
     assert_eq!(event_count + harness.answer_fetches() - 1, harness.sink.events.len());
 }
+
+#[test]
+fn announced_messages_are_awaited_while_multicasts_overtake_their_fetches() {
+    let mut harness = create_backlogs(1, 0, 100);
+    // Returns whether the announcement of `sequence` has caused a fetch within `duration`.
+    let is_fetched_within = |harness: &mut Harness, sequence, duration| {
+        harness.fetches.clear();
+        harness.set_status(0, sequence, &[Interval::open(1, 1)]).acknowledged.event_id = 1;
+        harness.push_statuses();
+        harness.advance_time(duration);
+        !harness.fetches.is_empty()
+    };
+    assert!(is_fetched_within(&mut harness, 1, SECOND));
+    for sequence in 1..5 {
+        harness.deliver_multicast(0, sequence, 6, BehindMask::default());
+        assert!(!is_fetched_within(&mut harness, sequence + 1, SECOND), "sequence {sequence}");
+    }
+    // Message 5 is lost, and no further multicast is late.
+    harness.advance_time(SECOND);
+    harness.answer_fetches();
+    assert_eq!(harness.read_events(), ["1", "2", "3", "4", "5"]);
+    assert!(is_fetched_within(&mut harness, 6, SECOND / 100));
+}

@@ -5,6 +5,7 @@
 //! completes them.
 
 mod answers;
+mod lateness;
 mod needs;
 mod stream;
 mod trial;
@@ -61,6 +62,8 @@ struct Request {
     /// The receiver of the last transmission, and the time of the first one to it.
     primary: Option<Endpoint>,
     start_time: Time,
+    /// For how long its messages were awaited as late multicasts.
+    waited_duration: Duration,
     /// Set while it is in flight, and takes `byte_count` of the window of `primary`. Otherwise it waits to be repeated.
     deadline: Option<Time>,
     byte_count: usize,
@@ -78,6 +81,8 @@ struct GroupFetch {
     /// The messages up to the sequence may arrive by multicast until the time. Afterward it becomes `due_sequence`.
     delay: Option<(Sequence, Time)>,
     due_sequence: Option<Sequence>,
+    /// What is added to that delay for late multicasts. While it is zero, announced messages are due at once.
+    lateness: Duration,
     retry_time: Option<Time>,
     backoff: Backoff,
     /// Set while the group waits in a stream's queue.
@@ -115,6 +120,7 @@ struct Estimates {
     /// The last window of a backlog, with which the next stream starts.
     window_bytes: Option<usize>,
     foreground_budget: RateBudget,
+    lateness: lateness::Lateness,
 }
 
 impl FetchQueue {
@@ -181,6 +187,7 @@ impl FetchQueue {
             target,
             primary: None,
             start_time,
+            waited_duration: fetch.lateness,
             deadline: None,
             byte_count: 0,
             preceding_bytes: 0,
@@ -217,6 +224,17 @@ impl Inbox {
     /// Returns whether a backlog is being fetched.
     pub fn is_catching_up(&self) -> bool {
         self.fetches.streams.values().any(|stream| stream.has_backlog() && stream.in_flight_bytes > 0)
+    }
+
+    /// Records that the multicast of `sequence` has arrived after its announcement.
+    pub(super) fn record_late_multicast(&mut self, now: Time, key: Key, sequence: Sequence) {
+        let is_overtaken = |request: &&Request| {
+            request.primary.is_some()
+                && request.target.range.is_some_and(|(first, last)| (first..=last).contains(&sequence))
+        };
+        let request = self.fetches.groups.get(&key).and_then(|fetch| fetch.requests.iter().find(is_overtaken));
+        let lateness = request.map(|request| now - request.start_time + request.waited_duration);
+        self.fetches.estimates.lateness.record_arrival(now, lateness);
     }
 
     /// Starts, continues or cancels the fetches of a group that has changed.
@@ -256,6 +274,9 @@ impl Inbox {
     fn store_fetch(&mut self, context: &Context, outbox: &Outbox, key: Key, mut fetch: GroupFetch) {
         let membership = &self.table.entries[key];
         fetch.is_live |= membership.head > membership.announced_sequence;
+        if !membership.size_class.is_large() {
+            fetch.lateness = self.fetches.estimates.lateness.get_delay(context.now);
+        }
         let (head, need) = (membership.head, self.find_need(key, &fetch));
         let target = match need {
             Need::Fetch(target) => Some(target),
@@ -279,7 +300,7 @@ impl Inbox {
             }
             None if need == Need::Delay && fetch.delay.is_none() => {
                 let delay = self.choose_hole_delay(context, key, fetch.backoff.attempt_count());
-                (fetch.queue, fetch.delay) = (None, Some((head, context.now + delay)));
+                (fetch.queue, fetch.delay) = (None, Some((head, context.now + delay + fetch.lateness)));
             }
             None => fetch.queue = None,
         }

@@ -91,7 +91,9 @@ impl Inbox {
     pub(super) fn find_need(&self, key: Key, fetch: &GroupFetch) -> Need {
         let membership = &self.table.entries[key];
         let is_large = membership.size_class.is_large();
-        let is_due = |(first, _): Range| first <= membership.announced_sequence || Some(first) <= fetch.due_sequence;
+        let is_due = |(first, _): Range| {
+            (first <= membership.announced_sequence && fetch.lateness.is_zero()) || Some(first) <= fetch.due_sequence
+        };
         if self.needs_status(key) && !fetch.requests.iter().any(|request| request.target.needs_commit) {
             let range = self.find_unrequested_range(key, fetch);
             // Without a status, the shard skips what is not owed, so the status and the messages take one round trip.
