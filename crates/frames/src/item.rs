@@ -233,7 +233,7 @@ pub enum OperationKind {
 impl From<&Operation> for OperationKind {
     fn from(operation: &Operation) -> Self {
         match operation {
-            Operation::Send { .. } | Operation::SendWithOptions { .. } => Self::Send,
+            Operation::Send { .. } | Operation::SendWithOptions { .. } | Operation::SendLeased { .. } => Self::Send,
             Operation::Ack { .. } => Self::Ack,
             _ if operation.is_read() => Self::Read,
             _ => Self::Membership,

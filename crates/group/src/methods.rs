@@ -152,6 +152,17 @@ macro_rules! implement_operation_methods {
                     methods!(@extract self.$submit(group.clone(), operation), Response::Sent { sequence } => sequence)
                 }
 
+                /// Like [`Self::send_with_options`] with a key, which is removed when this peer's membership ends.
+                pub fn send_leased<P: Into<Bytes>>(
+                    &self,
+                    group: &GroupName,
+                    payload: P,
+                    options: SendOptions,
+                ) -> impl OperationFuture<Sequence> + use<P> {
+                    let operation = Operation::SendLeased { payload: payload.into(), options: options.into() };
+                    methods!(@extract self.$submit(group.clone(), operation), Response::Sent { sequence } => sequence)
+                }
+
                 /// Like [`Self::create_group`], with settings and further admins.
                 pub fn create_group_with_options(
                     &self,

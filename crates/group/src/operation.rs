@@ -116,9 +116,17 @@ pub enum Operation {
     /// Like [`Self::Describe`], also for a deleted group that still stores something. The backlog's holders include the
     /// absent peers, which the shard has to read from its disk.
     DescribeBacklog,
+    /// Like [`Self::SendWithOptions`] by a member of a compact group. The key is removed when that membership ends,
+    /// unless a later send has replaced the value. It needs protocol version 5.
+    SendLeased {
+        /// The application's bytes.
+        payload: Bytes,
+        /// The options, with a key.
+        options: Box<SendOptions>,
+    },
 }
 
-/// The fields of [`Operation::Send`] or [`Operation::SendWithOptions`].
+/// The fields of any kind of send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SendRef<'a> {
     /// The application's bytes.
@@ -136,7 +144,7 @@ impl Operation {
     pub fn as_send(&self) -> Option<SendRef<'_>> {
         let (payload, idempotency_key, key, expected_sequence) = match self {
             Self::Send { payload, idempotency_key } => (payload, idempotency_key, None, None),
-            Self::SendWithOptions { payload, options } => {
+            Self::SendWithOptions { payload, options } | Self::SendLeased { payload, options } => {
                 (payload, &options.idempotency_key, options.key.as_deref(), options.expected_sequence)
             }
             _ => return None,

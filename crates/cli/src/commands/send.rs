@@ -43,6 +43,9 @@ pub struct SendArguments {
     /// The key whose value the payload replaces, in a compact group; an empty payload removes it
     #[arg(long, env = "LISTCAST_KEY", conflicts_with = "lines")]
     key: Option<String>,
+    /// Remove the key when this peer's membership of the group ends
+    #[arg(long, env = "LISTCAST_LEASED", value_parser = FalseyValueParser::new(), requires = "key")]
+    leased: bool,
     /// Save the message only if this is the group's last sequence plus 1
     #[arg(long, env = "LISTCAST_EXPECTED_SEQUENCE", value_name = "SEQUENCE", conflicts_with = "lines")]
     expected_sequence: Option<Sequence>,
@@ -186,6 +189,9 @@ async fn send_payload(
         key: arguments.key.clone(),
         expected_sequence: arguments.expected_sequence,
     };
-    let sequence = client.send_with_options(group, payload, options).await?;
+    let sequence = match arguments.leased {
+        true => client.send_leased(group, payload, options).await?,
+        false => client.send_with_options(group, payload, options).await?,
+    };
     Ok(write_sequence(&mut io::stdout(), group, sequence, output)?)
 }

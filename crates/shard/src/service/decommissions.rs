@@ -136,5 +136,6 @@ impl Server<'_> {
             self.append_lazy_entry(Entry::RemovePeers { version, groups: groups.clone() });
         }
         groups.iter().for_each(|(name, found)| self.handle_recipient_change(name, Some(found[0])));
+        groups.iter().for_each(|(name, _)| self.remove_leased_keys(name));
     }
 }

@@ -5,6 +5,7 @@ mod clock;
 mod decommissions;
 mod earlier_keys;
 mod expiry;
+mod key_leases;
 mod load;
 mod notices;
 mod outputs;
@@ -99,6 +100,7 @@ impl Server<'_> {
         self.start_scan(Scan::RestoreLivePeers);
         self.restore_outdated_recipients();
         self.start_scan(Scan::ScheduleNotices);
+        self.start_scan(Scan::RemoveLeasedKeys);
         self.schedule_decommissions();
     }
 

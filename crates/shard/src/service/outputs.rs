@@ -78,7 +78,13 @@ impl Server<'_> {
         let index = self.log.append_entry(storage, &bytes, self.context.now + delay);
         if let Entry::Call(CallEntry {
             effect:
-                Some(Effect::Send { .. } | Effect::SendWithReusedKey { .. } | Effect::Create { .. } | Effect::Join(_)),
+                Some(
+                    Effect::Send { .. }
+                    | Effect::SendWithReusedKey { .. }
+                    | Effect::SendLeased { .. }
+                    | Effect::Create { .. }
+                    | Effect::Join(_),
+                ),
             ..
         }) = entry
         {

@@ -31,6 +31,7 @@ pub(super) enum Scan {
     /// Has the maximum of each size so far.
     FindLargestGroup(Sizes),
     RemovePeers(Removal),
+    RemoveLeasedKeys,
     ListGroups(Box<Listing>),
 }
 
@@ -61,6 +62,12 @@ impl Server<'_> {
     pub(super) fn restart_scan(&mut self, scan: Scan) {
         self.service.scans.queue.retain(|(other, _)| discriminant(other) != discriminant(&scan));
         self.start_scan(scan);
+    }
+
+    /// Like [`Self::restart_scan`], but leaves the first step to the timer.
+    pub(super) fn requeue_scan(&mut self, scan: Scan) {
+        self.service.scans.queue.retain(|(other, _)| discriminant(other) != discriminant(&scan));
+        self.service.scans.queue.push_back((scan, 0));
     }
 
     /// Starts `scan` unless one of its kind is unfinished.
@@ -96,6 +103,8 @@ impl Server<'_> {
             Scan::ExpireKeys => self.expire_keys(range),
             Scan::FindLargestGroup(largest) => self.find_largest_group(range, largest),
             Scan::RemovePeers(removal) => self.remove_peers(range, removal),
+            Scan::RemoveLeasedKeys if !self.remove_leased_keys_in_range(range.clone()) => next_cursor = cursor,
+            Scan::RemoveLeasedKeys => {}
             Scan::ListGroups(listing) => self.list_groups(range, listing),
         }
         if next_cursor < END_PREFIX {

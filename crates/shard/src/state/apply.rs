@@ -70,6 +70,7 @@ impl ShardState {
                         for peer in peers {
                             group.admins.set_role(peer, false);
                             group.remove_recipient(peer);
+                            group.end_key_leases(peer);
                         }
                         group.trim_messages();
                     });
@@ -87,6 +88,11 @@ impl ShardState {
                 });
             }
             Entry::Segments(entry) => self.apply_segment_entry(storage, index, entry),
+            Entry::RemoveLeasedKey { group: name, key, sequence } => {
+                self.update_group((storage, index), &name, |group, header| {
+                    group.remove_leased_key(key, (sequence, index), header);
+                });
+            }
             Entry::FoldNames => self.header.generations.fold_names(index),
             Entry::DropLocators(locators) => self.drop_locators((storage, index), locators),
             Entry::Upgrade => self.apply_upgrade((storage, index)),
@@ -181,7 +187,12 @@ impl ShardState {
         if !self.shard.contains_hash(hash) || sequence >= MAX_COUNTER {
             return;
         }
+        let mut leased_key = None;
         let (effect, predecessor_sends) = match effect {
+            Effect::SendLeased { payload, key, idempotency_key, predecessor_sends } => {
+                leased_key = (!payload.is_empty()).then(|| key.clone());
+                (Effect::Send { payload, key: Some(key), idempotency_key }, predecessor_sends)
+            }
             Effect::SendWithReusedKey { payload, key, idempotency_key, predecessor_sends } => {
                 (Effect::Send { payload, key, idempotency_key }, predecessor_sends)
             }
@@ -209,6 +220,7 @@ impl ShardState {
         let changes_settings = matches!(effect, Effect::Configure(_));
         self.update_group((storage, index), &name, |group, header| {
             apply_effect(group, (caller, sequence, effect), index, header);
+            leased_key.into_iter().for_each(|key| group.lease_key(key, caller, sequence));
             predecessor_sends.iter().for_each(|&(_, key_index)| group.extend_last_key_span(key_index));
             if changes_settings {
                 group.record_earlier_keys(header);
@@ -362,6 +374,7 @@ fn apply_effect(
         Effect::Purge { kept_through } => group.purge_messages(kept_through, index, header),
         Effect::Send { .. }
         | Effect::SendWithReusedKey { .. }
+        | Effect::SendLeased { .. }
         | Effect::Create { .. }
         | Effect::Delete
         | Effect::Join(_) => {}

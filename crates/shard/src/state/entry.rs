@@ -106,6 +106,12 @@ pub(crate) enum Entry {
     Restore(#[serde(with = "as_tagged")] Vec<(Locator, ArchivedRecipient)>),
     /// Changes the sealed segments.
     Segments(#[serde(with = "as_tagged")] super::segments::SegmentEntry),
+    /// Saves the removal of a key whose lease has ended, as the message `sequence` of its former owner.
+    RemoveLeasedKey {
+        group: GroupName,
+        key: String,
+        sequence: Sequence,
+    },
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.
@@ -171,6 +177,13 @@ pub(crate) enum Effect {
     SendWithReusedKey {
         payload: Bytes,
         key: Option<String>,
+        idempotency_key: Option<String>,
+        predecessor_sends: Box<[IndexedSend]>,
+    },
+    /// Like [`Self::SendWithReusedKey`], and leases the key to the caller.
+    SendLeased {
+        payload: Bytes,
+        key: String,
         idempotency_key: Option<String>,
         predecessor_sends: Box<[IndexedSend]>,
     },

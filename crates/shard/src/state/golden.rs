@@ -118,6 +118,10 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
             return Entry::RenewKey { group, sender: peer, idempotency_key: "old".into(), send };
         }
         50..=52 if index > UPGRADE_INDEX => return Entry::Segments(create_segment_entry(state, index, peer, variety)),
+        63 if index > UPGRADE_INDEX => {
+            let key = state.groups.get(&group).and_then(|group| group.find_ended_lease()).map_or("0", |(key, _)| key);
+            return Entry::RemoveLeasedKey { key: key.into(), group, sequence: last_sequence + 1 };
+        }
         33 => None,
         _ if state.find_live_group(&group).is_none() => {
             let options = CreateOptions {
@@ -142,6 +146,9 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
             idempotency_key: Some("reused".into()),
             predecessor_sends: [send].into(),
         }),
+        _ if let Some(key) = key.clone().filter(|_| index > UPGRADE_INDEX && variety % 3 > 0) => {
+            Some(Effect::SendLeased { payload, key, idempotency_key: None, predecessor_sends: [].into() })
+        }
         _ => Some(Effect::Send { payload, key, idempotency_key: (variety % 4 == 0).then(|| index.to_string()) }),
     };
     let verdict = match effect {

@@ -5,6 +5,7 @@ mod backlogs;
 mod calls;
 mod disk_pressure;
 mod harness;
+mod key_leases;
 mod keys;
 mod lag;
 mod lifetime;

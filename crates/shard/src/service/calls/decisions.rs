@@ -102,7 +102,9 @@ impl Server<'_> {
         }
         let earlier_sends = if let StoredRow::KeyedSend(earlier) = row { earlier } else { Vec::new() };
         let group = self.state.find_live_group(&call.group).ok_or(GroupNotFound)?;
-        require(is_admin(group, caller, call) || group.find_member(caller).is_some(), NotMember)?;
+        let is_leased = matches!(call.operation, Operation::SendLeased { .. });
+        require((is_admin(group, caller, call) && !is_leased) || group.find_member(caller).is_some(), NotMember)?;
+        require(group.is_compact || !is_leased, NotCompact)?;
         require(group.is_compact == send.key.is_some(), if group.is_compact { KeyRequired } else { NotCompact })?;
         let sequence = group.get_next_sequence(&self.state.header);
         // A sender cannot know of a skip, so the condition tests the previous message.
@@ -117,11 +119,12 @@ impl Server<'_> {
         }
         let (key, idempotency_key) = (send.key.map(String::from), send.idempotency_key.map(String::from));
         let payload = send.payload.clone();
-        let effect = match earlier_sends.is_empty() {
-            true => Effect::Send { payload, key, idempotency_key },
-            false => {
-                Effect::SendWithReusedKey { payload, key, idempotency_key, predecessor_sends: earlier_sends.into() }
+        let effect = match key {
+            Some(key) if is_leased => {
+                Effect::SendLeased { payload, key, idempotency_key, predecessor_sends: earlier_sends.into() }
             }
+            _ if earlier_sends.is_empty() => Effect::Send { payload, key, idempotency_key },
+            _ => Effect::SendWithReusedKey { payload, key, idempotency_key, predecessor_sends: earlier_sends.into() },
         };
         Ok((sequence, Some(effect)))
     }

@@ -192,6 +192,9 @@ impl Server<'_> {
             _ => {}
         }
         changed_recipients.into_iter().for_each(|peer| self.handle_recipient_change(name, peer));
+        if matches!(call.operation, Operation::Leave { .. }) {
+            self.remove_leased_keys(name);
+        }
         let verdict = if is_effective { verdict } else { self.get_repeated_verdict(call, verdict) };
         self.answer_call(received, verdict, fan_out, Lane::Recoverable);
     }
@@ -227,9 +230,10 @@ impl Server<'_> {
         let Call { counter, group: name, operation, .. } = &received.call;
         let result = match (operation, verdict) {
             (_, Err(refusal)) => Err(refusal),
-            (Operation::Send { .. } | Operation::SendWithOptions { .. }, Ok(sequence)) => {
-                Ok(Response::Sent { sequence })
-            }
+            (
+                Operation::Send { .. } | Operation::SendWithOptions { .. } | Operation::SendLeased { .. },
+                Ok(sequence),
+            ) => Ok(Response::Sent { sequence }),
             (Operation::Ack { .. }, Ok(sequence)) => Ok(Response::Acked { sequence }),
             (Operation::Create { .. } | Operation::CreateWithOptions { .. }, Ok(first_sequence)) => {
                 Ok(Response::Created { first_sequence })

@@ -59,6 +59,10 @@ fn hash_operation(operation: &Operation) -> u64 {
             hash_fields(17, (prefix, member, order, after, limit))
         }
         Operation::DescribeBacklog => hash_fields(18, ()),
+        Operation::SendLeased { payload, options } => {
+            let SendOptions { idempotency_key, key, expected_sequence } = &**options;
+            hash_fields(19, hash_send(payload, (idempotency_key.as_deref(), key.as_deref(), *expected_sequence)))
+        }
     }
 }
 

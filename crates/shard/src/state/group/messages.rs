@@ -45,6 +45,7 @@ impl Group {
         self.advance_sequence(sequence);
         let mut size = get_retained_size(key.as_deref(), payload);
         if let Some(key) = key {
+            self.clear_key_lease(key);
             let compaction = self.extras.get_or_insert_default().compaction.get_or_insert_default();
             let needs_trim = compaction.find_latest(key).is_some_and(|(latest, _)| compaction.precedes_leave(latest));
             self.untrimmed_count = self.untrimmed_count.max((needs_trim && header.is_upgraded()).into());

@@ -6,6 +6,7 @@ mod compaction;
 mod expiry;
 mod gaps;
 mod idleness;
+mod key_leases;
 mod keys;
 mod lag;
 mod messages;
@@ -113,6 +114,8 @@ struct Extras {
     /// Oldest first.
     #[cbor(n(18), default)]
     deferred_purges: Vec<purges::DeferredPurge>,
+    #[n(19)]
+    key_leases: Option<Box<key_leases::KeyLeases>>,
 }
 
 /// What a group adds to its shard's totals.
@@ -218,7 +221,8 @@ impl Group {
     pub fn get_sizes(&self) -> Sizes {
         let compaction = self.get_compaction();
         let retained_bytes = self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count));
-        let compact_key_bytes = compaction.map_or(0, Compaction::estimate_key_bytes) as u64;
+        let compact_key_bytes =
+            compaction.map_or(0, |next| next.estimate_key_bytes() + self.estimate_lease_bytes()) as u64;
         let mut sizes = Sizes {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
@@ -356,6 +360,7 @@ impl Group {
         std::mem::take(&mut self.members).into_items().for_each(|member| self.end_membership(member, index));
         if let Some(extras) = &mut self.extras {
             extras.settings.history_ms = 0;
+            extras.key_leases = None;
             extras.compaction.iter_mut().for_each(|compaction| compaction.clear_values());
         }
         self.trim_messages();
@@ -392,6 +397,7 @@ impl Group {
     pub(super) fn remove_member(&mut self, peer: PeerId, index: u64) {
         if let Some(member) = self.members.remove(get_sort_key(peer)) {
             self.end_membership(member, index);
+            self.end_key_leases(peer);
         }
     }
 

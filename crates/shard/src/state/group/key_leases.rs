@@ -1,0 +1,108 @@
+//! The keys of a compact group that are removed when the membership of their last sender ends.
+//!
+//! Invariant: a listed key has a value, and the owner of an active lease is a member.
+
+use super::{Group, StoredMessage};
+use crate::state::Header;
+use bytes::Bytes;
+use listcast_group::Sequence;
+use listcast_group::protocol::Message;
+use listcast_wire::PeerId;
+use minicbor::{Decode, Decoder, Encode, Encoder};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The encoded size of a lease without its key.
+const LEASE_BYTES: usize = 20;
+
+#[derive(Clone, Default)]
+pub(super) struct KeyLeases {
+    owners: BTreeMap<String, PeerId>,
+    /// The keys of `owners` that await their removal. Each removal is a log entry, because it takes a sequence.
+    ended_keys: BTreeSet<String>,
+    /// The inverse of `owners`. This field and the next one are not stored.
+    keys_by_owner: BTreeSet<(PeerId, String)>,
+    key_bytes: usize,
+}
+
+impl<C> Encode<C> for KeyLeases {
+    fn encode<W: minicbor::encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        (&self.owners, &self.ended_keys).encode(encoder, context)
+    }
+}
+
+impl<'b, C> Decode<'b, C> for KeyLeases {
+    fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, minicbor::decode::Error> {
+        let (owners, mut ended_keys): (BTreeMap<String, PeerId>, BTreeSet<String>) = decoder.decode_with(context)?;
+        ended_keys.retain(|key| owners.contains_key(key));
+        let keys_by_owner = owners.iter().map(|(key, &owner)| (owner, key.clone())).collect();
+        Ok(Self { key_bytes: owners.keys().map(String::len).sum(), owners, ended_keys, keys_by_owner })
+    }
+}
+
+impl Group {
+    fn get_key_leases(&self) -> Option<&KeyLeases> {
+        self.extras.as_ref()?.key_leases.as_deref()
+    }
+
+    pub(super) fn estimate_lease_bytes(&self) -> usize {
+        self.get_key_leases().map_or(0, |leases| leases.key_bytes + LEASE_BYTES * leases.owners.len())
+    }
+
+    /// Returns a key whose lease has ended, and its former owner.
+    pub fn find_ended_lease(&self) -> Option<(&str, PeerId)> {
+        let leases = self.get_key_leases()?;
+        leases.ended_keys.first().map(|key| (key.as_str(), leases.owners[key]))
+    }
+
+    /// Must follow the message `sequence`, with which `owner` has set `key`.
+    pub(in crate::state) fn lease_key(&mut self, key: String, owner: PeerId, sequence: Sequence) {
+        let latest = self.get_compaction().and_then(|compaction| compaction.find_latest(&key));
+        if latest.is_some_and(|(latest_sequence, _)| latest_sequence == sequence) {
+            self.clear_key_lease(&key);
+            let leases = self.extras.get_or_insert_default().key_leases.get_or_insert_default();
+            leases.key_bytes += key.len();
+            leases.keys_by_owner.insert((owner, key.clone()));
+            leases.owners.insert(key, owner);
+        }
+    }
+
+    /// Must accompany each message for `key`.
+    pub(super) fn clear_key_lease(&mut self, key: &str) {
+        let Some(slot) = self.extras.as_mut().map(|extras| &mut extras.key_leases) else { return };
+        if let Some(leases) = slot
+            && let Some((key, owner)) = leases.owners.remove_entry(key)
+        {
+            leases.key_bytes -= key.len();
+            leases.ended_keys.remove(&key);
+            leases.keys_by_owner.remove(&(owner, key));
+            slot.take_if(|leases| leases.owners.is_empty());
+        }
+    }
+
+    /// Must accompany the end of the membership of `owner`. A later join does not undo it.
+    pub(in crate::state) fn end_key_leases(&mut self, owner: PeerId) {
+        if let Some(leases) = self.extras.as_mut().and_then(|extras| extras.key_leases.as_mut()) {
+            let keys = leases.keys_by_owner.range((owner, String::new())..).take_while(|(peer, _)| *peer == owner);
+            leases.ended_keys.extend(keys.map(|(_, key)| key.clone()));
+        }
+    }
+
+    /// Appends the removal of `key` if its lease has ended and `sequence` is the next one.
+    pub(in crate::state) fn remove_leased_key(
+        &mut self,
+        key: String,
+        (sequence, log_index): (Sequence, u64),
+        header: &Header,
+    ) {
+        let leases = self.get_key_leases().filter(|leases| leases.ended_keys.contains(&key));
+        let Some(sender) = leases.map(|leases| leases.owners[&key]) else { return };
+        if sequence == self.get_next_sequence(header) {
+            let message = Message { sequence, sender, key: Some(key), payload: Bytes::new() };
+            self.add_message(StoredMessage { log_index, message }, header);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Keys that are removed when their sender's membership ends.
+
+use crate::harness::{CALLER, DAY, Harness};
+use crate::operations::{CALLER_ID, CallResult, SECOND, create_text_send};
+use listcast_directory::Change;
+use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation, Response, SendOptions};
+use listcast_wire::PeerId;
+
+const OWNER: u8 = 9;
+const OWNER_ID: PeerId = PeerId([OWNER; 16]);
+
+fn create_options(key: &str) -> SendOptions {
+    SendOptions { key: Some(key.into()), ..SendOptions::default() }
+}
+
+impl Harness {
+    fn with_presence_group() -> Self {
+        let mut harness = Self::new(DAY);
+        harness.admit_peer(OWNER);
+        let options = CreateOptions { is_compact: true, ..CreateOptions::default() }.into();
+        let operation = Operation::CreateWithOptions { members: vec![CALLER_ID, OWNER_ID], options };
+        harness.call_group("presence", operation).unwrap();
+        harness
+    }
+
+    fn send_leased(&mut self, number: u8, name: &str, key: &str) -> CallResult {
+        let operation = Operation::SendLeased { payload: "online".into(), options: create_options(key).into() };
+        self.call_as_peer(number, name, operation)
+    }
+
+    fn list_present_keys(&mut self) -> Vec<String> {
+        let result = self.call_group("presence", Operation::ReadState { after: None, limit: 1000 });
+        let Ok(Response::State(page)) = result else { panic!("{result:?}") };
+        page.entries.into_iter().filter_map(|entry| entry.key).collect()
+    }
+}
+
+#[test]
+fn end_of_a_membership_removes_only_the_keys_that_it_still_leases() {
+    for is_decommissioned in [false, true] {
+        let mut harness = Harness::with_presence_group();
+        for key in ["leased", "replaced", "taken"] {
+            harness.send_leased(OWNER, "presence", key).unwrap();
+        }
+        harness.call_as_peer(OWNER, "presence", create_text_send("x", create_options("replaced"))).unwrap();
+        harness.send_leased(CALLER, "presence", "taken").unwrap();
+        harness.restart_intact_host();
+        if is_decommissioned {
+            harness.announce_change(Change::Decommission { peer_id: OWNER_ID });
+            harness.advance_time(SECOND);
+        } else {
+            let result = harness.call_as_peer(OWNER, "presence", Operation::Leave { peer: None });
+            assert_eq!(result, Ok(Response::Left { last_sequence: 5 }));
+        }
+        assert_eq!(harness.list_present_keys(), ["replaced", "taken"]);
+        assert_eq!(harness.fetch_backlog(CALLER, "presence").1.last(), Some(&6));
+    }
+}
+
+#[test]
+fn removal_of_many_keys_outlasts_a_restart_and_a_rejoin() {
+    let mut harness = Harness::with_presence_group();
+    for number in 0..900 {
+        harness.send_leased(OWNER, "presence", &number.to_string()).unwrap();
+    }
+    harness.call_group("presence", Operation::Leave { peer: Some(OWNER_ID) }).unwrap();
+    harness.restart_intact_host();
+    harness.call_group("presence", Operation::Join { peer: Some(OWNER_ID) }).unwrap();
+    harness.send_leased(OWNER, "presence", "899").unwrap();
+    harness.advance_time(SECOND);
+    assert_eq!(harness.list_present_keys(), ["899"]);
+}
+
+#[test]
+fn leased_send_needs_a_membership_of_a_compact_group() {
+    let mut harness = Harness::with_presence_group();
+    harness.create_group("plain", &[CALLER_ID], GroupSettings::default());
+    assert_eq!(harness.send_leased(CALLER, "plain", "key"), Err(ErrorCode::InvalidRequest));
+    harness.call_group("presence", Operation::Leave { peer: None }).unwrap();
+    assert_eq!(harness.send_leased(CALLER, "presence", "key"), Err(ErrorCode::NotMember));
+}
