@@ -5,7 +5,7 @@ use crate::{limits::Limits, state::ApiState, transport::Transport};
 use axum::{Extension, Router};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use listcast_auth::Role;
-use listcast_connection::{ClientProbe, is_change};
+use listcast_connection::{ClientProbe, Identity, is_change};
 use listcast_group::{ErrorCode, OperationError, Request, Response};
 use listcast_node::Node;
 use listcast_tls::TlsAcceptor;
@@ -77,26 +77,32 @@ impl HttpConnection {
     }
 
     /// Submits `request`. A change starts only while the client is present, and a wait ends with the connection.
-    pub async fn submit_request(&self, node: &Node, request: Request) -> Result<Response, OperationError> {
+    pub async fn submit_request(
+        &self,
+        node: &Node,
+        identity: Identity,
+        request: Request,
+    ) -> Result<Response, OperationError> {
         if !is_change(&request) {
             let state = self.0.clone();
-            return node.submit_for_client(request, Arc::new(move || state.strong_count() == 0)).await;
+            return node.submit_for_client(identity, request, Arc::new(move || state.strong_count() == 0)).await;
         }
         // The client may close its sending side between the probe and the start. The refusal then needs another probe.
         for _ in 1..MAX_PROBE_COUNT {
             let is_unknown = Arc::new(AtomicBool::new(false));
-            let result = self.submit_change(node, request.clone(), is_unknown.clone()).await;
+            let result = self.submit_change(node, identity.clone(), request.clone(), is_unknown.clone()).await;
             if !is_unknown.load(Ordering::Relaxed) {
                 return result;
             }
         }
-        self.submit_change(node, request, Arc::default()).await
+        self.submit_change(node, identity, request, Arc::default()).await
     }
 
     /// Sets `is_unknown` if the change is refused although the client may be present.
     async fn submit_change(
         &self,
         node: &Node,
+        identity: Identity,
         request: Request,
         is_unknown: Arc<AtomicBool>,
     ) -> Result<Response, OperationError> {
@@ -112,7 +118,7 @@ impl HttpConnection {
             is_unknown.store(presence == Presence::Unknown, Ordering::Relaxed);
             presence != Presence::Present
         });
-        node.submit_for_client(request, is_client_gone).await
+        node.submit_for_client(identity, request, is_client_gone).await
     }
 }
 

@@ -7,7 +7,6 @@ use crate::waiting::estimate_group_bytes;
 use crate::window::{Decision, MIN_REQUEST_BYTES, REPEATED_SHOW_BYTES, estimate_bytes};
 use crate::writer::CommandId;
 use crate::{ConnectionId, Dispatcher, Stream, reject_request};
-use listcast_auth::Role;
 use listcast_frames::{
     Command, MAX_CURSOR_COUNT, MAX_FLUSH_GROUP_COUNT, OperationKind, Reply, refuse_invalid, validate_timeout,
 };
@@ -72,7 +71,7 @@ impl<S: Stream> Dispatcher<S> {
         command: Command,
     ) -> Result<Progress, OperationError> {
         let connection = self.connections.get_mut(&id).expect("the command was read from this connection");
-        connection.role.require(get_required_role(&command))?;
+        connection.identity.authorize(&command)?;
         match command {
             Command::Ack { group, sequence, event_id } | Command::AckPosition((group, sequence, event_id, _)) => {
                 connection.has_unflushed_acks = true;
@@ -173,7 +172,7 @@ impl<S: Stream> Dispatcher<S> {
     ) -> Result<Progress, OperationError> {
         let connection = self.connections.get_mut(&connection_id).expect("the command was read from this connection");
         if let Command::Request(request) | Command::RequestWithDeadline { request, .. } = &mut command {
-            (request.is_operator, request.source) = (connection.role == Role::Operator, connection_id);
+            request.source = connection_id;
         }
         let (request, byte_count) = match &command {
             // Its client has given up, and may since have made a later change on another connection.
@@ -282,7 +281,10 @@ impl<S: Stream> Dispatcher<S> {
             Command::Request(request) | Command::RequestWithDeadline { request, .. } => {
                 self.subscribers.observe_request(peer, &request);
                 self.requests.refused_acks.observe_request(connection_id, token, &request);
-                peer.submit_request(now, token, request);
+                let identity = &self.connections[&connection_id].identity;
+                if let Err(error) = listcast_session::submit(peer, now, connection_id, identity, token, request) {
+                    self.complete_command(now, token, Err(error));
+                }
             }
             Command::FlushAcks { timeout } => {
                 self.requests.refused_acks.observe_flush(peer, connection_id, token);
@@ -295,25 +297,6 @@ impl<S: Stream> Dispatcher<S> {
             query => self.requests.queries.push_back((token, query)),
         }
         Ok(Progress::Applied)
-    }
-}
-
-fn get_required_role(command: &Command) -> Role {
-    match command {
-        Command::Session
-        | Command::Clock
-        | Command::History
-        | Command::Heartbeat { .. }
-        | Command::Status
-        | Command::Cluster => Role::Monitor,
-        Command::Trace(_) => Role::Dashboard,
-        Command::Request(request) | Command::RequestWithDeadline { request, .. } => match &request.operation {
-            Operation::ListMembers { .. } => Role::Dashboard,
-            Operation::ListGroups(query) if query.member.is_some() => Role::Dashboard,
-            Operation::Describe | Operation::DescribeBacklog | Operation::ListGroups(_) => Role::Monitor,
-            _ => Role::Application,
-        },
-        _ => Role::Application,
     }
 }
 

@@ -6,8 +6,7 @@ use crate::usage::Usage;
 use crate::waiting::{WaitingCommands, is_ack};
 use crate::window::RequestWindow;
 use crate::writer::{CommandId, Writer};
-use crate::{Protocol, Stream};
-use listcast_auth::Role;
+use crate::{Identity, Protocol, Stream};
 use listcast_frames::Command;
 use listcast_group::{EventId, GroupName, OperationError, Sequence, SessionId};
 use listcast_wire::{PeerId, Time};
@@ -49,7 +48,7 @@ pub(crate) struct Connection<S> {
     pub writer: Writer,
     pub reader: Reader,
     pub window: RequestWindow,
-    pub role: Role,
+    pub identity: Identity,
     pub waiting_commands: WaitingCommands,
     /// The tokens of its waits for receipts, which end with it.
     pub wait_tokens: FxHashSet<u64>,
@@ -89,13 +88,13 @@ pub(crate) struct Connection<S> {
 }
 
 impl<S: Stream> Connection<S> {
-    pub fn new(now: Time, stream: S, protocol: Protocol, role: Role, presence: PresenceCheck) -> Self {
+    pub fn new(now: Time, stream: S, protocol: Protocol, identity: Identity, presence: PresenceCheck) -> Self {
         Self {
             stream,
             writer: Writer::new(protocol),
             reader: Reader::new(protocol),
             window: RequestWindow::default(),
-            role,
+            identity,
             waiting_commands: WaitingCommands::default(),
             wait_tokens: FxHashSet::default(),
             usage: Usage::default(),

@@ -6,8 +6,7 @@ use crate::requests::{LOCAL_ID, Requests};
 use crate::subscription::Subscribers;
 use crate::usage::Usage;
 use crate::window::STALL_TIMEOUT;
-use crate::{ConnectionId, Protocol, Stream, StreamStatistics};
-use listcast_auth::Role;
+use crate::{ConnectionId, Identity, Protocol, Stream, StreamStatistics};
 use listcast_group::{ErrorCode, OperationError, SubscriberId};
 use listcast_peer::Peer;
 use listcast_wire::{PeerId, Time};
@@ -94,12 +93,13 @@ impl<S: Stream> Dispatcher<S> {
         id: ConnectionId,
         stream: S,
         protocol: Protocol,
-        role: Role,
+        identity: impl Into<Identity>,
         input: &[u8],
     ) {
         let mut connection =
-            Connection::new(now, stream, protocol, role, PresenceCheck::new(now, &self.requests.changes));
+            Connection::new(now, stream, protocol, identity.into(), PresenceCheck::new(now, &self.requests.changes));
         connection.reader.prepare_buffer(0).extend_from_slice(input);
+        let role = connection.identity.role;
         let limit = role.get_connection_limit(self.max_connection_count);
         if self.connections.len() >= limit {
             connection.begin_close(now, CloseCode::Again, &format!("the node has {limit} connections"));

@@ -36,6 +36,7 @@ mod writer;
 pub use absence::{AbsenceDetector, CaughtUpMark};
 pub use dispatcher::Dispatcher;
 pub use handover::HandoverRecord;
+pub use listcast_session::Identity;
 pub use order::MAX_INPUT_GAP;
 pub use refused_acks::{Ack, MAX_REFUSAL_COUNT, get_ack};
 pub use requests::{create_interrupted_error, is_change, reject_request};

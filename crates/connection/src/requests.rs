@@ -5,7 +5,8 @@ use crate::order::ChangeLog;
 use crate::refused_acks::{Ack, RefusedAcks};
 use crate::window::Target;
 use crate::writer::CommandId;
-use crate::{Callback, ClientProbe, CommandResult, ConnectionId, Dispatcher, RequestObserver, Stream};
+use crate::{Callback, ClientProbe, CommandResult, ConnectionId, Dispatcher, Identity, RequestObserver, Stream};
+use listcast_auth::Role;
 use listcast_frames::{Command, OperationKind, Reply, ServerItem};
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SubscriberId};
 use listcast_peer::{Notice, Peer};
@@ -87,7 +88,8 @@ impl<S: Stream> Dispatcher<S> {
         let token = self.requests.add_caller(Caller::Local(callback));
         self.requests.local_acks.observe_request(&request);
         self.requests.refused_acks.observe_request(LOCAL_ID, token, &request);
-        self.start_local_request(peer, now, token, request);
+        let role = if request.is_operator { Role::Operator } else { Role::Application };
+        self.start_local_request(peer, now, &role.into(), token, request);
     }
 
     /// Records an embedded application's ack that a full queue has kept from the peer.
@@ -95,13 +97,15 @@ impl<S: Stream> Dispatcher<S> {
         self.requests.refused_acks.record_refusal(LOCAL_ID, ack);
     }
 
-    fn start_local_request(&mut self, peer: &mut Peer, now: Time, token: u64, request: Request) {
+    fn start_local_request(&mut self, peer: &mut Peer, now: Time, identity: &Identity, token: u64, request: Request) {
         self.subscribers.observe_request(peer, &request);
         // A new connection checks its client anyway.
         if !self.connections.is_empty() && is_change(&request) {
             self.requests.changes.record_change(LOCAL_ID, &request.group);
         }
-        peer.submit_request(now, token, request);
+        if let Err(error) = listcast_session::submit(peer, now, LOCAL_ID, identity, token, request) {
+            self.complete_command(now, token, Err(error));
+        }
     }
 
     /// Starts the request of an HTTP client. A change is refused if that has gone, because it may have sent a later one
@@ -110,6 +114,7 @@ impl<S: Stream> Dispatcher<S> {
         &mut self,
         peer: &mut Peer,
         now: Time,
+        identity: &Identity,
         request: Request,
         callback: Callback,
         is_client_gone: ClientProbe,
@@ -119,7 +124,7 @@ impl<S: Stream> Dispatcher<S> {
         }
         let is_wait = is_wait(&request);
         let token = self.requests.add_caller(Caller::Local(callback));
-        self.start_local_request(peer, now, token, request);
+        self.start_local_request(peer, now, identity, token, request);
         if is_wait {
             self.requests.probed_waits.insert(token, is_client_gone);
             self.requests.wait_check_time.get_or_insert(now + WAIT_CHECK_INTERVAL);

@@ -60,7 +60,8 @@ impl EventLoop<'_> {
         match command {
             Command::Submit(request, callback) => dispatcher.submit_locally(peer, now, request, callback),
             Command::SubmitForClient(request, callback, probe) => {
-                dispatcher.submit_for_client(peer, now, *request, callback, probe)
+                let (identity, request) = *request;
+                dispatcher.submit_for_client(peer, now, &identity, request, callback, probe)
             }
             Command::Ack { group, sequence, event_id } => dispatcher.ack_locally(peer, now, &group, sequence, event_id),
             Command::FlushAcks(timeout, callback) => dispatcher.flush_acks_locally(peer, now, timeout, callback),

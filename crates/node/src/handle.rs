@@ -4,7 +4,7 @@ use crate::inbox::{Command, Inbox, Reply, StopMode};
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::supervisor::{Supervisor, run_blocking};
 use crate::{NodeError, NodeOptions, OperationFuture};
-use listcast_connection::{Callback, ClientProbe, CommandResult, create_interrupted_error};
+use listcast_connection::{Callback, ClientProbe, CommandResult, Identity, create_interrupted_error};
 use listcast_directory::Directory;
 use listcast_directory::control::MAX_HOST_QUERY_PEERS;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId};
@@ -175,11 +175,14 @@ impl Node {
     /// and a wait for receipts ends.
     pub fn submit_for_client(
         &self,
+        identity: Identity,
         request: Request,
         is_client_gone: ClientProbe,
     ) -> impl OperationFuture<Response> + use<> {
         receive_response(
-            self.start_command(|callback| Command::SubmitForClient(request.into(), callback, is_client_gone)),
+            self.start_command(|callback| {
+                Command::SubmitForClient((identity, request).into(), callback, is_client_gone)
+            }),
         )
     }
 

@@ -4,7 +4,9 @@ use crate::address::ResolvedSeeds;
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::stream::{ConnectionHooks, UpgradedConnection};
 use crate::subscription::{SubscriptionQueue, SubscriptionState};
-use listcast_connection::{Ack, Callback, ClientProbe, CommandResult, MAX_REFUSAL_COUNT, get_ack, reject_request};
+use listcast_connection::{
+    Ack, Callback, ClientProbe, CommandResult, Identity, MAX_REFUSAL_COUNT, get_ack, reject_request,
+};
 use listcast_directory::Directory;
 use listcast_directory::control::{HostNames, OperatorCommand};
 use listcast_group::{
@@ -38,7 +40,7 @@ pub(crate) type Reply<T> = oneshot::Sender<Result<T, OperationError>>;
 
 pub(crate) enum Command {
     Submit(Request, Callback),
-    SubmitForClient(Box<Request>, Callback, ClientProbe),
+    SubmitForClient(Box<(Identity, Request)>, Callback, ClientProbe),
     Ack { group: GroupName, sequence: Sequence, event_id: u64 },
     FlushAcks(Duration, Callback),
     Subscribe(SubscribeOptions, SubscriptionQueue, Reply<()>),
@@ -62,7 +64,7 @@ impl Command {
     fn estimate_bytes(&self) -> usize {
         let heap_bytes = match self {
             Self::Submit(request, _) => request.operation.get_heap_bytes(),
-            Self::SubmitForClient(request, ..) => size_of::<Request>() + request.operation.get_heap_bytes(),
+            Self::SubmitForClient(request, ..) => size_of_val(&**request) + request.1.operation.get_heap_bytes(),
             Self::Subscribe(options, ..) => size_of_val(&options.cursors[..]),
             _ => 0,
         };
@@ -86,7 +88,7 @@ impl Command {
     pub(crate) fn reject(self, error: OperationError) {
         match self {
             Self::Submit(request, callback) => callback(Err(reject_request(&request, error))),
-            Self::SubmitForClient(request, callback, _) => callback(Err(reject_request(&request, error))),
+            Self::SubmitForClient(request, callback, _) => callback(Err(reject_request(&request.1, error))),
             Self::FlushAcks(_, callback) => callback(Err(error)),
             Self::Ack { .. } | Self::Unsubscribe(_) | Self::SetAddresses { .. } => {}
             Self::SetHooks(_) | Self::AddConnection(_) | Self::CompleteQuery(..) => {}

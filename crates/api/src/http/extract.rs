@@ -9,6 +9,7 @@ use axum::{
 };
 use bytes::Bytes;
 use listcast_auth::Role;
+use listcast_connection::Identity;
 use listcast_frames::{json, refuse_invalid};
 use listcast_group::{GroupName, OperationError};
 use listcast_wire::PeerId;
@@ -24,7 +25,7 @@ pub(super) struct GroupTarget {
     /// The `{sequence}` of the path, or 0 for a route without it.
     pub sequence: u64,
     pub timeout: Duration,
-    pub is_operator: bool,
+    pub identity: Identity,
     pub connection: HttpConnection,
 }
 
@@ -58,7 +59,7 @@ impl<S: Send + Sync> FromRequestParts<S> for GroupTarget {
             group: path.name.parse()?,
             peer: path.peer.as_deref().map_or(Ok(None), json::parse_peer)?,
             sequence: path.sequence.unwrap_or(0),
-            is_operator: parts.extensions.get() == Some(&Role::Operator),
+            identity: parts.extensions.get::<Role>().copied().expect("a group route needs a token").into(),
             connection: parts.extensions.get().cloned().expect("the listener adds the connection to each request"),
             timeout: json::parse_timeout(parse_query::<TimeoutQuery>(&parts.uri)?.timeout_ms)?,
         })

@@ -223,9 +223,8 @@ pub(super) async fn trace_group(state: SharedState, target: GroupTarget) -> Resu
 
 pub(super) async fn submit_operation(state: &ApiState, target: GroupTarget, operation: Operation) -> OperationResult {
     let timer = RequestTimer::start(&operation);
-    let request =
-        Request { timeout: target.timeout, is_operator: target.is_operator, ..Request::new(target.group, operation) };
-    let result = target.connection.submit_request(&state.node, request).await;
+    let request = Request { timeout: target.timeout, ..Request::new(target.group, operation) };
+    let result = target.connection.submit_request(&state.node, target.identity, request).await;
     state.metrics.record_result(&timer, &result);
     Ok(Json(result?.into()))
 }

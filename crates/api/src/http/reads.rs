@@ -105,9 +105,6 @@ pub(super) async fn list_groups(
     uri: Uri,
 ) -> OperationResult {
     let ListQuery { prefix, member, sort, after, limit, timeout_ms } = parse_query(&uri)?;
-    if member.is_some() {
-        role.require(Role::Dashboard)?;
-    }
     let Request { group, operation, .. } = Request::list_groups(GroupQuery {
         prefix: prefix.unwrap_or_default(),
         member: member.as_deref().map(parse_peer).transpose()?.map(|peer| peer.unwrap_or(state.node.peer_id())),
@@ -120,7 +117,7 @@ pub(super) async fn list_groups(
         peer: None,
         sequence: 0,
         timeout: parse_timeout(timeout_ms)?,
-        is_operator: false,
+        identity: role.into(),
         connection,
     };
     submit_operation(&state, target, operation).await

@@ -89,7 +89,14 @@ fn waits_end_with_their_connection() {
             if is_http {
                 let wait = Operation::GetReceipts { sequence: 1, after: None, limit: 1, wait: 3600 * SECOND };
                 let request = Request::new("room".parse().unwrap(), wait);
-                node.dispatcher.submit_for_client(&mut node.peer, node.now, request, Box::new(drop), Arc::new(|| true));
+                node.dispatcher.submit_for_client(
+                    &mut node.peer,
+                    node.now,
+                    &Role::Application.into(),
+                    request,
+                    Box::new(drop),
+                    Arc::new(|| true),
+                );
             } else {
                 client.write_command(create_wait());
             }

@@ -74,6 +74,7 @@ fn change_of_an_http_client_that_has_gone_is_refused() {
         node.dispatcher.submit_for_client(
             &mut node.peer,
             node.now,
+            &listcast_auth::Role::Application.into(),
             request,
             Box::new(callback),
             Arc::new(move || is_gone),
