@@ -31,9 +31,11 @@ pub(super) struct Checkpoint {
 impl Checkpoint {
     pub fn new(layers: [Layer; 2], holes: Vec<Region>, replaced_ids: Vec<LossId>, writer: SegmentWriter) -> Self {
         let output = TableOutput { writer, next_row: Some(Bound::Unbounded) };
+        let mut outputs = [output.clone(), output];
+        outputs[Table::Rows as usize].writer.has_slices = true;
         let rows = layers.iter().flat_map(|layer| &layer.rows);
         let remaining_bytes = rows.map(|((key, _), value)| (key.len() + value.len()) as u64).sum();
-        Self { remaining_bytes, layers, holes, replaced_ids, first_frame: None, outputs: [output.clone(), output] }
+        Self { remaining_bytes, layers, holes, replaced_ids, first_frame: None, outputs }
     }
 }
 

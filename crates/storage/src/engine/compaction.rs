@@ -126,12 +126,14 @@ impl<D: Directory> Engine<D> {
             .iter()
             .rev()
             .for_each(|next| cursor.add_segment(&next.segment, next.masks.clone(), next.list_lost_blocks()));
+        let mut writer = self.create_writer(space);
+        writer.has_slices = table == Table::Rows;
         self.compaction.rewrite = Some(Box::new(Rewrite {
             table,
             input_ids: inputs.iter().map(|next| next.get_id()).collect(),
             has_oldest_segment: inputs.len() == self.manifest.tables[table as usize].len(),
             cursor,
-            writer: self.create_writer(space),
+            writer,
             phase: Phase::Reading,
             live_key: None,
             finished_keys: None,

@@ -70,7 +70,7 @@ impl<D: Directory> Engine<D> {
         };
         let mut cursor = self.create_cursor(&region, prefix_hash, max_bytes);
         let mut page = Page::new(max_bytes);
-        cursor.cache = std::mem::take(cache);
+        (cursor.cache, cursor.is_lookup) = (std::mem::take(cache), prefix_hash.is_some());
         while cursor.read_row(&self.directory)?.is_some_and(|row| page.add_row(row)) {}
         *cache = cursor.cache;
         if let Some(last) = page.rows.back().filter(|_| page.remaining_bytes == 0) {

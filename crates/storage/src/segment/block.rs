@@ -20,6 +20,11 @@ impl Block {
         Self { bytes, ..Self::default() }
     }
 
+    /// `first_key` has the bytes that the first row shares with the row before `bytes`.
+    pub fn from_slices(bytes: Bytes, first_key: &[u8]) -> Self {
+        Self { bytes, key: first_key.into(), ..Self::default() }
+    }
+
     /// Returns the rows of `region`, or `None` if the block is malformed. Ascending regions take one pass in all.
     pub fn decode_rows(&mut self, region: &Region) -> Option<Vec<Row>> {
         let Self { bytes, end_key, offset, key } = self;

@@ -47,11 +47,13 @@ pub(crate) struct Cursor {
     previous: Option<(Bytes, u64)>,
     pub findings: Vec<Finding>,
     pub cache: BlockCache,
+    /// Whether the region is small, so that only some slices of each block are read.
+    pub is_lookup: bool,
 }
 
 impl Cursor {
     pub fn new(region: Region) -> Self {
-        Self { region, sources: Vec::new(), previous: None, findings: Vec::new(), cache: BlockCache::new() }
+        Self { region, sources: Vec::new(), previous: None, findings: Vec::new(), cache: BlockCache::new(), is_lookup: false }
     }
 
     /// Adds sorted rows of the cursor's region.
@@ -87,15 +89,19 @@ impl Cursor {
                 if !skipped_blocks.contains(&block)
                     && !masks.iter().any(|mask| mask.covers(&segment.get_block_region(block)))
                 {
-                    let (mut reader, condition) = match self.cache.remove(&segment.summary.id) {
-                        Some((cached_block, reader)) if cached_block == block => (reader, Condition::Intact),
-                        _ => segment.read_block(directory, block)?,
+                    let slices =
+                        if self.is_lookup { segment.read_slices(directory, block, &self.region.keys)? } else { None };
+                    let is_whole = slices.is_none();
+                    let (mut reader, condition) = match (slices, self.cache.remove(&segment.summary.id)) {
+                        (Some(slices), _) => slices,
+                        (None, Some((cached_block, reader))) if cached_block == block => (reader, Condition::Intact),
+                        (None, _) => segment.read_block(directory, block)?,
                     };
                     let block_rows = reader.decode_rows(&self.region);
                     let condition = if block_rows.is_some() { condition } else { Condition::Lost };
                     if condition != Condition::Intact {
                         self.findings.push(Finding { segment_id: segment.summary.id, block, condition });
-                    } else if self.cache.len() < MAX_CACHED_BLOCK_COUNT {
+                    } else if is_whole && self.cache.len() < MAX_CACHED_BLOCK_COUNT {
                         self.cache.insert(segment.summary.id, (block, reader));
                     }
                     *rows = block_rows.unwrap_or_default().into();

@@ -4,6 +4,7 @@ mod block;
 mod cursor;
 mod filter;
 mod rebuild;
+mod slices;
 mod writer;
 
 pub(crate) use cursor::{BlockCache, Cursor, Finding};
@@ -60,6 +61,9 @@ struct Index {
     /// Has the hash of each key's prefix.
     filter: Filter,
     samples: Vec<Sample>,
+    /// It is stored after the other fields, where release 0.4.0 ignores it.
+    #[serde(skip)]
+    slices: slices::Slices,
 }
 
 pub(crate) struct Segment {
@@ -100,6 +104,14 @@ fn get_seed(id: SegmentId, offset: u64) -> u64 {
     xxh3_64_with_seed(&offset.to_le_bytes(), id)
 }
 
+/// Returns the bytes at `offsets`, or the loss that a failed read shows.
+fn read_part(directory: &dyn Directory, id: SegmentId, offsets: Range<u64>) -> io::Result<Result<Vec<u8>, Condition>> {
+    match directory.read_file(&get_file_name(id), offsets.start, offsets.end.saturating_sub(offsets.start) as usize) {
+        Err(error) if is_resource_shortage(&error) => Err(error),
+        result => Ok(result.map_err(|error| error.raw_os_error().map_or(Condition::Lost, Condition::Unreadable))),
+    }
+}
+
 /// Returns the decoded data at `offsets`, or the default value if it is lost.
 fn read_sealed<T: Default>(
     directory: &dyn Directory,
@@ -107,11 +119,9 @@ fn read_sealed<T: Default>(
     offsets: Range<u64>,
     decode: impl FnOnce(Bytes) -> Option<T>,
 ) -> io::Result<(T, Condition)> {
-    let byte_count = offsets.end.saturating_sub(offsets.start) as usize;
-    let mut bytes = match directory.read_file(&get_file_name(id), offsets.start, byte_count) {
+    let mut bytes = match read_part(directory, id, offsets.clone())? {
         Ok(bytes) => bytes,
-        Err(error) if is_resource_shortage(&error) => return Err(error),
-        Err(error) => return Ok((T::default(), error.raw_os_error().map_or(Condition::Lost, Condition::Unreadable))),
+        Err(condition) => return Ok((T::default(), condition)),
     };
     let decoded = unseal(&mut bytes, get_seed(id, offsets.start)).and_then(|unsealed| {
         bytes.truncate(unsealed.data_bytes);
@@ -135,9 +145,13 @@ impl Segment {
     pub fn read_index(directory: &dyn Directory, summary: Summary) -> io::Result<(Self, Condition)> {
         let is_valid = |index: &Index| {
             index.blocks.is_sorted_by_key(|block| block.key_end)
+                && index.slices.is_valid()
                 && index.blocks.last().is_some_and(|block| block.key_end as usize == index.last_keys.len())
         };
-        let decode = |bytes: Bytes| postcard::from_bytes(&bytes).ok().filter(is_valid);
+        let decode = |bytes: Bytes| {
+            let (index, rest) = postcard::take_from_bytes(&bytes).ok()?;
+            Some(Index { slices: postcard::from_bytes(rest).unwrap_or_default(), ..index }).filter(is_valid)
+        };
         let (index, condition) = read_sealed(directory, summary.id, summary.index_offsets.clone(), decode)?;
         Ok((Self { summary, index }, condition))
     }

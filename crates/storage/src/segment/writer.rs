@@ -1,6 +1,7 @@
 //! Writes sorted rows to one or more new segments.
 
 use super::filter::Filter;
+use super::slices::SliceWriter;
 use super::{BlockEntry, Index, Sample, Segment, SegmentId, Summary, get_file_name, get_seed, hash_key_prefix};
 use crate::directory::Directory;
 use crate::integrity::seal;
@@ -30,6 +31,7 @@ pub(super) struct OpenSegment {
     prefix_hashes: Vec<u64>,
     samples: Vec<Sample>,
     sample_bytes: u32,
+    slices: Option<SliceWriter>,
 }
 
 /// Adding rows only fills memory, so that [`SegmentWriter::write_files`] can be repeated after an error.
@@ -37,6 +39,8 @@ pub(super) struct OpenSegment {
 pub(crate) struct SegmentWriter {
     block_bytes: usize,
     segment_bytes: u64,
+    /// Whether the rows will be looked up.
+    pub has_slices: bool,
     open: Option<OpenSegment>,
     closed: Vec<Arc<Segment>>,
     unwritten: VecDeque<(SegmentId, u64, Vec<u8>)>,
@@ -45,13 +49,15 @@ pub(crate) struct SegmentWriter {
 impl SegmentWriter {
     /// A block and a segment end once they have reached these sizes.
     pub fn new(block_bytes: usize, segment_bytes: u64) -> Self {
-        Self { block_bytes, segment_bytes, open: None, closed: Vec::new(), unwritten: VecDeque::new() }
+        Self { block_bytes, segment_bytes, has_slices: false, open: None, closed: Vec::new(), unwritten: VecDeque::new() }
     }
 
     /// Adds a row that follows the previous one. A new segment takes its ID from `next_id`.
     pub fn add_row(&mut self, next_id: &mut SegmentId, key: &[u8], index: u64, value: &[u8]) {
-        let segment =
-            self.open.get_or_insert_with(|| OpenSegment::new(std::mem::replace(next_id, next_id.wrapping_add(1))));
+        let segment = self.open.get_or_insert_with(|| OpenSegment {
+            slices: self.has_slices.then(|| SliceWriter::new(self.block_bytes)),
+            ..OpenSegment::new(std::mem::replace(next_id, next_id.wrapping_add(1)))
+        });
         segment.add_row(key, index, value);
         if segment.buffer.len() - segment.block_start >= self.block_bytes {
             segment.close_block();
@@ -70,7 +76,7 @@ impl SegmentWriter {
         let last_index = open.blocks.iter().map(|block| block.last_index).fold(0, u64::max);
         let keys = KeyRange::from_inclusive(&open.samples[0].key, &open.last_key);
         let index = open.take_index();
-        encode_into(&index, &mut open.buffer);
+        encode_into(&(&index, &index.slices), &mut open.buffer);
         seal(&mut open.buffer, open.block_start, get_seed(id, index_start));
         let index_offsets = index_start..open.buffer_offset + open.buffer.len() as u64;
         let summary = Summary { id, index_offsets, region: Region { keys, indexes: first_index..=last_index } };
@@ -127,6 +133,7 @@ impl OpenSegment {
             last_keys,
             filter,
             samples: std::mem::take(&mut self.samples),
+            slices: self.slices.take().map(SliceWriter::finish_table).unwrap_or_default(),
         }
     }
 
@@ -135,12 +142,18 @@ impl OpenSegment {
     }
 
     pub fn add_row(&mut self, key: &[u8], index: u64, value: &[u8]) {
-        if self.prefix_hashes.is_empty() || get_key_prefix(key) != get_key_prefix(&self.last_key) {
+        let is_new_prefix = self.prefix_hashes.is_empty() || get_key_prefix(key) != get_key_prefix(&self.last_key);
+        if is_new_prefix {
             self.prefix_hashes.push(hash_key_prefix(key));
         }
         let previous_key = if self.block_indexes.is_some() { &self.last_key[..] } else { &[] };
         let shared_bytes = key.iter().zip(previous_key).take_while(|(first, second)| first == second).count();
-        let start = self.buffer.len();
+        let (start, start_offset) = (self.buffer.len(), self.get_end_offset());
+        if let Some((slices, separator)) = self.slices.as_mut().zip(key.get(..=shared_bytes))
+            && self.block_indexes.is_some()
+        {
+            slices.start_key(separator, is_new_prefix, self.id, (&self.buffer, start_offset));
+        }
         encode_into(&(shared_bytes, key.len() - shared_bytes), &mut self.buffer);
         self.buffer.extend_from_slice(&key[shared_bytes..]);
         encode_into(&(index, value.len()), &mut self.buffer);
@@ -150,6 +163,7 @@ impl OpenSegment {
         self.block_indexes = Some((first_index.min(index), last_index.max(index)));
 
         let byte_count = (self.buffer.len() - start) as u32;
+        self.slices.iter_mut().for_each(|slices| slices.record_row(byte_count as usize));
         match self.samples.last_mut() {
             Some(sample) if sample.byte_count + byte_count <= self.sample_bytes => sample.byte_count += byte_count,
             _ => self.add_sample(Sample { key: key.to_vec().into(), index, is_empty: value.is_empty(), byte_count }),
@@ -170,6 +184,8 @@ impl OpenSegment {
 
     pub fn close_block(&mut self) {
         let Some((first_index, last_index)) = self.block_indexes.take() else { return };
+        let data_end = self.get_end_offset();
+        self.slices.iter_mut().for_each(|slices| slices.close_slice(self.id, (&self.buffer, data_end)));
         seal(&mut self.buffer, self.block_start, get_seed(self.id, self.buffer_offset + self.block_start as u64));
         self.block_start = self.buffer.len();
         self.last_keys.extend_from_slice(&self.last_key);
