@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const MAX_SEGMENT_BYTES: u32 = 256 << 20;
 /// The data of every block but the last. With its checksum, it fills 16 KiB.
 const BLOCK_BYTES: Threshold<u32> = Threshold::new(ThresholdKind::Segment, (16 << 10) - 8, 248);
+/// A holder declines a longer [`Body::ReadData`](crate::Body::ReadData).
+pub const MAX_DATA_READ_BYTES: usize = 256 << 10;
 /// One request and one disk operation have at most this many blocks.
 pub(crate) const CHUNK_BLOCK_COUNT: u32 = 16;
 
@@ -95,6 +97,28 @@ impl SegmentId {
         verified
     }
 
+    /// Returns the part of a copy from the first to the last byte of the data in `range`, if a holder serves that.
+    pub(crate) fn find_file_range(&self, range: &Range<u32>) -> Option<Range<u64>> {
+        let find_offset = |offset: u32| {
+            self.get_file_offset(offset / BLOCK_BYTES.get()) + u64::from(offset % BLOCK_BYTES.get())
+        };
+        ((1..=MAX_DATA_READ_BYTES).contains(&range.len()) && range.end <= self.data_bytes)
+            .then(|| find_offset(range.start)..find_offset(range.end - 1) + 1)
+    }
+
+    /// Removes the checksums and the parity from `stored`, which is the [`Self::find_file_range`] of `range`.
+    pub(crate) fn remove_block_trailers(range: &Range<u32>, stored: &mut Vec<u8>) {
+        let block_bytes = BLOCK_BYTES.get() as usize;
+        let mut data_bytes = stored.len().min(block_bytes - range.start as usize % block_bytes);
+        let second_offset = data_bytes + get_sealed_bytes(block_bytes) - block_bytes;
+        for offset in (second_offset..stored.len()).step_by(get_sealed_bytes(block_bytes)) {
+            let part = offset..stored.len().min(offset + block_bytes);
+            stored.copy_within(part.clone(), data_bytes);
+            data_bytes += part.len();
+        }
+        stored.truncate(data_bytes);
+    }
+
     /// Returns the data in `range`, given the verified blocks that [`Self::find_blocks`] selects for it.
     pub fn extract_data(&self, range: &Range<u32>, sealed: &[u8]) -> Vec<u8> {
         let (blocks, mut data) = (self.find_blocks(range), Vec::with_capacity(sealed.len()));
@@ -128,6 +152,11 @@ mod tests {
                 let expected = data.get(range.start as usize..range.end as usize).unwrap_or_default();
                 let sealed = segment.seal_blocks(&data, &segment.find_blocks(&range));
                 assert_eq!(segment.extract_data(&range, &sealed), expected, "{range:?} of {data_bytes}");
+                let file = segment.seal_blocks(&data, &segment.get_blocks());
+                let offsets = segment.find_file_range(&range).unwrap_or_default();
+                let mut stored = file[offsets.start as usize..offsets.end as usize].to_vec();
+                SegmentId::remove_block_trailers(&range, &mut stored);
+                assert_eq!(stored, expected, "{range:?} of {data_bytes}");
             }
         }
     }

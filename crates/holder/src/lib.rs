@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - A copy is reported as intact only once all its blocks are verified and durable.
-//! - No unverified byte leaves a [`Holder`] or a [`RangeReader`].
+//! - No unverified byte leaves a [`Holder`] or a [`RangeReader`], except in a field that is named `unverified`.
 //! - A copy is deleted only if shards that cover the shard of its placement have released that very placement, or if it
 //!   is evictable and the disk is needed. Silence releases nothing.
 //! - No method waits for a read or a write, and no byte from the disk or the network causes a panic.
@@ -20,7 +20,7 @@ mod protocol;
 mod reader;
 mod store;
 
-pub use blocks::MAX_SEGMENT_BYTES;
+pub use blocks::{MAX_DATA_READ_BYTES, MAX_SEGMENT_BYTES};
 #[cfg(feature = "file")]
 pub use file::FileSegmentStore;
 pub use holder::{Holder, HolderStatistics};

@@ -79,6 +79,22 @@ pub enum Body {
     },
     /// The states of copies at the sending holder.
     Report(Vec<(CopyId, CopyState)>),
+    /// Asks a holder for data that has a checksum of its own. The answer is [`Self::Data`]. It needs version 5.
+    ReadData {
+        /// The segment.
+        segment: SegmentId,
+        /// The part of its data.
+        range: Range<u32>,
+    },
+    /// Data that the sender has not verified.
+    Data {
+        /// The segment.
+        segment: SegmentId,
+        /// The requested part of its data.
+        range: Range<u32>,
+        /// It is empty if the sender declines.
+        unverified: Bytes,
+    },
 }
 
 /// A primary's request for a copy.
@@ -119,8 +135,8 @@ pub struct Output {
 impl Output {
     /// Addresses `body` from the local role `sender`.
     pub fn new(sender: Role, to: Address, body: Body) -> Self {
-        let has_blocks = matches!(&body, Body::Blocks { sealed, .. } if !sealed.is_empty());
-        let lane = if has_blocks { Lane::Bulk } else { Lane::Data };
+        let has_data = matches!(&body, Body::Blocks { sealed: bytes, .. } | Body::Data { unverified: bytes, .. } if !bytes.is_empty());
+        let lane = if has_data { Lane::Bulk } else { Lane::Data };
         Self { to: to.endpoint, lane, message: SegmentMessage { sender, receiver: to.role, body } }
     }
 }

@@ -19,6 +19,8 @@ pub type RangeReadId = u64;
 
 struct RangeRead {
     segment: SegmentId,
+    /// While it is present, only this data is requested, and not its blocks.
+    data_range: Option<Range<u32>>,
     missing_blocks: Range<u32>,
     sealed: Vec<u8>,
     /// The first one has the running request.
@@ -34,6 +36,8 @@ pub struct FinishedRead {
     pub id: RangeReadId,
     /// The verified blocks, or `None` if no source has supplied one of them.
     pub sealed: Option<Vec<u8>>,
+    /// The data that [`RangeReader::start_data_read`] has received in place of the blocks.
+    pub unverified: Option<Bytes>,
     /// The live sources, starting with the one that was asked last.
     pub sources: Vec<Address>,
 }
@@ -59,12 +63,49 @@ impl RangeReader {
         blocks: Range<u32>,
         sources: Vec<Address>,
     ) -> RangeReadId {
+        self.add_read(context, RangeRead::new(segment, blocks, sources))
+    }
+
+    /// Starts reading `range` of the data of `segment`, for a caller that verifies it. If the first of `sources` does not
+    /// supply it, the read goes on with its blocks.
+    pub fn start_data_read(
+        &mut self,
+        context: &Context,
+        segment: SegmentId,
+        range: Range<u32>,
+        sources: Vec<Address>,
+    ) -> RangeReadId {
+        let read = RangeRead::new(segment, segment.find_blocks(&range), sources);
+        let is_possible = context.directory.is_version_5_active() && segment.find_file_range(&range).is_some();
+        self.add_read(context, RangeRead { data_range: is_possible.then_some(range), ..read })
+    }
+
+    fn add_read(&mut self, context: &Context, read: RangeRead) -> RangeReadId {
         self.started_count += 1;
-        let (missing_blocks, sources) = (blocks.start..blocks.end.min(segment.get_blocks().end), sources.into());
-        let read =
-            RangeRead { segment, missing_blocks, sealed: Vec::new(), sources, failure_count: 0, deadline: context.now };
         self.continue_read(context, self.started_count, read);
         self.started_count
+    }
+
+    /// Handles a [`Body::Data`].
+    pub fn handle_data(
+        &mut self,
+        context: &Context,
+        from: Address,
+        (segment, range): (SegmentId, Range<u32>),
+        unverified: Bytes,
+    ) {
+        let is_waiting = |read: &RangeRead| {
+            read.data_range.as_ref() == Some(&range) && read.segment == segment && read.sources[0] == from
+        };
+        let Some((id, mut read)) = self.reads.extract_if(.., |_, read| is_waiting(read)).next() else { return };
+        if unverified.len() == range.len() {
+            self.timeout_count = self.timeout_count.saturating_sub(1);
+            let (unverified, sources) = (Some(unverified), read.sources.into());
+            self.results.push_back(FinishedRead { id, sealed: None, unverified, sources });
+        } else {
+            read.record_failure();
+            self.continue_read(context, id, read);
+        }
     }
 
     /// Ends every read without a result.
@@ -80,7 +121,9 @@ impl RangeReader {
         (segment, first_block): (SegmentId, u32),
         sealed: Bytes,
     ) {
-        let is_waiting = |read: &RangeRead| read.segment == segment && read.missing_blocks.start == first_block;
+        let is_waiting = |read: &RangeRead| {
+            read.missing_blocks.start == first_block && read.segment == segment && read.data_range.is_none()
+        };
         let reads: Vec<_> = self.reads.extract_if(.., |_, read| is_waiting(read)).collect();
         let payloads = std::iter::repeat_n(sealed, reads.len());
         for ((id, mut read), mut sealed) in reads.into_iter().zip(payloads.map(Vec::from)) {
@@ -117,10 +160,14 @@ impl RangeReader {
         let is_complete = read.missing_blocks.is_empty();
         if is_complete || read.failure_count >= ROUND_COUNT * read.sources.len() {
             let sealed = is_complete.then_some(read.sealed);
-            return self.results.push_back(FinishedRead { id, sealed, sources: read.sources.into() });
+            return self.results.push_back(FinishedRead { id, sealed, unverified: None, sources: read.sources.into() });
         }
         let (source, blocks) = (read.sources[0], read.segment.get_first_chunk(&read.missing_blocks));
-        self.requests.push_back((source, Body::Read { segment: read.segment, blocks }));
+        let request = match read.data_range.clone() {
+            Some(range) => Body::ReadData { segment: read.segment, range },
+            None => Body::Read { segment: read.segment, blocks },
+        };
+        self.requests.push_back((source, request));
         let timeout = Backoff::compute_delay(READ_TIMEOUT, MAX_READ_TIMEOUT, self.timeout_count);
         read.deadline = context.now + timeout + 2 * context.get_round_trip(source.endpoint).get_timeout();
         self.reads.insert(id, read);
@@ -143,7 +190,14 @@ impl RangeReader {
 }
 
 impl RangeRead {
+    fn new(segment: SegmentId, blocks: Range<u32>, sources: Vec<Address>) -> Self {
+        let (missing_blocks, sources) = (blocks.start..blocks.end.min(segment.get_blocks().end), sources.into());
+        let (sealed, deadline) = Default::default();
+        Self { segment, data_range: None, missing_blocks, sealed, sources, failure_count: 0, deadline }
+    }
+
     fn record_failure(&mut self) {
+        self.data_range = None;
         self.failure_count += 1;
         self.sources.rotate_left(1);
     }

@@ -18,6 +18,7 @@ const SENDER_INDEX: usize = STORAGE_NODE_COUNT;
 const SEND_WINDOW_COUNT: usize = 2048;
 const SAMPLE_COUNT: u64 = 1000;
 const PAGE_LENGTH: u64 = 50;
+const COMPACTION_DURATION: Duration = Duration::from_secs(5);
 /// Each absent member's name, and whether it is in the group with a given rank by traffic.
 type Reader = (&'static str, fn(usize) -> bool);
 const READERS: [Reader; 3] =
@@ -288,8 +289,8 @@ async fn main() -> Result<()> {
     cluster.create_groups().await?;
     cluster.send_messages(0, message_count.parse()?, steps.iter().any(|step| step == "keys")).await?;
     cluster.wait_until_stable("holder_pulled_bytes", Duration::from_secs(5)).await?;
-    cluster.wait_until_stable("storage_compacted_bytes", Duration::from_secs(3)).await?;
-    for name in ["shard_primaries", "shard_segments", "shard_sealed_bytes", "storage_segment_bytes"] {
+    tokio::time::sleep(COMPACTION_DURATION).await;
+    for name in ["shard_primaries", "shard_segments", "shard_sealed_bytes"] {
         println!("{name}: {}", cluster.sum_counter(name).await?);
     }
     for step in steps {

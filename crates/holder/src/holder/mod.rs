@@ -88,6 +88,7 @@ impl Holder {
         let from = Address { endpoint: from, role: message.sender };
         match (message.body, from.role) {
             (Body::Read { segment, blocks }, _) => self.serve_read(from, segment, blocks),
+            (Body::ReadData { segment, range }, _) => self.serve_data_read(from, segment, range),
             (Body::Blocks { segment, first_block, sealed }, _) => {
                 self.pulls.reader.handle_blocks(context, from, (segment, first_block), sealed);
             }
@@ -101,7 +102,7 @@ impl Holder {
                 copies.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
                 self.update_sizes();
             }
-            (Body::Report(_), _) | (_, Role::Holder) => {}
+            (Body::Report(_) | Body::Data { .. }, _) | (_, Role::Holder) => {}
         }
     }
 

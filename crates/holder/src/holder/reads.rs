@@ -10,20 +10,27 @@ use std::ops::{Bound, Range};
 use std::time::Duration;
 
 /// Further requests are declined, and go to another holder.
-const MAX_READ_COUNT: usize = 64;
+const MAX_READ_COUNT: usize = 1024;
+const MAX_READING_BYTES: usize = 16 << 20;
 /// The scrub reads one chunk per interval, which is 22 GB a day.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 
+enum Purpose {
+    /// The requester is `None` for the scrub.
+    Blocks(Range<u32>, Option<Address>),
+    Data(Range<u32>, Address),
+}
+
 struct DiskRead {
     copy: CopyId,
-    blocks: Range<u32>,
-    /// `None` for the scrub.
-    requester: Option<Address>,
+    byte_count: usize,
+    purpose: Purpose,
 }
 
 #[derive(Default)]
 pub(super) struct Reads {
     running: BTreeMap<OperationId, DiskRead>,
+    running_bytes: usize,
     pub scrub_time: Time,
     /// The copy and the block at which the scrub continues.
     scrub_cursor: Option<(CopyId, u32)>,
@@ -35,10 +42,22 @@ impl Reads {
     }
 }
 
+impl Purpose {
+    fn is_scrub(&self) -> bool {
+        matches!(self, Self::Blocks(_, None))
+    }
+}
+
 impl Holder {
+    /// Returns the copy of `segment` to read, unless too many reads are running.
+    fn find_readable_copy(&self, segment: SegmentId) -> Option<CopyId> {
+        let has_room = self.reads.running.len() < MAX_READ_COUNT && self.reads.running_bytes < MAX_READING_BYTES;
+        self.find_best_copy(segment).filter(|_| has_room).map(|(copy, _)| copy)
+    }
+
     pub(super) fn serve_read(&mut self, from: Address, segment: SegmentId, blocks: Range<u32>) {
-        match self.find_best_copy(segment).filter(|_| self.reads.running.len() < MAX_READ_COUNT) {
-            Some((copy, _)) => self.start_disk_read(copy, &blocks, Some(from)),
+        match self.find_readable_copy(segment) {
+            Some(copy) => self.start_block_read(copy, &blocks, Some(from)),
             None => {
                 self.send_message(
                     from,
@@ -48,12 +67,25 @@ impl Holder {
         }
     }
 
+    pub(super) fn serve_data_read(&mut self, from: Address, segment: SegmentId, range: Range<u32>) {
+        match self.find_readable_copy(segment).zip(segment.find_file_range(&range)) {
+            Some((copy, offsets)) => self.start_disk_read(copy, offsets, Purpose::Data(range, from)),
+            None => self.send_message(from, Body::Data { segment, range, unverified: Default::default() }),
+        }
+    }
+
     /// Reads the first chunk of `blocks`.
-    fn start_disk_read(&mut self, copy: CopyId, blocks: &Range<u32>, requester: Option<Address>) {
+    fn start_block_read(&mut self, copy: CopyId, blocks: &Range<u32>, requester: Option<Address>) {
         let blocks = copy.segment.get_first_chunk(blocks);
-        let (offset, byte_count) = (copy.segment.get_file_offset(blocks.start), copy.segment.count_file_bytes(&blocks));
-        let id = self.start_operation(Operation::Read { copy, offset, byte_count, is_uncached: requester.is_none() });
-        self.reads.running.insert(id, DiskRead { copy, blocks, requester });
+        let offsets = copy.segment.get_file_offset(blocks.start)..copy.segment.get_file_offset(blocks.end);
+        self.start_disk_read(copy, offsets, Purpose::Blocks(blocks, requester));
+    }
+
+    fn start_disk_read(&mut self, copy: CopyId, offsets: Range<u64>, purpose: Purpose) {
+        let (offset, byte_count) = (offsets.start, (offsets.end - offsets.start) as usize);
+        let id = self.start_operation(Operation::Read { copy, offset, byte_count, is_uncached: purpose.is_scrub() });
+        self.reads.running_bytes += byte_count;
+        self.reads.running.insert(id, DiskRead { copy, byte_count, purpose });
     }
 
     pub(super) fn run_scrub(&mut self, context: &Context) {
@@ -61,7 +93,7 @@ impl Holder {
             return;
         }
         self.reads.scrub_time = context.now + SCRUB_INTERVAL;
-        if self.reads.running.values().any(|read| read.requester.is_none()) {
+        if self.reads.running.values().any(|read| read.purpose.is_scrub()) {
             return;
         }
         let next_copy = match self.reads.scrub_cursor {
@@ -74,7 +106,7 @@ impl Holder {
         };
         let Some((copy, block)) = next_copy.or(self.copies.keys().next().map(|id| (*id, 0))) else { return };
         self.reads.scrub_cursor = Some((copy, copy.segment.get_first_chunk(&(block..u32::MAX)).end));
-        self.start_disk_read(copy, &(block..u32::MAX), None);
+        self.start_block_read(copy, &(block..u32::MAX), None);
     }
 
     /// Returns `result` unless `id` is a read.
@@ -84,9 +116,20 @@ impl Holder {
         id: OperationId,
         result: io::Result<Vec<u8>>,
     ) -> Option<io::Result<Vec<u8>>> {
-        let Some(DiskRead { copy, blocks, requester }) = self.reads.running.remove(&id) else { return Some(result) };
+        let Some(DiskRead { copy, byte_count, purpose }) = self.reads.running.remove(&id) else { return Some(result) };
+        self.reads.running_bytes -= byte_count;
         let mut sealed =
             result.inspect_err(|error| tracing::debug!(%copy, %error, "cannot read a copy")).unwrap_or_default();
+        let (blocks, requester) = match purpose {
+            Purpose::Blocks(blocks, requester) => (blocks, requester),
+            // If the data is wrong, its reader asks for the blocks next, which shows the damage.
+            Purpose::Data(range, requester) => {
+                SegmentId::remove_block_trailers(&range, &mut sealed);
+                self.statistics.served_bytes += sealed.len() as u64;
+                self.send_message(requester, Body::Data { segment: copy.segment, range, unverified: sealed.into() });
+                return None;
+            }
+        };
         let verified = copy.segment.verify_blocks(&blocks, &mut sealed);
         if verified.is_corrected || (verified.block_count as usize) < blocks.len() {
             self.record_damage(context, copy);

@@ -13,7 +13,7 @@ use minicbor::{Decode, Encode};
 use std::ops::Range;
 
 /// An extent ends with the message that reaches this size, because a read transfers all of it.
-const MAX_EXTENT_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Segment, 256 << 10, 512);
+const MAX_EXTENT_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Segment, 32 << 10, 512);
 /// A segment ends once its list has about this size, because one entry replicates that ahead of the later sends.
 const MAX_LIST_BYTES: usize = 64 << 10;
 /// The size of an element of the list without its group's name.
@@ -43,6 +43,16 @@ struct ExtentData {
     /// The values of the messages' rows.
     #[cbor(n(2), with = "as_positional")]
     values: Vec<Bytes>,
+    /// It lets a reader take the extent without the rest of its blocks. Release 0.4.0 stored none.
+    #[n(3)]
+    checksum: Option<u64>,
+}
+
+impl ExtentData {
+    fn compute_checksum(&self) -> u64 {
+        let seed = self.group.get_hash() ^ self.first;
+        self.values.iter().fold(seed, |seed, value| xxhash_rust::xxh3::xxh3_64_with_seed(value, seed))
+    }
 }
 
 /// The value of a location row. The key has the extent's group and last sequence.
@@ -100,11 +110,12 @@ impl SegmentPacker {
             self.close_extent();
         }
         self.open_bytes += value.len();
-        self.open_extent.get_or_insert(ExtentData { group, first: sequence, values: Vec::new() }).values.push(value);
+        self.open_extent.get_or_insert(ExtentData { group, first: sequence, values: Vec::new(), checksum: None }).values.push(value);
     }
 
     fn close_extent(&mut self) {
-        let Some(extent) = self.open_extent.take() else { return };
+        let Some(mut extent) = self.open_extent.take() else { return };
+        extent.checksum = Some(extent.compute_checksum());
         let offset = self.data.len();
         encode_tagged_into(&extent, &mut self.data);
         (self.open_bytes, self.list_bytes) = (0, self.list_bytes + LISTED_EXTENT_BYTES + extent.group.as_str().len());
@@ -128,9 +139,27 @@ pub(crate) fn decode_extent_list(data: &[u8]) -> Option<Vec<Extent>> {
 
 /// Returns the sequences and the row values of the extent `data`, if that is the one of `name` that `location` describes.
 pub(crate) fn decode_extent(name: &GroupName, location: &Location, data: &[u8]) -> Option<Vec<(Sequence, Bytes)>> {
-    let extent =
-        decode_tagged::<ExtentData>(data).ok().filter(|next| next.group == *name && next.first == location.first)?;
-    Some((extent.first..=Sequence::MAX).zip(extent.values).collect())
+    decode_accepted_extent(name, location, data, |_| true)
+}
+
+/// Like [`decode_extent`], for `data` that nothing else has verified.
+pub(crate) fn decode_unverified_extent(
+    name: &GroupName,
+    location: &Location,
+    data: &[u8],
+) -> Option<Vec<(Sequence, Bytes)>> {
+    decode_accepted_extent(name, location, data, |extent| extent.checksum == Some(extent.compute_checksum()))
+}
+
+fn decode_accepted_extent(
+    name: &GroupName,
+    location: &Location,
+    data: &[u8],
+    is_accepted: impl Fn(&ExtentData) -> bool,
+) -> Option<Vec<(Sequence, Bytes)>> {
+    let extent = decode_tagged::<ExtentData>(data).ok()?;
+    (extent.group == *name && extent.first == location.first && is_accepted(&extent))
+        .then(|| (extent.first..=Sequence::MAX).zip(extent.values).collect())
 }
 
 /// Returns each of a segment's `extents` with its location.
@@ -168,7 +197,7 @@ mod tests {
         let [room, other]: [GroupName; 2] = ["room", "other"].map(|name| name.parse().unwrap());
         let small_sequences = (1..=600).chain([602, 1 << 47]).map(|sequence| (&room, sequence, 3));
         let messages: Vec<_> =
-            small_sequences.chain((1..=5).map(|next| (&other, (1 << 47) + next, 100 << 10))).collect();
+            small_sequences.chain((1..=5).map(|next| (&other, (1 << 47) + next, 12 << 10))).collect();
         let mut packer = SegmentPacker::new(0);
         for &(name, sequence, byte_count) in &messages {
             packer.add_message(name.clone(), sequence, vec![sequence as u8; byte_count].into());
@@ -180,7 +209,13 @@ mod tests {
         let decoded = iter_locations(&extents).flat_map(|(extent, location)| {
             let bytes = &data[location.range.start as usize..location.range.end as usize];
             assert!(decode_extent(&"third".parse().unwrap(), &location, bytes).is_none());
-            decode_extent(&extent.group, &location, bytes).unwrap()
+            let messages = decode_unverified_extent(&extent.group, &location, bytes);
+            for offset in (0..bytes.len()).step_by(bytes.len().div_ceil(100)) {
+                let mut damaged = bytes.to_vec();
+                damaged[offset] ^= 1;
+                assert!([&None, &messages].contains(&&decode_unverified_extent(&extent.group, &location, &damaged)));
+            }
+            messages.unwrap()
         });
         let expected = messages.iter().map(|&(_, sequence, size)| (sequence, Bytes::from(vec![sequence as u8; size])));
         assert!(decoded.eq(expected));

@@ -3,6 +3,7 @@
 use super::fetches::PendingAnswer;
 use super::repairs::Repair;
 use crate::service::Server;
+use crate::state::group::Group;
 use crate::state::rows;
 use listcast_group::delivery::MessageBatch;
 use listcast_group::protocol::Message;
@@ -15,6 +16,8 @@ use std::collections::VecDeque;
 const MAX_READING_BYTES: usize = 4 << 20;
 /// Only a compact group has many ranges in a batch.
 const MAX_RANGE_COUNT: usize = 256;
+/// The lookups of a batch that run at once. Each may wait for a holder of sealed segments.
+const MAX_LOOKUP_COUNT: usize = 16;
 
 pub(super) enum Purpose {
     Answer(Box<PendingAnswer>),
@@ -30,13 +33,17 @@ struct BatchRead {
     ranges: VecDeque<(Sequence, Sequence)>,
     /// The messages from this one on had no row yet when the running disk read started.
     first_unstored_sequence: Sequence,
+    /// The running lookups in the order of their sequences, and the results of those that have ended.
+    lookups: Vec<(ReadId, Option<ReadResult>)>,
     remaining_bytes: usize,
     max_bytes: usize,
 }
 
 #[derive(Default)]
 pub(super) struct BatchReads {
+    /// By the ID of the first lookup.
     running: FxHashMap<ReadId, BatchRead>,
+    first_lookup_ids: FxHashMap<ReadId, ReadId>,
     running_bytes: usize,
     waiting: VecDeque<BatchRead>,
 }
@@ -44,6 +51,18 @@ pub(super) struct BatchReads {
 impl BatchRead {
     fn get_next_sequence(&self) -> Option<Sequence> {
         self.ranges.front().filter(|_| self.remaining_bytes > 0).map(|&(first, _)| first)
+    }
+
+    /// Returns the ranges of the lookups from `first` to `last` that are expected to fill the batch.
+    fn plan_lookups(&self, group: Option<&Group>, first: Sequence, last: Sequence) -> Vec<(Sequence, Sequence)> {
+        let span = group.and_then(|group| group.backlog.get_spans_after(first - 1).first());
+        // The sizes of a compact group's values are unknown.
+        let Some(span) = span.filter(|span| span.byte_count > 0) else { return vec![(first, last)] };
+        let message_bytes = span.byte_count.div_ceil(span.last - span.first + 1);
+        let last = (first + self.remaining_bytes as u64 / message_bytes).min(self.ranges[0].1);
+        let is_stored = |next: &Sequence| *next <= last && *next < self.first_unstored_sequence;
+        let find_next = |&previous: &Sequence| Some(rows::get_last_readable(previous) + 1).filter(is_stored);
+        std::iter::successors(Some(first), find_next).take(MAX_LOOKUP_COUNT).map(|first| (first, last)).collect()
     }
 
     /// Adds `message` if it is the next.
@@ -85,6 +104,7 @@ impl Server<'_> {
             batch,
             ranges,
             first_unstored_sequence: 0,
+            lookups: Vec::new(),
             remaining_bytes: max_bytes,
             max_bytes,
         };
@@ -103,9 +123,16 @@ impl Server<'_> {
             return self.service.reconciler.reads.waiting.push_back(read);
         }
         read.first_unstored_sequence = group.map_or(0, |group| group.get_first_unstored_sequence());
-        let id = self.start_read(rows::get_message_read(&read.name, first, last), read.remaining_bytes);
-        self.service.reconciler.reads.running_bytes += read.max_bytes;
-        self.service.reconciler.reads.running.insert(id, read);
+        let ranges = read.plan_lookups(group, first, last);
+        // The messages may be larger than expected. The first and the last lookup may have few.
+        let max_bytes = read.remaining_bytes.min(3 * read.remaining_bytes / ranges.len() + 1);
+        for (first, last) in ranges {
+            read.lookups.push((self.start_read(rows::get_message_read(&read.name, first, last), max_bytes), None));
+        }
+        let (reads, first_id) = (&mut self.service.reconciler.reads, read.lookups[0].0);
+        reads.first_lookup_ids.extend(read.lookups.iter().map(|(id, _)| (*id, first_id)));
+        reads.running_bytes += read.max_bytes;
+        reads.running.insert(first_id, read);
     }
 
     fn finish_read(
@@ -123,14 +150,22 @@ impl Server<'_> {
 
     /// Returns `result` unless it belongs to a batch.
     pub(in crate::service) fn handle_batch_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
-        let Some(mut read) = self.service.reconciler.reads.running.remove(&id) else { return Some(result) };
-        self.service.reconciler.reads.running_bytes -= read.max_bytes;
-        let previous_through = read.batch.through;
-        result.rows.iter().filter_map(rows::decode_message).for_each(|message| read.push_message(message));
+        let reads = &mut self.service.reconciler.reads;
+        let Some(first_id) = reads.first_lookup_ids.remove(&id) else { return Some(result) };
+        let lookups = &mut reads.running.get_mut(&first_id)?.lookups;
+        lookups.iter_mut().find(|lookup| lookup.0 == id)?.1 = Some(result);
+        if lookups.iter().any(|(_, result)| result.is_none()) {
+            return None;
+        }
+        let mut read = reads.running.remove(&first_id)?;
+        reads.running_bytes -= read.max_bytes;
+        let results: Vec<_> = read.lookups.drain(..).filter_map(|(_, result)| result).collect();
+        let (previous_through, rows) = (read.batch.through, results.iter().flat_map(|result| &result.rows));
+        rows.filter_map(rows::decode_message).for_each(|message| read.push_message(message));
         if read.batch.through > previous_through {
             self.continue_read(read);
         } else {
-            let lost_range = self.find_lost_range(&read, &result);
+            let lost_range = self.find_lost_range(&read, &results[0]);
             self.finish_read(read, lost_range);
         }
         None

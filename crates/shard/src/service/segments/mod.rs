@@ -32,7 +32,7 @@ const REVIEW_INTERVAL: Threshold<Duration> =
 
 /// Why data of a segment is being read.
 enum ReadPurpose {
-    Extent(reads::ExtentRead),
+    Extents(reads::ExtentRead),
     ExtentList(SegmentIndex),
 }
 
@@ -101,8 +101,11 @@ impl Server<'_> {
             Body::Blocks { segment, first_block, sealed } => {
                 self.service.segments.reader.handle_blocks(self.context, from, (segment, first_block), sealed);
             }
+            Body::Data { segment, range, unverified } => {
+                self.service.segments.reader.handle_data(self.context, from, (segment, range), unverified);
+            }
             Body::Report(states) => self.handle_copy_report(from.endpoint, states),
-            Body::Place(_) | Body::Query(_) | Body::Release { .. } => {}
+            Body::ReadData { .. } | Body::Place(_) | Body::Query(_) | Body::Release { .. } => {}
         }
     }
 
@@ -133,11 +136,11 @@ impl Server<'_> {
     }
 
     fn poll_range_reads(&mut self) {
-        while let Some(FinishedRead { id, sealed, .. }) = self.service.segments.reader.poll_result() {
+        while let Some(FinishedRead { id, sealed, unverified, .. }) = self.service.segments.reader.poll_result() {
             let (purpose, segment, range) = self.service.segments.range_reads.remove(&id).expect("each read ends once");
             let data = sealed.map(|sealed| segment.extract_data(&range, &sealed));
             match purpose {
-                ReadPurpose::Extent(read) => self.handle_extent(read, data),
+                ReadPurpose::Extents(read) => self.handle_extents(read, data, unverified),
                 ReadPurpose::ExtentList(index) => self.handle_extent_list(index, data),
             }
         }

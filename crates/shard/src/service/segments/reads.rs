@@ -7,14 +7,18 @@ use super::ReadPurpose;
 use crate::service::Server;
 use crate::state::extents::{self, Location};
 use crate::state::rows;
+use crate::state::segments::SegmentIndex;
+use bytes::Bytes;
 use listcast_group::{GroupName, Sequence};
+use listcast_holder::MAX_DATA_READ_BYTES;
 use listcast_storage::{ReadId, ReadResult, Row};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 /// One read takes extents up to the one that reaches this size. Its result then covers fewer keys.
 const MAX_READ_BYTES: usize = 256 << 10;
-/// Past this many running reads of extents, a result stays incomplete, and its caller tries again.
-const MAX_EXTENT_READ_COUNT: usize = 512;
+/// Further requests wait. Their callers limit the number of results.
+const MAX_REQUEST_COUNT: usize = 256;
 
 /// A result that lacks retained messages.
 struct SealedRead {
@@ -24,12 +28,15 @@ struct SealedRead {
     missing_sequences: Vec<Sequence>,
     /// The table's change count when the read of the locations started.
     change_count: u64,
-    running_extent_count: usize,
+    request_count: usize,
 }
 
+/// The request for adjacent extents of one segment.
 pub(super) struct ExtentRead {
     read_id: ReadId,
-    location: Location,
+    index: SegmentIndex,
+    range: Range<u32>,
+    locations: Vec<Location>,
 }
 
 #[derive(Default)]
@@ -38,6 +45,20 @@ pub(super) struct SealedReads {
     running: BTreeMap<ReadId, SealedRead>,
     /// The original read of each read of locations.
     location_reads: BTreeMap<ReadId, ReadId>,
+    waiting_requests: VecDeque<ExtentRead>,
+    running_request_count: usize,
+}
+
+impl ExtentRead {
+    /// Returns the messages in `data`, which is that of `self.range`.
+    fn decode_messages(&self, name: &GroupName, data: &[u8], is_verified: bool) -> Option<Vec<(Sequence, Bytes)>> {
+        let decode = if is_verified { extents::decode_extent } else { extents::decode_unverified_extent };
+        self.locations.iter().try_fold(Vec::new(), |mut messages, location| {
+            let offset = (location.range.start - self.range.start) as usize;
+            messages.extend(decode(name, location, data.get(offset..offset + location.range.len())?)?);
+            Some(messages)
+        })
+    }
 }
 
 impl SealedRead {
@@ -55,7 +76,7 @@ impl Server<'_> {
         let Some((name, missing_sequences)) = self.find_missing_sequences(&result) else { return Some(result) };
         let (first, change_count) = (missing_sequences[0], self.state.segments.change_count);
         let location_read_id = self.start_read(extents::get_location_read(&name, first), usize::MAX);
-        let mut read = SealedRead { name, result, missing_sequences, change_count, running_extent_count: 0 };
+        let mut read = SealedRead { name, result, missing_sequences, change_count, request_count: 0 };
         read.truncate_result(rows::get_last_readable(first).saturating_add(1));
         self.service.segments.reads.location_reads.insert(location_read_id, id);
         self.service.segments.reads.running.insert(id, read);
@@ -71,8 +92,12 @@ impl Server<'_> {
             result.rows.binary_search_by_key(&Some(&sequence.to_be_bytes()), |row| row.key.last_chunk()).is_ok()
         };
         let missing = ranges.flat_map(|(first, last)| first..=last).filter(|sequence| !has_row(sequence));
-        let mut missing =
-            missing.take_while(|&next| result.covered.keys.contains(&rows::get_message_key(&name, next))).peekable();
+        let mut key = result.covered.keys.start.to_vec();
+        let is_covered = |sequence: &Sequence| {
+            key.last_chunk_mut().into_iter().for_each(|suffix| *suffix = sequence.to_be_bytes());
+            result.covered.keys.contains(&key)
+        };
+        let mut missing = missing.take_while(is_covered).peekable();
         let last = rows::get_last_readable(*missing.peek()?);
         let sequences = missing.take_while(|&sequence| sequence <= last).collect();
         Some((name, sequences))
@@ -87,55 +112,100 @@ impl Server<'_> {
         let region = extents::get_location_read(&read.name, read.missing_sequences[0]).get_region();
         read.result.is_complete &= locations.is_complete && locations.covered.keys == region.keys;
         read.result.is_complete &= read.change_count == self.state.segments.change_count;
-        let mut byte_count = 0;
-        for row in &locations.rows {
-            // The row of a removed segment stays until a compaction.
-            if self.state.segments.get_segment(row.index).is_none() {
-                continue;
-            }
-            let Some((location, last)) = extents::decode_location(row) else {
+        let requests = self.plan_requests(read_id, &mut read, &locations.rows);
+        read.request_count = requests.len();
+        self.service.segments.reads.waiting_requests.extend(requests);
+        self.continue_sealed_read(read_id, read);
+        self.start_waiting_requests();
+        None
+    }
+
+    /// Returns the requests for those extents in `location_rows` that have a missing message of `read`.
+    fn plan_requests(&self, read_id: ReadId, read: &mut SealedRead, location_rows: &[Row]) -> Vec<ExtentRead> {
+        let (mut requests, mut byte_count) = (Vec::<ExtentRead>::new(), 0);
+        // The row of a removed segment stays until a compaction.
+        for row in location_rows.iter().filter(|row| self.state.segments.get_segment(row.index).is_some()) {
+            let Some((location, last)) = extents::decode_location(row).filter(|(next, _)| !next.range.is_empty()) else {
                 read.result.is_complete = false;
                 continue;
             };
             let is_in_extent = |sequence: &&Sequence| (location.first..=last).contains(sequence);
             let Some(&first_missing) = read.missing_sequences.iter().find(is_in_extent) else { continue };
-            if byte_count >= MAX_READ_BYTES || self.service.segments.range_reads.len() >= MAX_EXTENT_READ_COUNT {
-                if byte_count > 0 {
-                    read.truncate_result(first_missing)
-                } else {
-                    read.result.is_complete = false
-                }
+            if byte_count >= MAX_READ_BYTES {
+                read.truncate_result(first_missing);
                 break;
             }
-            (byte_count, read.running_extent_count) =
-                (byte_count + location.range.len(), read.running_extent_count + 1);
-            self.start_range_read(
-                row.index,
-                location.range.clone(),
-                ReadPurpose::Extent(ExtentRead { read_id, location }),
-            );
-        }
-        self.continue_sealed_read(read_id, read);
-        None
-    }
-
-    pub(super) fn handle_extent(&mut self, ExtentRead { read_id, location }: ExtentRead, data: Option<Vec<u8>>) {
-        let mut read = self.service.segments.reads.running.remove(&read_id).expect("a result waits for each extent");
-        let messages = data.and_then(|data| extents::decode_extent(&read.name, &location, &data));
-        read.result.is_complete &= messages.is_some();
-        for (sequence, value) in messages.into_iter().flatten() {
-            if read.missing_sequences.binary_search(&sequence).is_ok() {
-                // No reader of messages uses the index.
-                read.result.rows.push(Row { key: rows::get_message_key(&read.name, sequence).into(), index: 0, value });
-                self.environment.statistics.sealed_read_count += 1;
+            byte_count += location.range.len();
+            match requests.last_mut() {
+                Some(request)
+                    if (request.index, request.range.end) == (row.index, location.range.start)
+                        && request.range.len() + location.range.len() <= MAX_DATA_READ_BYTES =>
+                {
+                    request.range.end = location.range.end;
+                    request.locations.push(location);
+                }
+                _ => {
+                    let range = location.range.clone();
+                    requests.push(ExtentRead { read_id, index: row.index, range, locations: vec![location] });
+                }
             }
         }
-        read.running_extent_count -= 1;
+        requests
+    }
+
+    fn start_waiting_requests(&mut self) {
+        while self.service.segments.reads.running_request_count < MAX_REQUEST_COUNT
+            && let Some(request) = self.service.segments.reads.waiting_requests.pop_front()
+        {
+            let Some(segment) = self.state.segments.get_segment(request.index) else {
+                self.finish_request(request.read_id, None);
+                continue;
+            };
+            let (sources, range, segments) =
+                (self.list_sources(segment), request.range.clone(), &mut self.service.segments);
+            let id = segments.reader.start_data_read(self.context, segment.id, range.clone(), sources);
+            segments.range_reads.insert(id, (ReadPurpose::Extents(request), segment.id, range));
+            segments.reads.running_request_count += 1;
+        }
+    }
+
+    /// Handles the end of `request`, which has at most one of the `verified` and the `unverified` data.
+    pub(super) fn handle_extents(&mut self, request: ExtentRead, verified: Option<Vec<u8>>, unverified: Option<Bytes>) {
+        let name = &self.service.segments.reads.running[&request.read_id].name;
+        let data = verified.as_deref().or(unverified.as_deref());
+        let messages = data.and_then(|data| request.decode_messages(name, data, verified.is_some()));
+        if messages.is_none() && unverified.is_some() && self.state.segments.get_segment(request.index).is_some() {
+            // The extents are damaged or have no checksums. Blocks are verified, and come from any holder that has them.
+            return self.start_range_read(request.index, request.range.clone(), ReadPurpose::Extents(request));
+        }
+        self.service.segments.reads.running_request_count -= 1;
+        self.finish_request(request.read_id, messages);
+        self.start_waiting_requests();
+    }
+
+    fn finish_request(&mut self, read_id: ReadId, messages: Option<Vec<(Sequence, Bytes)>>) {
+        let mut read = self.service.segments.reads.running.remove(&read_id).expect("a result waits for each request");
+        read.result.is_complete &= messages.is_some();
+        let mut messages = messages.unwrap_or_default();
+        messages.retain(|(sequence, _)| read.missing_sequences.binary_search(sequence).is_ok());
+        self.environment.statistics.sealed_read_count += messages.len() as u64;
+        let prefix = rows::get_message_key(&read.name, 0);
+        let prefix = &prefix[..prefix.len() - size_of::<Sequence>()];
+        let mut keys = Vec::with_capacity(messages.len() * (prefix.len() + size_of::<Sequence>()));
+        for (sequence, _) in &messages {
+            keys.extend_from_slice(prefix);
+            keys.extend(sequence.to_be_bytes());
+        }
+        let mut keys = Bytes::from(keys);
+        // No reader of messages uses the index.
+        let create_row = |(_, value)| Row { key: keys.split_to(prefix.len() + size_of::<Sequence>()), index: 0, value };
+        read.result.rows.extend(messages.into_iter().map(create_row));
+        read.request_count -= 1;
         self.continue_sealed_read(read_id, read);
     }
 
     fn continue_sealed_read(&mut self, id: ReadId, mut read: SealedRead) {
-        if read.running_extent_count > 0 {
+        if read.request_count > 0 {
             self.service.segments.reads.running.insert(id, read);
         } else {
             read.result.rows.sort_by(|first, second| first.key.cmp(&second.key));
