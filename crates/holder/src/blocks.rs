@@ -99,9 +99,8 @@ impl SegmentId {
 
     /// Returns the part of a copy from the first to the last byte of the data in `range`, if a holder serves that.
     pub(crate) fn find_file_range(&self, range: &Range<u32>) -> Option<Range<u64>> {
-        let find_offset = |offset: u32| {
-            self.get_file_offset(offset / BLOCK_BYTES.get()) + u64::from(offset % BLOCK_BYTES.get())
-        };
+        let find_offset =
+            |offset: u32| self.get_file_offset(offset / BLOCK_BYTES.get()) + u64::from(offset % BLOCK_BYTES.get());
         ((1..=MAX_DATA_READ_BYTES).contains(&range.len()) && range.end <= self.data_bytes)
             .then(|| find_offset(range.start)..find_offset(range.end - 1) + 1)
     }

@@ -134,12 +134,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn start_send(
-        &self,
-        rank: usize,
-        sequence: Sequence,
-        has_key: bool,
-    ) -> impl Future<Output = Result<()>> + use<> {
+    fn start_send(&self, rank: usize, sequence: Sequence, has_key: bool) -> impl Future<Output = Result<()>> + use<> {
         let (node, group) = (&self.nodes[&SENDER_INDEX], &self.groups[rank]);
         let options = listcast_group::SendOptions {
             idempotency_key: has_key.then(|| sequence.to_string()),
@@ -164,7 +159,10 @@ impl Cluster {
             }
         }
         let (seconds, cpu_seconds, _) = usage.measure_difference()?;
-        println!("{message_count} sends: {seconds:.1} s, {:.1} µs of CPU each", cpu_seconds * 1e6 / message_count as f64);
+        println!(
+            "{message_count} sends: {seconds:.1} s, {:.1} µs of CPU each",
+            cpu_seconds * 1e6 / message_count as f64
+        );
         Ok(())
     }
 

@@ -110,7 +110,10 @@ impl SegmentPacker {
             self.close_extent();
         }
         self.open_bytes += value.len();
-        self.open_extent.get_or_insert(ExtentData { group, first: sequence, values: Vec::new(), checksum: None }).values.push(value);
+        self.open_extent
+            .get_or_insert(ExtentData { group, first: sequence, values: Vec::new(), checksum: None })
+            .values
+            .push(value);
     }
 
     fn close_extent(&mut self) {

@@ -53,7 +53,14 @@ pub(crate) struct Cursor {
 
 impl Cursor {
     pub fn new(region: Region) -> Self {
-        Self { region, sources: Vec::new(), previous: None, findings: Vec::new(), cache: BlockCache::new(), is_lookup: false }
+        Self {
+            region,
+            sources: Vec::new(),
+            previous: None,
+            findings: Vec::new(),
+            cache: BlockCache::new(),
+            is_lookup: false,
+        }
     }
 
     /// Adds sorted rows of the cursor's region.

@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const MAX_SLICE_COUNT: usize = 64;
 /// The same for rows with one lookup prefix, which are read together, and whose separators are longer.
 const MAX_UNIFORM_SLICE_COUNT: usize = 8;
+/// It bounds the table's share of a file whose blocks are small.
+const MIN_SLICE_BYTES: usize = 128;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Slice {
@@ -54,7 +56,7 @@ impl SliceWriter {
     pub fn start_key(&mut self, separator: &[u8], is_new_prefix: bool, id: SegmentId, written: (&[u8], u64)) {
         self.has_several_prefixes |= is_new_prefix;
         let max_count = if self.has_several_prefixes { MAX_SLICE_COUNT } else { MAX_UNIFORM_SLICE_COUNT };
-        if self.open_bytes * max_count >= self.block_bytes {
+        if self.open_bytes >= MIN_SLICE_BYTES.max(self.block_bytes / max_count) {
             self.close_slice(id, written);
             self.table.separators.extend_from_slice(separator);
         }

@@ -49,7 +49,14 @@ pub(crate) struct SegmentWriter {
 impl SegmentWriter {
     /// A block and a segment end once they have reached these sizes.
     pub fn new(block_bytes: usize, segment_bytes: u64) -> Self {
-        Self { block_bytes, segment_bytes, has_slices: false, open: None, closed: Vec::new(), unwritten: VecDeque::new() }
+        Self {
+            block_bytes,
+            segment_bytes,
+            has_slices: false,
+            open: None,
+            closed: Vec::new(),
+            unwritten: VecDeque::new(),
+        }
     }
 
     /// Adds a row that follows the previous one. A new segment takes its ID from `next_id`.

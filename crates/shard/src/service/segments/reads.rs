@@ -125,7 +125,8 @@ impl Server<'_> {
         let (mut requests, mut byte_count) = (Vec::<ExtentRead>::new(), 0);
         // The row of a removed segment stays until a compaction.
         for row in location_rows.iter().filter(|row| self.state.segments.get_segment(row.index).is_some()) {
-            let Some((location, last)) = extents::decode_location(row).filter(|(next, _)| !next.range.is_empty()) else {
+            let Some((location, last)) = extents::decode_location(row).filter(|(next, _)| !next.range.is_empty())
+            else {
                 read.result.is_complete = false;
                 continue;
             };
