@@ -173,6 +173,12 @@ pub trait Storage: Send {
     /// Returns the size of the log records, replayed ones included, since the last checkpoint started.
     fn get_log_bytes(&self) -> u64;
 
+    /// Returns the size of all records appended in this run.
+    fn get_appended_bytes(&self) -> u64;
+
+    /// Sets the bytes per second that are logged and soon dead. [`Storage::is_congested`] allows some seconds of them more.
+    fn set_turnover(&mut self, bytes_per_second: u64);
+
     /// Stages a record of the state for the next checkpoint. An empty `value` deletes the record.
     fn put_state(&mut self, key: &[u8], value: &[u8]);
 

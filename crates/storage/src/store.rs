@@ -13,6 +13,9 @@ use std::ops::Range;
 /// The storage is congested once the log, or the rows in memory, that no completed checkpoint covers reach these sizes.
 const MAX_LOG_BYTES: u64 = 96 << 20;
 const MAX_ROW_BYTES: u64 = 48 << 20;
+/// They grow by these seconds of the turnover, which cover a running checkpoint and the changes during it.
+const LOG_TURNOVER_SECONDS: u64 = 8;
+const ROW_TURNOVER_SECONDS: u64 = 4;
 /// The memory that a staged row takes besides its key and value.
 const ROW_OVERHEAD_BYTES: usize = 96;
 const BATCH_BYTES: usize = 56 << 10;
@@ -66,6 +69,8 @@ pub struct Store<B> {
     /// The sizes of the last checkpoint that started.
     checkpointed: Sizes,
     unstaged_bytes: u64,
+    appended_bytes: u64,
+    turnover_bytes_per_second: u64,
     started_checkpoint_count: u64,
     holes: Holes,
     /// For each unanswered read, the holes that have overlapped it since it started.
@@ -88,6 +93,8 @@ impl<B: Backend> Store<B> {
             staged: Sizes::default(),
             checkpointed: Sizes::default(),
             unstaged_bytes: 0,
+            appended_bytes: 0,
+            turnover_bytes_per_second: 0,
             started_checkpoint_count: 0,
             holes: Holes::new(holes),
             running_reads: VecDeque::new(),
@@ -196,7 +203,16 @@ impl<B: Backend> Storage for Store<B> {
 
     fn append_record(&mut self, record: &[u8]) -> u64 {
         self.staged.log_bytes += record.len() as u64;
+        self.appended_bytes += record.len() as u64;
         self.backend.append_record(record)
+    }
+
+    fn get_appended_bytes(&self) -> u64 {
+        self.appended_bytes
+    }
+
+    fn set_turnover(&mut self, bytes_per_second: u64) {
+        self.turnover_bytes_per_second = bytes_per_second;
     }
 
     fn start_sync(&mut self) {
@@ -316,7 +332,9 @@ impl<B: Backend> Storage for Store<B> {
         let Sizes { log_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
         // Half of the shift makes congestion rare in a simulation, as it is in a real cluster.
         let size_shift = progress.size_shift / 2;
-        let factor = ((log_bytes << size_shift) / MAX_LOG_BYTES).max((row_bytes << size_shift) / MAX_ROW_BYTES);
+        let max_log_bytes = MAX_LOG_BYTES + LOG_TURNOVER_SECONDS * self.turnover_bytes_per_second;
+        let max_row_bytes = MAX_ROW_BYTES + ROW_TURNOVER_SECONDS * self.turnover_bytes_per_second;
+        let factor = ((log_bytes << size_shift) / max_log_bytes).max((row_bytes << size_shift) / max_row_bytes);
         factor > 1 || (factor == 1 && self.get_health() == StorageHealth::Healthy)
     }
 

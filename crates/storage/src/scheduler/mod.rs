@@ -2,12 +2,14 @@
 
 mod liveness;
 mod staging;
+mod turnover;
 
 use crate::{KeyRange, MaintenanceRequest, Storage, StorageHealth};
 use listcast_wire::Time;
 use liveness::Classifier;
 use staging::Staging;
 use std::time::Duration;
+use turnover::Turnover;
 
 /// A checkpoint is due when the log, or the data in memory, has been at these sizes for `DEFERRAL`, or reaches
 /// `BURST_FACTOR` times them. Most messages are acknowledged within that time, and never become rows.
@@ -15,6 +17,9 @@ const LOG_BYTES: u64 = 8 << 20;
 const MEMORY_BYTES: u64 = 4 << 20;
 const DEFERRAL: Duration = Duration::from_secs(10);
 const BURST_FACTOR: u64 = 4;
+/// The sizes of a burst grow by this much of the [turnover]. Memory then holds the messages that await their acks.
+const LOG_TURNOVER_MILLIS: u64 = 4000;
+const MEMORY_TURNOVER_MILLIS: u64 = 2000;
 /// Sizes and deferral vary by this much either way, so that the replicas of a partition do not checkpoint together.
 const JITTER_PERCENT: u64 = 35;
 /// The time from a change to the compaction that frees its dead rows. It grows by as much for each GiB that is stored.
@@ -59,6 +64,7 @@ pub struct Scheduler {
     deferral_end: Option<Time>,
     staging: Option<Staging>,
     classifier: Classifier,
+    turnover: Turnover,
     /// The log's size, the used space and the completed count when `compaction_time` was last considered.
     observed_progress: Option<(u64, u64, u64)>,
     compaction_time: Option<Time>,
@@ -95,6 +101,8 @@ impl Scheduler {
         partitions: impl Iterator<Item = &'a mut P>,
     ) -> bool {
         storage.set_unstaged_bytes(unstaged_bytes);
+        self.turnover.record_sizes(now, storage.get_appended_bytes(), self.live_bytes);
+        storage.set_turnover(self.turnover.get_bytes_per_second());
         let needs_space = self.schedule_compaction(now, storage)
             && (storage.get_health() == StorageHealth::Full
                 || (self.is_refusing_data && self.has_storage_shrunk(storage, unstaged_bytes)));
@@ -117,6 +125,7 @@ impl Scheduler {
         storage.set_unstaged_bytes(0);
         storage.start_checkpoint();
         self.started_count += 1;
+        self.turnover.record_checkpoint();
         self.checkpoint_live_bytes = Some(self.live_bytes);
         (self.is_checkpoint_requested, self.jitter_percent, self.deferral_end, self.staging) =
             (false, None, None, None);
@@ -195,9 +204,13 @@ impl Scheduler {
         }
         let percent = *self.jitter_percent.get_or_insert(100 - JITTER_PERCENT + seed % (2 * JITTER_PERCENT + 1));
         let (log_bytes, memory_bytes) = (storage.get_log_bytes(), storage.get_staged_bytes() + unstaged_bytes);
-        let factor = (log_bytes * 100 / (LOG_BYTES * percent)).max(memory_bytes * 100 / (MEMORY_BYTES * percent));
-        let deferral_end = (factor > 0).then(|| self.deferral_end.unwrap_or(now + DEFERRAL * percent as u32 / 100));
-        self.is_checkpoint_requested |= factor >= BURST_FACTOR
+        let get_turnover_bytes = |millis: u64| self.turnover.get_bytes_per_second() * millis / 1000;
+        let is_large = log_bytes * 100 >= LOG_BYTES * percent || memory_bytes * 100 >= MEMORY_BYTES * percent;
+        let is_burst = log_bytes * 100 >= (BURST_FACTOR * LOG_BYTES + get_turnover_bytes(LOG_TURNOVER_MILLIS)) * percent
+            || memory_bytes.saturating_sub(get_turnover_bytes(MEMORY_TURNOVER_MILLIS)) * 100
+                >= BURST_FACTOR * MEMORY_BYTES * percent;
+        let deferral_end = is_large.then(|| self.deferral_end.unwrap_or(now + DEFERRAL * percent as u32 / 100));
+        self.is_checkpoint_requested |= is_burst
             || deferral_end.is_some_and(|time| time <= now)
             || storage.is_congested()
             // The log's two files must fit a small disk.

@@ -165,3 +165,26 @@ fn a_stalled_checkpoint_causes_congestion_until_it_completes() {
     storage.get_disk().complete_checkpoint();
     assert!(!storage.is_congested());
 }
+
+/// Logs 32 MiB/s for 8 s, of which the last second's is in memory. Returns the number of checkpoints.
+fn count_checkpoints_under_load(is_retained: bool) -> u64 {
+    const STEP_BYTES: u64 = 2 << 20;
+    let mut host = Host { storage: MemoryStorage::new(), ..Host::new() };
+    let (record, mut unstaged_bytes) = (vec![0; STEP_BYTES as usize], 0);
+    for step in 1..=128 {
+        host.storage.append_record(&record);
+        host.scheduler.live_bytes = STEP_BYTES * if is_retained { step } else { step.min(16) };
+        unstaged_bytes = (unstaged_bytes + STEP_BYTES).min(16 * STEP_BYTES);
+        // This seed gives no jitter.
+        if host.scheduler.run(Time(step * 62_500), 35, &mut host.storage, unstaged_bytes, host.machines.iter_mut()) {
+            unstaged_bytes = 0;
+        }
+        assert!(!host.storage.is_congested(), "step {step}");
+    }
+    host.scheduler.get_completed_count(&host.storage)
+}
+
+#[test]
+fn only_messages_that_are_soon_acknowledged_make_checkpoints_rarer() {
+    assert_eq!([true, false].map(count_checkpoints_under_load), [16, 3]);
+}
