@@ -98,6 +98,10 @@ enum Command {
     },
 }
 
+/// glibc's allocator takes a fifth of a busy node's time. See `journal/cpu-per-send.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     disable_name_service_modules();

@@ -53,7 +53,6 @@ mod operator;
 mod options;
 mod poller;
 mod port_check;
-mod prefetch;
 mod receive_batch;
 mod rotation;
 mod secret;

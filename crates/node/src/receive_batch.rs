@@ -5,8 +5,8 @@
 
 #![allow(unsafe_code, reason = "rustix has no recvmmsg")]
 
-use crate::prefetch::prefetch_value;
 use libc::{c_int, mmsghdr, sockaddr_in, sockaddr_in6, socklen_t};
+use listcast_wire::prefetch_value;
 use std::cell::RefCell;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};

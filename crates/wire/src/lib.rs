@@ -4,6 +4,7 @@ mod backoff;
 mod codec;
 mod destination_set;
 mod identifiers;
+mod prefetch;
 mod rate_budget;
 mod rice_code;
 mod round_trip;
@@ -16,6 +17,7 @@ pub use backoff::Backoff;
 pub use codec::{DecodeError, decode, encode, encode_into, get_encoded_length, take_decoded};
 pub use destination_set::{DestinationSet, RelaySeed};
 pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, PairMac, ParsePeerIdError, PeerId, PeerIndex};
+pub use prefetch::{prefetch_successor, prefetch_value};
 pub use rate_budget::RateBudget;
 pub use round_trip::RoundTripEstimator;
 pub use tagged::{

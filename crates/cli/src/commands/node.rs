@@ -132,24 +132,11 @@ async fn log_admission_delay(node: &Node) {
 
 /// Returns the free pages of the heap to the system at intervals. It never returns.
 ///
-/// glibc does that only at the top of the heap, so a node would stay as large as after its last snapshot or backlog.
-#[allow(unsafe_code, reason = "the standard library has no interface to the allocator's free pages")]
+/// The allocator does that only during later allocations, so an idle node would stay as large as after its last snapshot.
 async fn release_free_memory() {
-    // Otherwise glibc raises both limits to fit the largest freed block, and the heap of each thread that has handled a
-    // snapshot keeps 25 MB at its top, which `malloc_trim` skips.
-    // SAFETY: The calls take no pointer, and lock the main arena.
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
-    }
     loop {
         tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
-        // SAFETY: The call takes no pointer, and locks each arena while it works on it.
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        unsafe {
-            libc::malloc_trim(0)
-        };
+        mimalloc::collect(true);
     }
 }
 

@@ -206,7 +206,8 @@ impl Scheduler {
         let (log_bytes, memory_bytes) = (storage.get_log_bytes(), storage.get_staged_bytes() + unstaged_bytes);
         let get_turnover_bytes = |millis: u64| self.turnover.get_bytes_per_second() * millis / 1000;
         let is_large = log_bytes * 100 >= LOG_BYTES * percent || memory_bytes * 100 >= MEMORY_BYTES * percent;
-        let is_burst = log_bytes * 100 >= (BURST_FACTOR * LOG_BYTES + get_turnover_bytes(LOG_TURNOVER_MILLIS)) * percent
+        let is_burst = log_bytes * 100
+            >= (BURST_FACTOR * LOG_BYTES + get_turnover_bytes(LOG_TURNOVER_MILLIS)) * percent
             || memory_bytes.saturating_sub(get_turnover_bytes(MEMORY_TURNOVER_MILLIS)) * 100
                 >= BURST_FACTOR * MEMORY_BYTES * percent;
         let deferral_end = is_large.then(|| self.deferral_end.unwrap_or(now + DEFERRAL * percent as u32 / 100));
