@@ -61,6 +61,17 @@ def test_other_server_on_the_port_of_a_stopped_node_is_not_trusted(environment, 
     assert environment.node.read_token() not in "".join(received_texts)
 
 
+def test_copied_data_directory_does_not_lead_to_the_original_node(environment, tmp_path):
+    for name in ("addresses.json", "api.token", "identity.key"):
+        shutil.copy(environment.node.data_directory / name, tmp_path)
+    connection = environment.start_driver().start_connect(data_directory=str(tmp_path))
+    assert get_error(connection) == ("refused", "unavailable")
+    assert "cop" in connection.result()["error"]["message"]
+    (tmp_path / "link").symlink_to(environment.node.data_directory)
+    connection = environment.start_driver().start_connect(data_directory=str(tmp_path / "link"))
+    assert get_result(connection) == environment.node.peer_id
+
+
 def test_connection_state_follows_the_node(environment):
     client = environment.connect_member()
     assert client.call("connection_state") == "connected"

@@ -56,7 +56,6 @@ def test_rehearsal_with_copies_of_running_nodes_changes_nothing(start_cluster):
     copies[0].create_successor_secret()
     for original, copy in zip(originals, copies, strict=True):
         shutil.copytree(original.image_directory, copy.data_directory)
-        (copy.data_directory / "addresses.json").unlink()
         copy.start_process()
     copies[0].run_command("cluster", "recover", "--accept-data-loss")
     assert copies[0].get_json("/v1/groups/room", "operator")["last_sequence"] > 10

@@ -45,7 +45,8 @@ impl ApiServer {
         let unix_listener =
             bind_listener(&socket_name).inspect_err(|error| tracing::warn!(%error, "the API has no Unix socket"));
         let api_socket = unix_listener.is_ok().then_some(socket_name);
-        let addresses = NodeAddresses { listen: node.local_address(), api, local_api, api_socket };
+        let data_directory = std::path::absolute(node.data_directory())?.to_str().map(str::to_owned);
+        let addresses = NodeAddresses { listen: node.local_address(), api, local_api, api_socket, data_directory };
         if let Err(error) = write_addresses(node.data_directory(), &addresses) {
             // A node on a full disk still has data to serve.
             tracing::warn!(%error, "cannot write {}; commands need --api", NodeAddresses::FILE_NAME);

@@ -114,14 +114,29 @@ impl ClientOptions {
             Target::Fixed(credentials) => Ok(credentials.clone()),
             Target::DataDirectory(directory) => {
                 let path = directory.join(NodeAddresses::FILE_NAME);
-                let addresses: NodeAddresses = serde_json::from_str(&read_text(&path)?)
-                    .map_err(|error| ConnectError::File { path, cause: error.into() })?;
+                let addresses = parse_addresses(directory, &read_text(&path)?)
+                    .map_err(|cause| ConnectError::File { path, cause })?;
                 let token = trim_token(&read_text(&directory.join(self.role.token_file_name()))?);
                 let address = addresses.local_api.unwrap_or(addresses.api).to_string();
                 Ok(Credentials { address, is_tls: false, socket_name: addresses.api_socket, token })
             }
         }
     }
+}
+
+/// Fails if `directory` is a copy of another node's, in which no node has started yet.
+fn parse_addresses(directory: &Path, text: &str) -> std::io::Result<NodeAddresses> {
+    let addresses: NodeAddresses = serde_json::from_str(text)?;
+    let read_token = |directory: &Path| fs::read(directory.join(listcast_frames::TOKEN_FILE_NAME)).ok();
+    if let Some(original) = addresses.data_directory.as_deref().map(Path::new)
+        && directory.join("identity.key").exists()
+        && !same_file::is_same_file(directory, original).unwrap_or(true)
+        && read_token(original).is_some_and(|token| read_token(directory) == Some(token))
+    {
+        let message = format!("it is a copy of the file in {original:?}, and no node has started from this copy");
+        return Err(std::io::Error::new(std::io::ErrorKind::NotFound, message));
+    }
+    Ok(addresses)
 }
 
 fn trim_token(text: &str) -> String {

@@ -47,6 +47,9 @@ pub struct NodeAddresses {
     /// The name of the abstract Unix socket that serves the same API, on Linux.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub api_socket: Option<String>,
+    /// The absolute path under which the node has written this file, by which a client recognizes a copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data_directory: Option<String>,
 }
 
 impl NodeAddresses {

@@ -339,6 +339,7 @@ impl LocalCluster {
         Ok(NodeAddresses {
             local_api: None,
             api_socket: None,
+            data_directory: None,
             listen: (self.options.listen_ip, listen_port).into(),
             api: (Ipv4Addr::LOCALHOST, api_port).into(),
         })

@@ -1,4 +1,4 @@
-import { readFile } from "node:fs/promises";
+import { readFile, stat } from "node:fs/promises";
 import { join } from "node:path";
 import { convertOptions } from "./arguments.js";
 import { describeError, RefusedError } from "./errors.js";
@@ -104,10 +104,26 @@ async function readCaFile(path: string): Promise<string> {
   }
 }
 
+/** Returns whether the addresses in `dataDirectory` would lead to the node in `original`. */
+async function isUnstartedCopy(dataDirectory: string, original: string): Promise<boolean> {
+  try {
+    const [own, other] = await Promise.all([stat(dataDirectory), stat(original)]);
+    await stat(join(dataDirectory, "identity.key"));
+    const isOtherNode = own.dev !== other.dev || own.ino !== other.ino;
+    const readToken = (directory: string) => readFile(join(directory, "api.token"), "utf8");
+    return isOtherNode && (await readToken(original)) === (await readToken(dataDirectory));
+  } catch {
+    return false;
+  }
+}
+
 async function readDataDirectory(dataDirectory: string): Promise<FixedTarget> {
   try {
     const text = await readFile(join(dataDirectory, "addresses.json"), "utf8");
-    const addresses: { api: string; local_api?: string } = JSON.parse(text);
+    const addresses: { api: string; local_api?: string; data_directory?: string } = JSON.parse(text);
+    if (addresses.data_directory && (await isUnstartedCopy(dataDirectory, addresses.data_directory))) {
+      throw new Error(`they are copies of those in ${addresses.data_directory}`);
+    }
     const token = await readFile(join(dataDirectory, "api.token"), "utf8");
     return { address: addresses.local_api ?? addresses.api, token };
   } catch (error) {

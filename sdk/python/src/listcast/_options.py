@@ -56,9 +56,20 @@ def load_credentials(target: Target) -> Credentials:
     return Credentials(url, credentials.token.removeprefix("\ufeff").strip(), credentials.ca_file)
 
 
+def is_unstarted_copy(data_directory: Path, original: str) -> bool:
+    """Returns whether the addresses in `data_directory` would lead to the node in `original`."""
+    try:
+        is_other_node = (data_directory / "identity.key").exists() and not data_directory.samefile(original)
+        return is_other_node and Path(original, "api.token").read_bytes() == (data_directory / "api.token").read_bytes()
+    except OSError:
+        return False
+
+
 def read_data_directory(data_directory: Path) -> Credentials:
     try:
         addresses = json.loads((data_directory / "addresses.json").read_bytes())
+        if "data_directory" in addresses and is_unstarted_copy(data_directory, addresses["data_directory"]):
+            raise ValueError(f"they are copies of those in {addresses['data_directory']}")
         address = addresses["local_api" if "local_api" in addresses else "api"]
         return Credentials(str(address), (data_directory / "api.token").read_text("utf-8"))
     except (OSError, ValueError, KeyError, TypeError) as error:

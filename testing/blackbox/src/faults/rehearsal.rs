@@ -30,8 +30,6 @@ impl Injector<'_> {
             let result = copy_directory(&node.data_directory, &data_directory);
             original.send_signal(Signal::CONT);
             result?;
-            // Until the copy has started, this file would lead the command to the original.
-            drop(fs::remove_file(data_directory.join("addresses.json")));
             // A copy has the peer ID of its original, and would replace its marker.
             let [secret_file, runtime_directory] = [&secret_file, &directory].map(|path| path.to_string_lossy());
             let arguments = ["--secret-file", &secret_file, "--runtime-dir", &runtime_directory, "--host", &node.name];
