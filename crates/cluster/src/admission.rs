@@ -113,6 +113,10 @@ impl Admission {
         &self.request
     }
 
+    pub fn set_lease(&mut self, lease: Duration) {
+        (self.request.lease, self.request.release) = (Some(lease), self.request.release.require_version(5));
+    }
+
     pub fn endpoint(&self) -> Option<Endpoint> {
         self.endpoint
     }
@@ -210,7 +214,7 @@ impl Admission {
                 self.progress = Progress::Refused(refusal);
                 self.check_active_version(version);
             }
-            Refusal::DirectoryFull => self.progress = Progress::Refused(refusal),
+            Refusal::DirectoryFull | Refusal::Expiring => self.progress = Progress::Refused(refusal),
             // A restart takes the identity over, so it needs both the removal in the directory (the leader may be
             // deposed and behind) and the leader's word that no newer process followed (the directory may be behind).
             Refusal::NotAdmitted | Refusal::DecommissionedAt(_) => self.needs_restart |= self.is_removed,
@@ -240,8 +244,8 @@ impl Admission {
                     directory.last_generation_id().filter(|_| directory.final_id().is_none());
             }
             Some(_) => self.fatal_error = Some(FatalError::Superseded),
-            None if directory.is_decommissioned(&local_id) => self.fatal_error = Some(FatalError::Decommissioned),
             None if directory.is_revoked(&local_id) => self.fatal_error = Some(FatalError::Revoked),
+            // Only the leader can tell an operator's decommission from an expiry.
             None => self.is_removed = true,
         }
     }
@@ -288,6 +292,9 @@ impl Admission {
     pub fn describe_progress(&self, leader: &LeaderLocator) -> String {
         let seeds: Vec<_> = leader.get_remote_seeds().take(MAX_SEEDS_IN_REASON).map(|seed| seed.to_string()).collect();
         match self.progress {
+            Progress::Refused(Refusal::UnsupportedVersion(4)) if self.request.lease.is_some() => {
+                "a lease needs protocol version 5, and the cluster uses 4; see `listcast cluster upgrade`".into()
+            }
             Progress::Refused(refusal) => format!("admission was refused: {refusal}"),
             Progress::FetchingDirectory => "fetching the directory before admission".into(),
             Progress::Redirected => "waiting for admission: the controllers have no reachable leader".into(),

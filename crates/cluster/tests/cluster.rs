@@ -63,6 +63,7 @@ fn create_peer(index: u32) -> Cluster {
         expected_cluster_id: None,
         replaced_incarnation: None,
         release: listcast_directory::Release::CURRENT,
+        lease: None,
     };
     let options = ClusterOptions { peer_id, admission, seeds: Vec::new(), random_seed: index.into() };
     Cluster::new(Time(0), options)

@@ -191,6 +191,11 @@ impl Controller {
             let names = self.consensus.get_committed_state().map(|state| state.list_host_names(peer_ids));
             let message = FromController::HostNames { token, names: names.unwrap_or_default() };
             self.outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
+        } else if let ToController::QueryAbsentPeers { token, after } = request {
+            let Some((state, leader)) = self.consensus.get_committed_state().zip(self.leader.as_ref()) else { return };
+            let message =
+                FromController::AbsentPeers { token, peers: state.list_absent_peers(after, leader.get_clock()) };
+            self.outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
         } else if let Some(leader) = &mut self.leader {
             let is_accepted = leader.handle_request(now, sender, request, &mut self.outputs);
             self.statistics.dropped_request_count += u64::from(!is_accepted);
@@ -362,6 +367,11 @@ impl Controller {
         let versions = versions.filter(|(peer_id, _)| state.directory.find_index(peer_id).is_none());
         let decommissions = versions.map(|(&peer_id, &version)| Removal::Decommission(version, peer_id));
         decommissions.chain(state.directory.iter_removals()).collect()
+    }
+
+    /// Panics unless the committed state is consistent.
+    pub fn check_invariants(&self) {
+        self.consensus.get_committed_state().into_iter().for_each(State::check_lifecycle_invariants);
     }
 
     /// Returns whether this peer holds a controller's log.

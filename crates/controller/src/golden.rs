@@ -65,6 +65,10 @@ fn list_refusals() -> Vec<(OperatorCommand, CommandError)> {
         (OperatorCommand::TrustLogs { version: 4 }, CommandError::TooFewHosts),
         (OperatorCommand::RetiredRestore(5, wall_time), CommandError::Conflict),
         (OperatorCommand::RecoverShard { shard, epoch: 6, wall_time }, CommandError::ShardQuorum(shard)),
+        (
+            OperatorCommand::SetPeerExpiry { peer_expiry: Some(retention), expected_peer_expiry: None },
+            CommandError::Conflict,
+        ),
         (OperatorCommand::BeginDrain, CommandError::TooFewRemainingHosts { required_count: 2, available_count: 1 }),
         (OperatorCommand::FinishDrain, CommandError::RolesRemain),
         (OperatorCommand::LowerReplicaTarget { version: 7 }, CommandError::Conflict),
@@ -136,6 +140,14 @@ fn create_lines() -> Vec<Line> {
         site_distances: [((SiteId(0), SiteId(1)), 80)].into(),
         host_names: vec![(PeerIndex(6), "host".into())],
         refused_commands: refusals.collect(),
+        lifecycle: Some(crate::lifecycle::LifecycleUpdate {
+            clock: Duration::from_secs(40),
+            peer_expiry: Some(Duration::from_secs(41)),
+            leases: vec![(PeerId([1; 16]), Some(Duration::from_secs(42))), (PeerId([2; 16]), None)],
+            expired_peers: vec![PeerId([5; 16])],
+            forgotten_peers: vec![PeerId([6; 16])],
+            forgotten_version: Some(3),
+        }),
         ..Batch::default()
     };
     apply_batch(&mut state, batch);

@@ -16,6 +16,7 @@ mod golden;
 mod import;
 mod leader;
 mod legacy;
+mod lifecycle;
 mod output;
 mod state;
 

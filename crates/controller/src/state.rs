@@ -1,6 +1,7 @@
 //! The replicated state and the commands that change it. Both are stored: see `docs/disk-format.md`.
 
 use crate::legacy;
+use crate::lifecycle::{LifecycleUpdate, Lifecycles};
 use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{CommandError, HostNames, MAX_HOST_QUERY_PEERS, OperatorCommand};
@@ -43,6 +44,8 @@ pub(crate) struct Batch {
     pub host_names: Vec<(PeerIndex, CompactString)>,
     #[cbor(n(5), with = "as_positional")]
     pub refused_commands: RefusedCommands,
+    #[n(6)]
+    pub lifecycle: Option<LifecycleUpdate>,
 }
 
 impl Batch {
@@ -76,6 +79,9 @@ pub(crate) struct Tables {
     /// The last refusals.
     #[cbor(n(5), with = "as_positional")]
     pub refused_commands: RefusedCommands,
+    /// Absent until protocol version 5 is active.
+    #[n(6)]
+    pub lifecycles: Option<Lifecycles>,
 }
 
 /// Everything that the controllers replicate.
@@ -118,10 +124,12 @@ impl State {
     }
 
     pub fn apply_batch(&mut self, batch: &Batch) -> Result<(), ConsensusError> {
-        let tables = &mut self.tables;
+        batch.lifecycle.iter().for_each(|update| self.begin_lifecycle_update(update));
         for delta in &batch.deltas {
             let skipped_count = delta.version.saturating_sub(self.directory.version() + 1);
             self.directory.apply_delta(delta).map_err(ConsensusError::from_cause)?;
+            self.track_lifecycles(delta);
+            let tables = &mut self.tables;
             tables.decommission_versions.extend(delta.changes.iter().filter_map(|change| match *change {
                 Change::Decommission { peer_id } => Some((peer_id, delta.version)),
                 _ => None,
@@ -139,6 +147,8 @@ impl State {
                 validate_assignment(assignment)?;
             }
         }
+        batch.lifecycle.iter().for_each(|update| self.finish_lifecycle_update(update));
+        let tables = &mut self.tables;
         for assignment in &batch.assignments {
             validate_assignment(assignment)?;
             if let Some(parent) = assignment.shard.get_parent() {

@@ -361,6 +361,16 @@ pub enum ShardReport {
         #[n(1)]
         answer_delay: Duration,
     },
+    /// Sent after each scan of the groups, unless this and the previous one have found nothing. It needs protocol version 5.
+    #[n(15)]
+    AbsentBacklog {
+        /// The shard.
+        #[cbor(n(0), with = "as_positional")]
+        shard: ShardId,
+        /// The size of the retained messages that a peer which is not live is owed.
+        #[n(1)]
+        byte_count: u64,
+    },
 }
 
 /// A message from the controllers to a shard replica.

@@ -90,6 +90,10 @@ pub struct AdmissionRequest {
     /// The removals on a disk that is a predecessor's. The leader repeats them before it admits the peer.
     #[cbor(n(10), with = "as_positional")]
     pub inherited_removals: Option<crate::InheritedRemovals>,
+    /// The time for which the peer may be down before it is decommissioned. With one, `release` must exclude protocol
+    /// version 4, whose controllers would ignore it.
+    #[n(11)]
+    pub lease: Option<Duration>,
 }
 
 /// A message from a peer to the controllers.
@@ -180,6 +184,16 @@ pub enum ToController {
         #[n(1)]
         peer_ids: Vec<PeerId>,
     },
+    /// Answered by `AbsentPeers`. It needs protocol version 5.
+    #[n(10)]
+    QueryAbsentPeers {
+        /// Returned in the answer.
+        #[n(0)]
+        token: u64,
+        /// The last peer of the previous page.
+        #[n(1)]
+        after: Option<PeerId>,
+    },
 }
 
 /// An operator's request to the controllers. A repeated or delayed copy has no further effect.
@@ -240,6 +254,14 @@ pub enum OperatorCommand {
     ActivateVersion {
         /// The new version.
         version: ProtocolVersion,
+    },
+    /// Replaces, by compare-and-swap, the time after which an absent peer without a lease is decommissioned. It needs
+    /// protocol version 5.
+    SetPeerExpiry {
+        /// The new time, or `None` for never.
+        peer_expiry: Option<Duration>,
+        /// The current one.
+        expected_peer_expiry: Option<Duration>,
     },
 }
 
@@ -463,6 +485,16 @@ pub enum FromController {
         #[n(1)]
         names: HostNames,
     },
+    /// The answer to `QueryAbsentPeers`.
+    #[n(15)]
+    AbsentPeers {
+        /// The value from the request.
+        #[n(0)]
+        token: u64,
+        /// The page.
+        #[n(1)]
+        peers: crate::AbsentPeerPage,
+    },
 }
 
 /// The reason for [`FromController::Refused`].
@@ -491,6 +523,8 @@ pub enum Refusal {
     DecommissionedAt(DirectoryVersion),
     /// The release of the process does not support this protocol version, which is the active one.
     UnsupportedVersion(ProtocolVersion),
+    /// The peer has expired, and the shards are removing it from its groups. It is admitted after that, and keeps asking.
+    Expiring,
 }
 
 impl fmt::Display for Refusal {
@@ -504,6 +538,7 @@ impl fmt::Display for Refusal {
             Self::NameTooLong => "the site or host name is longer than 255 bytes",
             Self::DirectoryFull => "the directory has reached its limit of peers or sites",
             Self::Decommissioned | Self::DecommissionedAt(_) => "this peer has been decommissioned",
+            Self::Expiring => "this peer has expired, and can join again once every shard has removed it from its groups",
             Self::UnsupportedVersion(_) => {
 "this node's release does not support the cluster's active protocol version; see `listcast cluster upgrade`"
 }

@@ -6,6 +6,7 @@
 //! - A peer ID has at most one index, and an incarnation is the version that admitted the process.
 //! - Every hash belongs to exactly one shard.
 
+mod absence;
 mod assignment;
 mod cache;
 mod chunked_array;
@@ -34,6 +35,7 @@ mod succession;
 #[doc(hidden)]
 pub mod testing;
 
+pub use absence::{AbsentPeer, AbsentPeerPage, MAX_ABSENT_PAGE_PEERS, MIN_EXPIRY_PERIOD};
 pub use assignment::{Assignment, Configuration, LogPosition, ShardDirective, ShardReport};
 pub use cache::DirectoryCache;
 pub use context::{Context, NetworkConditions};

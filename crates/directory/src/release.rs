@@ -70,6 +70,12 @@ impl Release {
         protocols: ProtocolRange { min: 4, max: 5 },
     };
 
+    /// Returns what a process announces whose options need `version`. It is admitted only once that is active.
+    #[must_use]
+    pub fn require_version(self, version: ProtocolVersion) -> Self {
+        Self { protocols: ProtocolRange { min: self.protocols.min.max(version), ..self.protocols }, ..self }
+    }
+
     /// Returns the number as `--version` prints it, if it is known.
     pub fn format_number(self) -> Option<String> {
         let [major, minor, patch] = self.number;
@@ -96,6 +102,11 @@ impl Directory {
     /// be older. Applying an entry must not depend on the answer, which differs between replicas and replays.
     pub fn is_version_5_active(&self) -> bool {
         self.active_version() >= 5
+    }
+
+    /// Returns whether it has peers, and only releases before 0.4.0 have run them. Such a cluster cannot go back anyway.
+    pub fn predates_rolling_upgrades(&self) -> bool {
+        self.peer_count() > 0 && self.iter_peers().all(|(index, _)| self.get_release(index) == Release::default())
     }
 
     /// Returns the release of the current process of the peer at `index`, which must not be vacant.

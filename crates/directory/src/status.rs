@@ -73,6 +73,16 @@ pub struct ClusterStatus {
     /// The cluster's settings.
     #[n(19)]
     pub settings: ClusterSettings,
+    /// The peers that are down or were removed, and are not decommissioned. This field and the next one are `None` during
+    /// an outage, and before protocol version 5.
+    #[n(20)]
+    pub absent_peer_count: Option<usize>,
+    /// The size of the retained messages that an absent peer is owed, as the shards have last reported it.
+    #[n(21)]
+    pub absent_retained_bytes: Option<u64>,
+    /// The time after which an absent peer without a lease is decommissioned.
+    #[n(22)]
+    pub peer_expiry: Option<Duration>,
 }
 
 impl ClusterStatus {

@@ -19,6 +19,7 @@ pub(crate) struct Callers {
     next_token: u64,
     status_queries: FxHashMap<u64, Reply<ClusterStatus>>,
     host_name_queries: FxHashMap<u64, Reply<HostNames>>,
+    absent_peer_queries: FxHashMap<u64, Reply<listcast_directory::AbsentPeerPage>>,
     operator_commands: FxHashMap<u64, Reply<()>>,
     traces: FxHashMap<u64, Reply<Trace>>,
     /// Whether a drain was requested. The peer reads the results of its commands among those of the operator's.
@@ -27,7 +28,11 @@ pub(crate) struct Callers {
 
 impl Callers {
     fn count_calls(&self) -> usize {
-        self.status_queries.len() + self.host_name_queries.len() + self.operator_commands.len() + self.traces.len()
+        self.status_queries.len()
+            + self.host_name_queries.len()
+            + self.absent_peer_queries.len()
+            + self.operator_commands.len()
+            + self.traces.len()
     }
 
     pub(crate) fn forward_results(&mut self, peer: &mut Peer) {
@@ -41,6 +46,9 @@ impl Callers {
         }
         while let Some((token, names)) = peer.poll_host_names() {
             drop(self.host_name_queries.remove(&token).map(|reply| reply.send(Ok(names))));
+        }
+        while let Some((token, result)) = peer.poll_absent_peers() {
+            drop(self.absent_peer_queries.remove(&token).map(|reply| reply.send(result)));
         }
         while let Some((token, result)) = peer.poll_trace() {
             drop(self.traces.remove(&token).map(|reply| reply.send(result)));
@@ -102,7 +110,11 @@ impl EventLoop<'_> {
                 drop(reply.send(self.supervisor.secrets.replace_with(next, peer)));
                 self.supervisor.peer_options.secret.clone_from(&self.supervisor.secrets.current);
             }
-            Command::GetClusterStatus(_) | Command::GetHostNames(..) | Command::Operate(..) | Command::Trace(..)
+            Command::GetClusterStatus(_)
+            | Command::GetHostNames(..)
+            | Command::ListAbsentPeers(..)
+            | Command::Operate(..)
+            | Command::Trace(..)
                 if callers.count_calls() >= MAX_CONTROLLER_CALLS =>
             {
                 command.reject(OperationError::refused(
@@ -117,6 +129,10 @@ impl EventLoop<'_> {
             Command::GetHostNames(peer_ids, reply) => {
                 callers.host_name_queries.insert(token, reply);
                 peer.query_host_names(now, token, peer_ids);
+            }
+            Command::ListAbsentPeers(after, reply) => {
+                callers.absent_peer_queries.insert(token, reply);
+                peer.query_absent_peers(now, token, after);
             }
             Command::Operate(command, reply) => {
                 callers.operator_commands.insert(token, reply);

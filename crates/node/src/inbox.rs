@@ -55,6 +55,7 @@ pub(crate) enum Command {
     GetClusterStatus(Reply<ClusterStatus>),
     GetDirectory(Reply<Directory>),
     GetHostNames(Vec<PeerId>, Reply<HostNames>),
+    ListAbsentPeers(Option<PeerId>, Reply<listcast_directory::AbsentPeerPage>),
     Operate(OperatorCommand, Reply<()>),
     SetSecrets(Secrets, Reply<SecretFingerprints>),
     Trace(GroupName, Reply<Trace>),
@@ -100,6 +101,7 @@ impl Command {
             Self::GetStatus(reply) => drop(reply.send(Err(error))),
             Self::GetClusterStatus(reply) => drop(reply.send(Err(error))),
             Self::GetHostNames(_, reply) => drop(reply.send(Err(error))),
+            Self::ListAbsentPeers(_, reply) => drop(reply.send(Err(error))),
             Self::GetDirectory(reply) => drop(reply.send(Err(error))),
         }
     }

@@ -3,7 +3,7 @@
 use crate::Node;
 use crate::inbox::Command;
 use listcast_directory::control::{ClusterStatus, OperatorCommand};
-use listcast_directory::{Epoch, ProtocolVersion, ShardId};
+use listcast_directory::{AbsentPeerPage, Epoch, MIN_EXPIRY_PERIOD, ProtocolVersion, ShardId};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_wire::PeerId;
 use std::time::{Duration, UNIX_EPOCH};
@@ -55,6 +55,30 @@ impl Node {
         }
         let expected_retention = self.get_cluster_status().await?.settings.retention;
         self.submit_command(OperatorCommand::SetRetention { retention, expected_retention }).await
+    }
+
+    /// Replaces the time after which an absent peer without a lease is decommissioned. With `None`, it never is.
+    pub async fn set_peer_expiry(&self, peer_expiry: Option<Duration>) -> Result<(), OperationError> {
+        if let Some(period) = peer_expiry.filter(|&period| period < MIN_EXPIRY_PERIOD) {
+            return Err(refuse_invalid(format!(
+                "the peer expiry must be at least {MIN_EXPIRY_PERIOD:?}, got {period:?}"
+            )));
+        }
+        self.check_version_5("a peer expiry").await?;
+        let expected_peer_expiry = self.get_cluster_status().await?.peer_expiry;
+        self.submit_command(OperatorCommand::SetPeerExpiry { peer_expiry, expected_peer_expiry }).await
+    }
+
+    /// Asks the controllers for one page of the peers that are down or were removed, and are not decommissioned.
+    pub async fn list_absent_peers(&self, after: Option<PeerId>) -> Result<AbsentPeerPage, OperationError> {
+        self.check_version_5("the list of absent peers").await?;
+        self.call(|reply| Command::ListAbsentPeers(after, reply)).await
+    }
+
+    async fn check_version_5(&self, feature: &str) -> Result<(), OperationError> {
+        let create_error =
+            || refuse_invalid(format!("{feature} needs protocol version 5; see `listcast cluster upgrade`"));
+        self.get_directory().await?.is_version_5_active().then_some(()).ok_or_else(create_error)
     }
 
     /// Makes the cluster use protocol `version`, which cannot be undone. It is refused while a live peer does not support it.

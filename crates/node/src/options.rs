@@ -48,6 +48,8 @@ pub struct NodeOptions {
     pub host: Option<String>,
     /// Whether the node may hold shard replicas and a controller vote.
     pub is_storage: bool,
+    /// The time for which this peer may be down before the controllers decommission it. It needs `is_storage` off.
+    pub lease: Option<std::time::Duration>,
     /// The size of the stored shard data, in bytes, from which new sends are refused.
     pub disk_quota: Option<u64>,
     /// The most bytes of temporary files for the live messages that wait while this node's subscriber is behind or absent.
@@ -74,12 +76,25 @@ impl NodeOptions {
             site: None,
             host: None,
             is_storage: true,
+            lease: None,
             disk_quota: None,
             spool_bytes: DEFAULT_SPOOL_BYTES,
             multicast_source: MulticastSource::default(),
             directory_cache: None,
             release: Release::CURRENT,
         }
+    }
+
+    pub(crate) fn get_lease(&self) -> Result<Option<std::time::Duration>, NodeError> {
+        let min_lease = listcast_directory::MIN_EXPIRY_PERIOD;
+        let reason = match self.lease {
+            Some(_) if self.is_storage => {
+                "it needs --no-storage, because a storage peer may hold the last copy of a message".into()
+            }
+            Some(lease) if lease < min_lease => format!("expected at least {min_lease:?}, got {lease:?}"),
+            lease => return Ok(lease),
+        };
+        Err(NodeError::InvalidOption { name: "--lease", reason })
     }
 
     pub(crate) fn get_site(&self) -> Result<String, NodeError> {

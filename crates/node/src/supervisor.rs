@@ -74,6 +74,7 @@ pub(crate) struct Supervisor {
     disk_quota: Option<u64>,
     spool_bytes: u64,
     multicast_source: MulticastSource,
+    lease: Option<std::time::Duration>,
     directory_cache: Option<DirectoryCache>,
 }
 
@@ -81,6 +82,7 @@ impl Supervisor {
     /// Validates `options` and acquires the data directory and the socket.
     pub(crate) async fn prepare(options: NodeOptions) -> Result<Self, NodeError> {
         let (site, host, seed_names) = (options.get_site()?, options.get_host()?, validate_seeds(&options.seeds)?);
+        let lease = options.get_lease()?;
         let (path, secret_file, has_seeds) = (options.data_directory, options.secret_file, !seed_names.is_empty());
         let (secrets, data_directory, remembered, identity_seed) = run_blocking(move || {
             let secrets = Secrets::read_files(&secret_file)?;
@@ -132,6 +134,7 @@ impl Supervisor {
             disk_quota: options.disk_quota,
             spool_bytes: options.spool_bytes,
             multicast_source: options.multicast_source,
+            lease,
             directory_cache: options.directory_cache,
         })
     }
@@ -155,6 +158,7 @@ impl Supervisor {
         let (path, inbox) = (self.data_directory.path.clone(), self.inbox.clone());
         instance.peer.set_spool(Box::new(FileSpool::new(path, self.spool_bytes, move || inbox.wake_event_loop())));
         instance.peer.set_multicast_source(self.multicast_source);
+        self.lease.inspect(|&lease| instance.peer.set_lease(lease));
         if let Some(cache) = &self.directory_cache {
             instance.peer.set_directory_cache(cache.clone());
             let is_own =

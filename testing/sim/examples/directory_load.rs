@@ -73,6 +73,7 @@ fn admit_and_exit(number: u32, secret: &[u8], leader: &mut SocketAddr) -> Result
             position: None,
             inherited_removals: None,
             release: listcast_directory::Release::CURRENT,
+            lease: None,
         })
     };
     let (start_time, mut buffer, mut request, mut is_request_due) =

@@ -69,6 +69,7 @@ fn add_exited_peers(controller: &mut Controller, peer_count: usize) {
         position: None,
         inherited_removals: None,
         release: listcast_directory::Release::CURRENT,
+        lease: None,
     });
     let mut now = wait_for_live_peers(controller, Time(0), 0);
     for _ in 0..peer_count.div_ceil(PEERS_PER_BATCH) {

@@ -3,6 +3,7 @@
 use super::{
     ApiError, SharedState,
     extract::{parse_query, read_json_body},
+    peers::convert_to_millis,
 };
 use axum::{Json, body::Body, http::Uri};
 use listcast_frames::json::{ErrorBody, SettingsBody};
@@ -16,6 +17,8 @@ use utoipa::{IntoParams, ToSchema};
 struct SettingsUpdate {
     /// How long a member may make no progress before it gets a gap notice.
     retention_ms: Option<u64>,
+    /// How long a peer without a lease may be absent before it is decommissioned. With 0, it never is.
+    peer_expiry_ms: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -30,11 +33,12 @@ struct RecoveryQuery {
 #[utoipa::path(get, path = "/v1/cluster/settings",
     responses((status = OK, body = SettingsBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn get_settings(state: SharedState) -> Result<Json<SettingsBody>, ApiError> {
-    let ClusterStatus { settings, shard_count, .. } = state.node.get_cluster_status().await?;
+    let ClusterStatus { settings, shard_count, peer_expiry, .. } = state.node.get_cluster_status().await?;
     Ok(Json(SettingsBody {
         replica_count: settings.replica_count,
         write_quorum: settings.write_quorum,
-        retention_ms: settings.retention.as_millis().try_into().unwrap_or(u64::MAX),
+        retention_ms: convert_to_millis(settings.retention),
+        peer_expiry_ms: peer_expiry.map(convert_to_millis),
         max_payload_bytes: settings.max_payload_bytes,
         shard_count,
     }))
@@ -44,7 +48,11 @@ pub(super) async fn get_settings(state: SharedState) -> Result<Json<SettingsBody
 #[utoipa::path(patch, path = "/v1/cluster/settings", request_body = SettingsUpdate,
     responses((status = OK, body = SettingsBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn update_settings(state: SharedState, body: Body) -> Result<Json<SettingsBody>, ApiError> {
-    let SettingsUpdate { retention_ms } = read_json_body(body).await?;
+    let SettingsUpdate { retention_ms, peer_expiry_ms } = read_json_body(body).await?;
+    if let Some(peer_expiry) = peer_expiry_ms.map(|millis| (millis > 0).then(|| Duration::from_millis(millis))) {
+        state.node.set_peer_expiry(peer_expiry).await?;
+        tracing::warn!(?peer_expiry, "changed the cluster's peer expiry");
+    }
     if let Some(retention) = retention_ms.map(Duration::from_millis) {
         state.node.set_retention(retention).await?;
         tracing::warn!(?retention, "changed the cluster's retention");

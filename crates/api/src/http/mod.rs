@@ -43,6 +43,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/cluster/settings", get(cluster::get_settings).patch(cluster::update_settings)),
         ("/v1/cluster/upgrade", get(upgrade::get_upgrade).post(upgrade::activate_version)),
         ("/v1/peers", get(peers::list_peers)),
+        ("/v1/absent-peers", get(peers::list_absent_peers)),
         ("/v1/peers/{peer}/decommission", post(peers::decommission_peer)),
         ("/v1/peers/{peer}/revoke", post(peers::revoke_peer)),
         ("/v1/secret/reload", post(secret::reload_secret)),

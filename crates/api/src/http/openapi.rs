@@ -63,6 +63,7 @@ static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock
         super::upgrade::get_upgrade,
         super::upgrade::activate_version,
         peers::list_peers,
+        peers::list_absent_peers,
         peers::decommission_peer,
         peers::revoke_peer,
         peers::drain_node,

@@ -6,9 +6,9 @@ use axum::{
     extract::{Path, rejection::PathRejection},
     http::Uri,
 };
-use listcast_directory::SiteId;
+use listcast_directory::{AbsentPeer, MAX_ABSENT_PAGE_PEERS, SiteId};
 use listcast_frames::{
-    json::{EmptyBody, ErrorBody, PeerBody, PeerPageBody, ReleaseBody, parse_peer},
+    json::{AbsentPeerBody, AbsentPeerPageBody, EmptyBody, ErrorBody, PeerBody, PeerPageBody, ReleaseBody, parse_peer},
     refuse_invalid,
 };
 use listcast_group::{ErrorCode, OperationError};
@@ -72,6 +72,41 @@ pub(super) async fn list_peers(state: SharedState, uri: Uri) -> Result<Json<Peer
         sites: (0..=u16::MAX).map_while(|site| directory.get_site_name(SiteId(site))).map(Into::into).collect(),
         next_after: records.next().and(page.last()).map(|&(index, _)| index),
     }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct AbsentPeerQuery {
+    /// The `next_after` of the previous page.
+    #[param(value_type = Option<String>)]
+    after: Option<PeerId>,
+}
+
+/// Asks the controllers for one page of the peers that are down, including those that the directory no longer lists.
+#[utoipa::path(get, path = "/v1/absent-peers", params(AbsentPeerQuery),
+    responses((status = OK, body = AbsentPeerPageBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn list_absent_peers(state: SharedState, uri: Uri) -> Result<Json<AbsentPeerPageBody>, ApiError> {
+    let AbsentPeerQuery { after } = parse_query(&uri)?;
+    let (page, directory) = (state.node.list_absent_peers(after).await?, state.node.get_directory().await?);
+    let next_after = page.get(MAX_ABSENT_PAGE_PEERS - 1).map(|last| last.peer_id);
+    let describe_absence = |absent: AbsentPeer| AbsentPeerBody {
+        peer: PeerBody {
+            peer_id: absent.peer_id,
+            address: absent.address,
+            site: directory.get_site_name(absent.site).unwrap_or_default().to_owned(),
+            host: Some(absent.host),
+            state: get_state_name(PeerState::Down).to_owned(),
+            is_storage: absent.is_storage,
+            release: describe_release(absent.release),
+        },
+        absent_ms: convert_to_millis(absent.absent_time),
+        lease_ms: absent.lease.map(convert_to_millis),
+    };
+    Ok(Json(AbsentPeerPageBody { peers: page.into_iter().map(describe_absence).collect(), next_after }))
+}
+
+pub(super) fn convert_to_millis(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 fn get_state_name(state: PeerState) -> &'static str {

@@ -66,6 +66,7 @@ pub(super) async fn get_status(state: SharedState) -> Result<impl IntoResponse, 
 /// | `tolerated_host_loss_count`, `critical_sites` | How many more hosts it can lose, and which sites it cannot |
 /// | `storage_full_peers` | The storage peers that are at their quota or out of space |
 /// | `diverged_peers` | Peers from whose directory the controllers' does not descend, as after a restore |
+/// | `absent_peer_count`, `absent_retained_bytes` | The peers that are down and not decommissioned, and the messages that they are owed |
 /// | `settings` | Those of `init` |
 #[utoipa::path(get, path = "/v1/cluster",
     responses((status = OK, body = Object), (status = "default", body = ErrorBody)))]

@@ -58,6 +58,9 @@ pub struct NodeArguments {
     /// Be only a relay and a member: hold no shard and no controller vote
     #[arg(long, env = "LISTCAST_NO_STORAGE", value_parser = FalseyValueParser::new())]
     no_storage: bool,
+    /// Have this peer decommissioned once it has been down for this long, such as 30s; needs --no-storage
+    #[arg(long, env = "LISTCAST_LEASE", value_name = "DURATION", value_parser = listcast_local_cluster::duration::parse_duration)]
+    lease: Option<Duration>,
     /// The size of stored messages, such as 20GiB, at which this node's shards refuse new sends
     #[arg(long, env = "LISTCAST_DISK_QUOTA", value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
@@ -155,6 +158,7 @@ impl NodeArguments {
             site: self.site,
             host: self.host,
             is_storage: !self.no_storage,
+            lease: self.lease,
             disk_quota: self.disk_quota.map(|size| size.as_u64()),
             spool_bytes: self.spool_size.map_or(listcast_node::DEFAULT_SPOOL_BYTES, |size| size.as_u64()),
             multicast_source: if self.primary_multicast { MulticastSource::Primary } else { MulticastSource::Sender },

@@ -1,15 +1,22 @@
 //! `listcast peer`.
 
+use super::settings::format_millis;
 use crate::{connection::ConnectionArguments, output::Output};
 use listcast_client::PeerId;
-use listcast_frames::json::{PeerBody, PeerPageBody};
+use listcast_frames::json::{AbsentPeerBody, AbsentPeerPageBody, PeerBody, PeerPageBody};
 use reqwest::Method;
 use serde_json::Value;
 
 #[derive(clap::Subcommand)]
 pub enum PeerCommand {
     /// List the peers in the node's directory
-    List(ConnectionArguments),
+    List {
+        /// List every peer that is down and not decommissioned instead, also those that have left the directory
+        #[arg(long)]
+        absent: bool,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
     /// Move the node's data and roles to other hosts, then stop it
     Drain(ConnectionArguments),
     /// Declare that another peer is gone for good: it leaves its groups, and its backlogs are freed
@@ -30,7 +37,8 @@ pub enum PeerCommand {
 
 pub async fn run_peer(command: PeerCommand, output: Output) -> anyhow::Result<()> {
     let (connection, path, text) = match command {
-        PeerCommand::List(connection) => return list_peers(&connection, output).await,
+        PeerCommand::List { absent: true, connection } => return list_absent_peers(&connection, output).await,
+        PeerCommand::List { absent: false, connection } => return list_peers(&connection, output).await,
         PeerCommand::Drain(connection) => return super::drain::run_drain(&connection, output).await,
         PeerCommand::Decommission { peer, connection } => {
             (connection, format!("/v1/peers/{peer}/decommission"), format!("decommissioned {peer}"))
@@ -64,5 +72,26 @@ async fn list_peers(connection: &ConnectionArguments, output: Output) -> anyhow:
         let has_host_names = page.peers.iter().any(|peer| peer.host.is_some());
         page =
             connection.call_route(Method::GET, &format!("/v1/peers?after={after}&host_names={has_host_names}")).await?;
+    }
+}
+
+async fn list_absent_peers(connection: &ConnectionArguments, output: Output) -> anyhow::Result<()> {
+    let mut page: AbsentPeerPageBody = connection.call_route(Method::GET, "/v1/absent-peers").await?;
+    output.print_progress(format!(
+        "{:<32}  {:<14}  {:<8}  {:<7}  {:<16}  HOST",
+        "PEER ID", "ABSENT", "LEASE", "STORAGE", "SITE"
+    ))?;
+    loop {
+        for absent in &page.peers {
+            let AbsentPeerBody { peer: PeerBody { peer_id, is_storage, site, host, .. }, absent_ms, lease_ms } = absent;
+            let (time, lease) = (format_millis(absent_ms / 1000 * 1000), lease_ms.map_or("-".into(), format_millis));
+            let (site, host) = (format!("{site:?}"), host.as_deref().unwrap_or_default());
+            output.print_result(
+                absent,
+                format!("{peer_id}  {time:<14}  {lease:<8}  {is_storage:<7}  {site:<16}  {host:?}"),
+            )?;
+        }
+        let Some(after) = page.next_after else { return Ok(()) };
+        page = connection.call_route(Method::GET, &format!("/v1/absent-peers?after={after}")).await?;
     }
 }

@@ -4,7 +4,7 @@ use crate::{connection::ConnectionArguments, output::Output};
 use listcast_frames::json::SettingsBody;
 use listcast_local_cluster::duration::parse_duration;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Map, Value};
 use std::time::Duration;
 
 const PATH: &str = "/v1/cluster/settings";
@@ -14,26 +14,47 @@ pub struct SettingsArguments {
     /// Change how long a member may make no progress before it gets a gap notice
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     retention: Option<Duration>,
+    /// Decommission each peer without a lease once it has been down for this long, such as 7d, or `off`
+    #[arg(long, value_name = "DURATION", value_parser = parse_peer_expiry)]
+    peer_expiry: Option<Duration>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
+/// Returns zero for `off`.
+fn parse_peer_expiry(text: &str) -> anyhow::Result<Duration> {
+    if text.trim().eq_ignore_ascii_case("off") {
+        return Ok(Duration::ZERO);
+    }
+    let period = parse_duration(text).map_err(anyhow::Error::msg)?;
+    anyhow::ensure!(period.as_secs() > 0, "expected at least 1s or `off`, got {period:?}");
+    Ok(period)
+}
+
+pub fn format_millis(millis: u64) -> String {
+    format!("{:#}", jiff::SignedDuration::from_millis(millis.try_into().unwrap_or(i64::MAX)))
+}
+
 pub async fn run_settings(
-    SettingsArguments { retention, connection }: SettingsArguments,
+    SettingsArguments { retention, peer_expiry, connection }: SettingsArguments,
     output: Output,
 ) -> anyhow::Result<()> {
-    let settings: SettingsBody = match retention {
-        Some(retention) => {
-            let body = json!({ "retention_ms": u64::try_from(retention.as_millis())? });
-            connection.call_route_with_body(Method::PATCH, PATH, &body).await?
+    let mut changes = Map::new();
+    for (name, period) in [("retention_ms", retention), ("peer_expiry_ms", peer_expiry)] {
+        if let Some(period) = period {
+            changes.insert(name.into(), u64::try_from(period.as_millis())?.into());
         }
-        None => connection.call_route(Method::GET, PATH).await?,
+    }
+    let settings: SettingsBody = match changes.is_empty() {
+        true => connection.call_route(Method::GET, PATH).await?,
+        false => connection.call_route_with_body(Method::PATCH, PATH, &Value::Object(changes)).await?,
     };
-    let SettingsBody { replica_count, write_quorum, retention_ms, max_payload_bytes, shard_count } = settings;
-    let retention = jiff::SignedDuration::try_from(Duration::from_millis(retention_ms))?;
+    let SettingsBody { replica_count, write_quorum, retention_ms, max_payload_bytes, shard_count, .. } = settings;
+    let (retention, peer_expiry) =
+        (format_millis(retention_ms), settings.peer_expiry_ms.map_or("off".into(), format_millis));
     let text = format!(
-        "retention          {retention:#}\nreplicas           {replica_count}\nwrite quorum       {write_quorum}\n\
-         shards             {shard_count}\nmax payload bytes  {max_payload_bytes}"
+        "retention          {retention}\nreplicas           {replica_count}\nwrite quorum       {write_quorum}\n\
+         shards             {shard_count}\nmax payload bytes  {max_payload_bytes}\npeer expiry        {peer_expiry}"
     );
     Ok(output.print_result(&settings, text)?)
 }

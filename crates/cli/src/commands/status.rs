@@ -82,6 +82,9 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
         ("replica target", cluster.replica_target.to_string()),
         ("can lose", tolerance),
     ];
+    if let Some((peer_count, byte_count)) = cluster.absent_peer_count.zip(cluster.absent_retained_bytes) {
+        rows.push(("absent peers", format!("{peer_count} ({} retained for them)", bytesize::ByteSize(byte_count))));
+    }
     rows.extend(cluster.storage_full_peers.iter().map(|peer_id| ("storage full", peer_id.to_string())));
     rows.extend(cluster.controllers.iter().map(|controller| {
         let role = match (controller.is_leader, controller.is_voter) {

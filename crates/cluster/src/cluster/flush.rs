@@ -53,6 +53,7 @@ impl Cluster {
         let mut requests = Requests::from_iter(self.admission.poll_request(now, directory, &mut self.outbox.random));
         self.status_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.host_name_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
+        self.absent_peer_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.operator_commands.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.detect_failures(now, &mut requests);
         self.report_local_state(now, &mut requests);
@@ -74,6 +75,7 @@ impl Cluster {
         self.shard_relay.repeat_reports();
         self.status_queries.repeat_requests(now);
         self.host_name_queries.repeat_requests(now);
+        self.absent_peer_queries.repeat_requests(now);
         self.operator_commands.repeat_requests(now);
     }
 
@@ -142,6 +144,7 @@ impl Cluster {
             self.suspicions.poll_timeout(),
             self.status_queries.poll_timeout(),
             self.host_name_queries.poll_timeout(),
+            self.absent_peer_queries.poll_timeout(),
             self.operator_commands.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()

@@ -154,6 +154,7 @@ impl Cluster {
                 let version = self.shard_relay.add_directive(directive);
                 self.request_version(now, version, Some(source));
             }
+            FromController::AbsentPeers { token, peers } => self.absent_peer_queries.complete_query(token, peers),
             FromController::HostNames { token, names } => self.host_name_queries.complete_query(token, names),
             FromController::Status { token, status } => {
                 self.status_queries.handle_answer(&ToController::QueryStatus { token }, Ok(*status));

@@ -76,6 +76,7 @@ pub struct Cluster {
     shard_relay: ShardRelay,
     status_queries: Queries<ClusterStatus>,
     host_name_queries: Queries<HostNames>,
+    absent_peer_queries: Queries<listcast_directory::AbsentPeerPage>,
     operator_commands: Queries<()>,
 }
 
@@ -111,6 +112,7 @@ impl Cluster {
             shard_relay: ShardRelay::default(),
             status_queries: Queries::new(),
             host_name_queries: Queries::new(),
+            absent_peer_queries: Queries::new(),
             operator_commands: Queries::new(),
         }
     }
@@ -315,6 +317,22 @@ impl Cluster {
     /// Returns the result of a [`Self::query_host_names`] call, with its token.
     pub fn poll_host_names(&mut self) -> Option<(u64, Result<HostNames, QueryError>)> {
         self.host_name_queries.poll_result()
+    }
+
+    /// Sets [`AdmissionRequest::lease`]. It must precede the first flush.
+    pub fn set_lease(&mut self, lease: std::time::Duration) {
+        self.admission.set_lease(lease);
+    }
+
+    /// Asks the leader for the absent peers after `after`. The result comes from [`Self::poll_absent_peers`] within 2 s.
+    pub fn query_absent_peers(&mut self, now: Time, token: u64, after: Option<PeerId>) {
+        self.absent_peer_queries.start_query(now, token, ToController::QueryAbsentPeers { token, after });
+        self.is_dirty = true;
+    }
+
+    /// Returns the result of a [`Self::query_absent_peers`] call, with its token.
+    pub fn poll_absent_peers(&mut self) -> Option<(u64, Result<listcast_directory::AbsentPeerPage, QueryError>)> {
+        self.absent_peer_queries.poll_result()
     }
 
     /// Sends `command` to the controllers. The result comes from [`Self::poll_operator_result`] within 2 s.

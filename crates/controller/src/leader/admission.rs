@@ -5,12 +5,13 @@ use super::draft::{Draft, check_release};
 use super::host_ids::HostIds;
 use super::shard_table::ShardTable;
 use super::takeover::{TakeoverVerdict, Takeovers};
+use crate::lifecycle::{Decommission, LifecycleUpdate};
 use crate::state::{State, find_peer};
 use listcast_directory::control::{
     AdmissionRequest, FromController, MAX_NAME_BYTES, Recipient, Refusal, Sender, ToController,
 };
 use listcast_directory::{Change, Directory, DirectoryPosition, HostId, PeerRecord, PeerState};
-use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex, Threshold, ThresholdKind, Time};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, Threshold, ThresholdKind, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -40,6 +41,8 @@ pub(super) struct Roster {
     /// The peers changed by this batch. The draft does not show the change yet, so their other requests wait.
     changed_peers: FxHashSet<PeerId>,
     changed_indexes: Vec<PeerIndex>,
+    /// The absent peers that this batch removes.
+    removed_indexes: Vec<PeerIndex>,
     takeovers: Takeovers,
     host_ids: HostIds,
     new_site_names: BTreeSet<String>,
@@ -59,6 +62,7 @@ impl Roster {
             exited_peers: FxHashSet::default(),
             changed_peers: FxHashSet::default(),
             changed_indexes: Vec::new(),
+            removed_indexes: Vec::new(),
             takeovers: Takeovers::default(),
             host_ids: HostIds::new(state),
             new_site_names: BTreeSet::new(),
@@ -80,13 +84,14 @@ impl Roster {
         }
     }
 
-    /// Returns the request if it has to wait for the next batch. `decommission_version` is that of the sender.
+    /// Returns the request if it has to wait for the next batch.
     pub fn handle_request(
         &mut self,
         draft: &mut Draft,
         shards: &mut ShardTable,
         random: &mut SmallRng,
-        (sender, decommission_version): (Sender, Option<DirectoryVersion>),
+        (state, update): (&State, &mut LifecycleUpdate),
+        sender: Sender,
         request: ToController,
     ) -> Option<ToController> {
         if self.changed_peers.contains(&sender.peer_id) {
@@ -94,7 +99,7 @@ impl Roster {
         }
         let answer = match (request, draft.find_endpoint(&sender)) {
             (ToController::Admit(request), _) => self
-                .admit_peer(draft, shards, random, &sender, request, decommission_version)
+                .admit_peer(draft, shards, random, (state, update), &sender, request)
                 .unwrap_or_else(|refusal| FromController::Refused(sender.peer_id, refusal)),
             (ToController::Exit, endpoint) => {
                 if let Ok(endpoint) = endpoint {
@@ -103,7 +108,9 @@ impl Roster {
                 }
                 FromController::ExitConfirmed
             }
-            (_, Err(Refusal::NotAdmitted)) if let Some(version) = decommission_version => {
+            (_, Err(Refusal::NotAdmitted))
+                if let Some(Decommission { version, is_expiry: false }) = state.find_decommission(&sender.peer_id) =>
+            {
                 FromController::Refused(sender.peer_id, Refusal::DecommissionedAt(version))
             }
             (_, Err(refusal)) => FromController::Refused(sender.peer_id, refusal),
@@ -128,12 +135,15 @@ impl Roster {
         draft: &mut Draft,
         shards: &mut ShardTable,
         random: &mut SmallRng,
+        (state, update): (&State, &mut LifecycleUpdate),
         sender: &Sender,
         request: AdmissionRequest,
-        decommission_version: Option<DirectoryVersion>,
     ) -> Result<FromController, Refusal> {
         let Sender { peer_id, exchange_key, .. } = *sender;
-        validate_admission(&draft.directory, &peer_id, &request)?;
+        let decommission = state.find_decommission(&peer_id);
+        validate_admission(&draft.directory, &peer_id, &request, decommission)?;
+        let forgotten_expiry = request.expected_cluster_id.and_then(|_| state.find_forgotten_expiry(&peer_id));
+        let decommission_version = decommission.map(|decommission| decommission.version).or(forgotten_expiry);
         request.position.map_or(Ok(()), |position| self.check_position(&draft.directory, peer_id, position))?;
         self.diverged_peers.remove(&peer_id);
         let nonce = request.nonce;
@@ -173,6 +183,9 @@ impl Roster {
                 if previous.is_none() || draft.directory.get_release(index) != request.release {
                     draft.changes.push(Change::SetRelease { index, release: request.release });
                 }
+                let lease = state.tables.lifecycles.as_ref().and_then(|lifecycles| lifecycles.leases.get(&peer_id));
+                update.leases.extend((lease != request.lease.as_ref()).then_some((peer_id, request.lease)));
+                update.forgotten_peers.extend(forgotten_expiry.map(|_| peer_id));
                 draft.batch.host_names.push((index, request.host.into()));
                 shards.set_storage_full(draft, index, false);
                 Endpoint { index, incarnation: draft.directory.version() + 1 }
@@ -208,8 +221,14 @@ impl Roster {
     /// Adds `change`, which removes `peer_id` if it is in the directory.
     pub fn remove_peer(&mut self, draft: &mut Draft, peer_id: PeerId, change: Change) {
         self.changed_indexes.extend(draft.directory.find_index(&peer_id));
+        self.changed_peers.insert(peer_id);
         self.diverged_peers.remove(&peer_id);
         draft.changes.push(change);
+    }
+
+    /// Returns whether the batch that is being planned changes `peer_id`.
+    pub fn is_changed(&self, peer_id: &PeerId) -> bool {
+        self.changed_peers.contains(peer_id)
     }
 
     /// Returns whether `sender` may replace the process of `record` now. Fails if that process is running.
@@ -294,10 +313,20 @@ impl Roster {
         }
     }
 
+    /// Returns whether this batch may remove the absent peer at `index`, which must then have no role and must not count
+    /// toward the replica target.
+    pub fn try_add_removal(&mut self, draft: &Draft, shards: &ShardTable, index: PeerIndex) -> bool {
+        let directory = &draft.directory;
+        self.removed_indexes.push(index);
+        let is_needed = shards.loads.is_named(index)
+            || directory.controllers().contains(&index)
+            || directory.count_storage_hosts_without(&self.removed_indexes) < directory.storage_host_count();
+        self.removed_indexes.pop_if(|_| is_needed).is_none()
+    }
+
     /// Removes the peers that have been down for long, unless they have a role or count toward the replica target.
-    pub fn remove_expired_peers(&mut self, draft: &mut Draft, shards: &ShardTable) {
+    pub fn remove_long_absent_peers(&mut self, draft: &mut Draft, shards: &ShardTable) {
         self.age_removed_peers(draft);
-        let mut removed_indexes = Vec::new();
         for _ in 0..MAX_BATCH_ITEM_COUNT {
             let Some((time, index)) = self.removal_queue.pop_front_if(|(time, _)| *time <= draft.now) else { return };
             let peer_id = draft.directory.get_peer(index).map(|record| record.peer_id);
@@ -305,19 +334,12 @@ impl Roster {
             if is_changed || self.removal_times.get(&index) != Some(&time) {
                 continue;
             }
-            removed_indexes.push(index);
-            let is_needed = shards.loads.is_named(index)
-                || draft.directory.controllers().contains(&index)
-                || draft.directory.count_storage_hosts_without(&removed_indexes) < draft.directory.storage_host_count();
-            match peer_id.filter(|_| !is_needed) {
+            match peer_id.filter(|_| self.try_add_removal(draft, shards, index)) {
                 Some(peer_id) => {
                     draft.changes.push(Change::RememberPeer { index });
                     self.add_change(draft, peer_id, index, Change::Remove { index });
                 }
-                None => {
-                    removed_indexes.pop();
-                    self.track_index(draft.now, &draft.directory, shards, index);
-                }
+                None => self.track_index(draft.now, &draft.directory, shards, index),
             }
         }
     }
@@ -329,21 +351,28 @@ impl Roster {
             self.track_index(draft.now, &draft.directory, shards, index);
         }
         self.changed_peers.clear();
+        self.removed_indexes.clear();
         self.new_site_names.clear();
     }
 }
 
-fn validate_admission(directory: &Directory, peer_id: &PeerId, request: &AdmissionRequest) -> Result<(), Refusal> {
+fn validate_admission(
+    directory: &Directory,
+    peer_id: &PeerId,
+    request: &AdmissionRequest,
+    decommission: Option<Decommission>,
+) -> Result<(), Refusal> {
+    let is_leaving = directory.is_decommissioned(peer_id);
     if request.expected_cluster_id.is_some_and(|cluster_id| cluster_id != directory.cluster_id()) {
         Err(Refusal::WrongCluster)
     } else if directory.is_revoked(peer_id) {
         Err(Refusal::Revoked)
-    } else if directory.is_decommissioned(peer_id) {
+    } else if is_leaving && decommission.is_none_or(|decommission| !decommission.is_expiry) {
         Err(Refusal::Decommissioned)
     } else if request.site.len().max(request.host.len()) > MAX_NAME_BYTES {
         Err(Refusal::NameTooLong)
     } else {
-        check_release(directory, request.release)
+        check_release(directory, request.release).and(if is_leaving { Err(Refusal::Expiring) } else { Ok(()) })
     }
 }
 

@@ -41,6 +41,9 @@ impl Leader {
                     (is_expected || current_retention == retention).then_some(()).ok_or(CommandError::Conflict)
                 }
                 OperatorCommand::ActivateVersion { version } => self.activate_version(version),
+                OperatorCommand::SetPeerExpiry { peer_expiry, expected_peer_expiry } => {
+                    self.expiries.set_peer_expiry(peer_expiry, expected_peer_expiry)
+                }
                 OperatorCommand::RecoverControllers { .. } => Ok(()),
                 OperatorCommand::TrustLogs { version } => {
                     self.draft.changes.push(Change::TrustLogs { version: version.min(self.draft.directory.version()) });

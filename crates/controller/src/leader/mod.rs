@@ -11,6 +11,7 @@ mod decommissions;
 mod detector;
 mod draft;
 mod drains;
+mod expiry;
 mod grace;
 mod group;
 mod host_ids;
@@ -43,10 +44,11 @@ use connectivity::ConnectivityChecks;
 use decommissions::DecommissionProgress;
 use detector::Detector;
 use draft::Draft;
+use expiry::Expiries;
 use group::GroupPlanner;
 use listcast_consensus::{Consensus, FinalId, Generation, MAX_DISK_DELAY, Member, MemberHealth};
 use listcast_directory::control::{AdmissionRequest, FromController, OperatorCommand, Sender, ToController};
-use listcast_directory::{Change, DeltaError, PeerState, ShardReport};
+use listcast_directory::{Change, DeltaError, PeerState, Release, ShardReport};
 use listcast_wire::{Endpoint, PeerId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -93,6 +95,7 @@ pub(crate) struct Leader {
     commands: VecDeque<(Sender, u64, OperatorCommand)>,
     deferred: DeferredCommands,
     decommissions: DecommissionProgress,
+    expiries: Expiries,
     /// The requests for admission that have inherited removals, and the hashes of the lists that have been repeated.
     inheriting_admissions: VecDeque<(Sender, AdmissionRequest)>,
     inherited_hashes: rustc_hash::FxHashSet<u64>,
@@ -143,6 +146,7 @@ impl Leader {
             commands: VecDeque::new(),
             deferred: DeferredCommands::default(),
             decommissions: DecommissionProgress::default(),
+            expiries: Expiries::new(now, state),
             inheriting_admissions: VecDeque::new(),
             inherited_hashes: Default::default(),
             draining_peers: BTreeSet::new(),
@@ -242,6 +246,11 @@ impl Leader {
         }
     }
 
+    /// Returns the time by which absences are measured.
+    pub fn get_clock(&self) -> Duration {
+        self.expiries.clock
+    }
+
     fn get_local_endpoint(&self) -> Option<Endpoint> {
         find_peer(&self.draft.directory, &self.peer_id).map(|(index, record)| record.get_endpoint(index))
     }
@@ -296,6 +305,7 @@ impl Leader {
         let Some(state) = consensus.get_committed_state().filter(|_| consensus.can_propose()) else { return Ok(false) };
         let members = consensus.list_members(now);
         self.draft.begin_batch(now, &state.directory);
+        self.expiries.begin_batch(now, state);
         // A status must not promise the fault tolerance of voters that a recovery cannot rely on yet.
         let is_confirmed = consensus.is_configuration_confirmed();
         if is_confirmed {
@@ -319,6 +329,7 @@ impl Leader {
         }
         let mut status = status::create_leader_status(self.draft.now, state, &self.shards, members, self.peer_id);
         status.diverged_peers = self.roster.diverged_peers.iter().copied().collect();
+        self.expiries.complete_status(state, &mut status);
         for (sender, token) in take_batch(&mut self.status_queries) {
             let message = FromController::Status { token, status: Box::new(status.clone()) };
             outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
@@ -349,6 +360,10 @@ impl Leader {
             self.draft.changes.push(Change::SetFinalId { final_id });
             self.draft.apply_changes()?;
         }
+        if !state.directory.is_version_5_active() && state.directory.predates_rolling_upgrades() {
+            self.draft.changes.push(Change::ActivateVersion { version: Release::CURRENT.protocols.max });
+            self.draft.apply_changes()?;
+        }
         // An image can only start a generation, and only the founder's marker goes back to the creation of the cluster.
         let is_founder_alone = voters.len() == 1 && final_id.or(state.directory.final_id()).is_none();
         let has_restarted = is_founder_alone || self.leadership.0.number > FOUNDING_GENERATION_NUMBER;
@@ -374,11 +389,12 @@ impl Leader {
         self.detector.silent_hosts.drain(..).for_each(|host| self.shards.avoid_silent_host(self.draft.now, host));
         let is_roster_due = self.get_roster_deadline().is_some_and(|deadline| deadline <= self.draft.now);
         let local = self.get_local_endpoint();
-        let Self { draft, roster, shards, random, .. } = self;
+        let Self { draft, roster, shards, random, expiries, .. } = self;
         for queue in [&mut self.peer_requests, &mut self.admissions].into_iter().filter(|_| is_roster_due) {
             for (sender, request) in take_batch(queue) {
-                let origin = (sender, state.tables.decommission_versions.get(&sender.peer_id).copied());
-                if let Some(deferred_request) = roster.handle_request(draft, shards, random, origin, request) {
+                let lifecycle = (state, &mut expiries.update);
+                if let Some(deferred_request) = roster.handle_request(draft, shards, random, lifecycle, sender, request)
+                {
                     queue.push_back((sender, deferred_request));
                 }
             }
@@ -387,7 +403,9 @@ impl Leader {
             self.next_roster_time = draft.now + ROSTER_INTERVAL;
         }
         failures.into_iter().for_each(|endpoint| roster.mark_down(draft, endpoint));
-        roster.remove_expired_peers(draft, shards);
+        roster.remove_long_absent_peers(draft, shards);
+        self.plan_expiries(state);
+        let Self { draft, roster, shards, .. } = self;
         draft.apply_changes()?;
         roster.finish_batch(draft, shards);
 
@@ -397,6 +415,11 @@ impl Leader {
             match report {
                 ShardReport::Decommissioned { shard, version } => {
                     self.decommissions.handle_report(draft, state, endpoint, (shard, version));
+                }
+                ShardReport::AbsentBacklog { shard, byte_count } => {
+                    if draft.directory.get_primary_index(shard) == Some(endpoint.index) {
+                        self.expiries.record_retained_bytes(shard, byte_count);
+                    }
                 }
                 report => shards.handle_report(draft, sender, endpoint, report),
             }
@@ -412,6 +435,7 @@ impl Leader {
         draft.batch.host_names.retain(|(index, name)| state.tables.host_names.get(index.0 as usize) != Some(name));
         draft.apply_changes()?;
         shards.finish_batch(draft);
+        self.expiries.finish_batch(draft, state);
         Ok(std::mem::take(&mut draft.batch))
     }
 
@@ -431,6 +455,7 @@ impl Leader {
             self.shards.poll_timeout(self.last_flush_time),
             self.survey.poll_timeout(),
             self.deferred.poll_timeout(),
+            self.expiries.poll_timeout(),
             self.get_roster_deadline(),
         ];
         let planning_deadline = planning_deadlines.into_iter().flatten().min().filter(|_| can_propose);

@@ -28,7 +28,9 @@ impl ShardTable {
                 return shards.into_iter().for_each(|shard| self.send_assignment(from.index, shard));
             }
             ShardReport::AlreadySplit { shard } => return self.repeat_split(draft, shard),
-            ShardReport::Decommissioned { .. } | ShardReport::Silent { .. } => return,
+            ShardReport::Decommissioned { .. } | ShardReport::Silent { .. } | ShardReport::AbsentBacklog { .. } => {
+                return;
+            }
             ShardReport::Activate { shard, epoch, .. }
             | ShardReport::Resign { shard, epoch, .. }
             | ShardReport::Blocked { shard, epoch, .. }

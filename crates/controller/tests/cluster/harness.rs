@@ -193,6 +193,7 @@ impl Cluster {
                 replaced_incarnation: None,
                 inherited_removals: None,
                 release: listcast_directory::Release::CURRENT,
+                lease: None,
             },
             endpoint: None,
             directory: None,

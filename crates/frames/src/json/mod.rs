@@ -16,7 +16,10 @@ pub use body::{
 pub use decode::{DEFAULT_PAGE_MEMBERS, DEFAULT_PAGE_MESSAGES, create_send, decode_command, parse_peer, parse_timeout};
 pub use encode::{encode_event, encode_server_item, write_message};
 pub use fields::deserialize_nullable;
-pub use operator::{PeerBody, PeerPageBody, ReleaseBody, ReleaseCountBody, SecretBody, SettingsBody, UpgradeBody};
+pub use operator::{
+    AbsentPeerBody, AbsentPeerPageBody, PeerBody, PeerPageBody, ReleaseBody, ReleaseCountBody, SecretBody,
+    SettingsBody, UpgradeBody,
+};
 pub use pages::{GroupPageBody, GroupSummaryBody, MessageBody, MessagePageBody, ReceiptsBody, StatePageBody};
 pub use trace::{TraceBody, TraceHopBody};
 

@@ -39,6 +39,30 @@ pub struct PeerBody {
     pub release: ReleaseBody,
 }
 
+/// A peer that is down or was removed from the directory, and is not decommissioned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AbsentPeerBody {
+    /// Its last process. The state is `down`.
+    #[serde(flatten)]
+    pub peer: PeerBody,
+    /// The time since it was marked down, without the outages of the controllers.
+    pub absent_ms: u64,
+    /// Its lease, or null.
+    pub lease_ms: Option<u64>,
+}
+
+/// One page of the absent peers, in the order of their IDs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AbsentPeerPageBody {
+    /// The peers.
+    pub peers: Vec<AbsentPeerBody>,
+    /// The `after` of the next page, or null.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub next_after: Option<PeerId>,
+}
+
 /// What a process announces about its executable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -104,4 +128,7 @@ pub struct SettingsBody {
     pub shard_count: usize,
     /// The largest payload that a send may carry.
     pub max_payload_bytes: u32,
+    /// How long a peer without a lease may be absent before it is decommissioned, or null for no limit.
+    #[serde(default)]
+    pub peer_expiry_ms: Option<u64>,
 }

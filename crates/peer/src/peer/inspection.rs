@@ -129,6 +129,18 @@ impl Peer {
         self.cluster.poll_host_names().map(|(token, result)| (token, result.unwrap_or_default()))
     }
 
+    /// Asks the controllers for a page of absent peers, which needs protocol version 5. The result comes from
+    /// [`Self::poll_absent_peers`] within 2 s.
+    pub fn query_absent_peers(&mut self, now: Time, token: u64, after: Option<PeerId>) {
+        self.cluster.query_absent_peers(now, token, after);
+    }
+
+    /// Returns the result of a [`Self::query_absent_peers`] call, with its token.
+    pub fn poll_absent_peers(&mut self) -> Option<(u64, Result<listcast_directory::AbsentPeerPage, OperationError>)> {
+        let (token, result) = self.cluster.poll_absent_peers()?;
+        Some((token, result.map_err(|error| OperationError::refused(get_error_code(error), error.to_string()))))
+    }
+
     /// Sends `command` to the controllers. The result comes from [`Self::poll_operator_result`] within 2 s.
     pub fn submit_command(&mut self, now: Time, token: u64, command: OperatorCommand) {
         self.cluster.submit_command(now, token, command);

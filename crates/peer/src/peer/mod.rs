@@ -135,6 +135,7 @@ impl Peer {
             position: None,
             release: options.release,
             inherited_removals: None,
+            lease: None,
         };
         let controller = Controller::open(now, controller_options, controller_storage)?;
         let mut cluster = Cluster::new(now, ClusterOptions { peer_id, admission, seeds, random_seed: cluster_seed });
@@ -219,6 +220,11 @@ impl Peer {
     /// Returns the incarnation of this process, once it is admitted.
     pub fn get_incarnation(&self) -> Option<Incarnation> {
         self.cluster.local_endpoint().map(|endpoint| endpoint.incarnation)
+    }
+
+    /// Sets the time for which this peer may be down before it is decommissioned. It must precede the first flush.
+    pub fn set_lease(&mut self, lease: std::time::Duration) {
+        self.cluster.set_lease(lease);
     }
 
     /// Selects who multicasts the messages of the shards that this peer leads.

@@ -102,6 +102,7 @@ impl Harness {
             expected_cluster_id: None,
             replaced_incarnation: None,
             release: listcast_directory::Release::CURRENT,
+            lease: None,
         };
         self.send_frame(index, false, &encode_control_frame(TO_CONTROLLER_TAG, ToController::Admit(request)));
         let peer_id = self.neighbors[index].transport.peer_id();

@@ -1,5 +1,6 @@
 //! What an activated primary does for members: validates calls, serves fetches and notifies those that are behind.
 
+mod absent_backlog;
 mod calls;
 mod clock;
 mod decommissions;
@@ -50,6 +51,7 @@ pub(crate) struct Service {
     restores: restores::Restores,
     notices: notices::NoticeSchedule,
     decommissions: decommissions::Decommissions,
+    absent_backlog: absent_backlog::AbsentBacklog,
     load: load::LoadMeter,
     scans: scans::Scans,
     segments: segments::Segments,
@@ -72,6 +74,7 @@ impl Service {
             self.restores.retry_time,
             self.key_counter.retry_time,
             self.decommissions.deadline,
+            self.absent_backlog.deadline,
             self.scans.poll_timeout(),
             self.segments.poll_timeout(),
         ];
@@ -101,6 +104,7 @@ impl Server<'_> {
         self.restore_outdated_recipients();
         self.start_scan(Scan::ScheduleNotices);
         self.start_scan(Scan::RemoveLeasedKeys);
+        self.schedule_absent_backlog();
         self.schedule_decommissions();
     }
 
@@ -135,6 +139,7 @@ impl Server<'_> {
     pub fn run_timers(&mut self) {
         self.run_tick();
         self.run_decommissions();
+        self.run_absent_backlog();
         self.run_scans();
         self.count_earlier_keys();
         self.run_segments();

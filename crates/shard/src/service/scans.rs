@@ -32,6 +32,8 @@ pub(super) enum Scan {
     FindLargestGroup(Sizes),
     RemovePeers(Removal),
     RemoveLeasedKeys,
+    /// Has the sum so far.
+    MeasureAbsentBacklog(u64),
     ListGroups(Box<Listing>),
 }
 
@@ -105,6 +107,7 @@ impl Server<'_> {
             Scan::RemovePeers(removal) => self.remove_peers(range, removal),
             Scan::RemoveLeasedKeys if !self.remove_leased_keys_in_range(range.clone()) => next_cursor = cursor,
             Scan::RemoveLeasedKeys => {}
+            Scan::MeasureAbsentBacklog(byte_count) => self.measure_absent_backlog(range, byte_count),
             Scan::ListGroups(listing) => self.list_groups(range, listing),
         }
         if next_cursor < END_PREFIX {
