@@ -9,7 +9,7 @@ use crate::history::{Observation, PeerNumber};
 use crate::machine::{ClusterFile, SHARD_VOLUME};
 use crate::network::create_address;
 use crate::queue::EventQueue;
-use crate::{DiskCondition, DiskDamage, Interruption, LinkQuality, Partition, Simulation, trace};
+use crate::{CpuCost, DiskCondition, DiskDamage, Interruption, LinkQuality, Partition, Simulation, trace};
 
 /// A change of the environment. One that does not apply to its peer's current state is ignored.
 #[derive(Clone, Debug)]
@@ -52,6 +52,10 @@ pub enum Fault {
     SetLinkQuality(LinkQuality),
     /// Sets the time that is added to every datagram from the peer.
     SetDelay(PeerNumber, Duration),
+    /// Sets the probability that a datagram from or to the peer is dropped.
+    SetLoss(PeerNumber, f64),
+    /// Gives the peer's processes one part in this many of a core. With 0, they take no time.
+    SetCoreDivisor(PeerNumber, u32),
     /// Limits the bytes per second that the peer receives.
     LimitDownlink(PeerNumber, u64),
     /// Sets the size above which all links silently drop IP packets.
@@ -111,6 +115,8 @@ impl Simulation {
             Fault::RemovePartition(partition) => self.cluster.network.partitions.retain(|other| *other != partition),
             Fault::SetLinkQuality(quality) => self.cluster.network.quality = quality,
             Fault::SetDelay(peer, delay) => self.cluster.machines[peer].interface.extra_delay = delay,
+            Fault::SetLoss(peer, probability) => self.cluster.machines[peer].interface.loss_probability = probability,
+            Fault::SetCoreDivisor(peer, divisor) => self.set_cpu_cost(peer, CpuCost::from_core_divisor(divisor)),
             Fault::LimitDownlink(peer, rate) => {
                 self.cluster.machines[peer].interface.downlink_bytes_per_second = Some(rate)
             }
@@ -130,6 +136,10 @@ impl Simulation {
             self.set_disk_condition(peer, DiskCondition::Healthy);
             self.cluster.machines[peer].interface.extra_delay = Duration::ZERO;
             self.cluster.machines[peer].interface.downlink_bytes_per_second = None;
+            self.cluster.machines[peer].interface.loss_probability = 0.0;
+            if self.cluster.machines[peer].interface.processor.is_some() {
+                self.set_cpu_cost(peer, CpuCost::default());
+            }
             self.drive_machine(peer, |driver| driver.resume_process());
             self.set_application_hung(peer, false);
             self.start_peer(peer)?;

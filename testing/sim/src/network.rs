@@ -108,8 +108,17 @@ pub(crate) struct Interface {
     /// Added to every datagram that the peer sends.
     pub extra_delay: Duration,
     pub downlink_bytes_per_second: Option<u64>,
+    /// The probability that a datagram from or to the peer is dropped, besides the loss of all links.
+    pub loss_probability: f64,
     /// Without one, the machine's processes take no time.
     pub processor: Option<Box<Processor>>,
+}
+
+impl Interface {
+    /// Returns whether the interface drops the next datagram.
+    pub fn draw_loss(&self, random: &mut Random) -> bool {
+        self.loss_probability > 0.0 && random.random_bool(self.loss_probability)
+    }
 }
 
 pub(crate) struct Network {
@@ -175,6 +184,7 @@ impl Network {
             || self.partitions.iter().any(|partition| partition.blocks_link(from, to))
             || byte_count + PACKET_HEADER_BYTES > self.mtu
             || random.random_bool(self.quality.loss_probability)
+            || source.draw_loss(random)
         {
             return [None; 2];
         }

@@ -1,4 +1,4 @@
-//! A processor that takes time for a process's inputs and outputs, and the socket buffer in front of it.
+//! The CPU time of a process's inputs and outputs, the socket buffer in front of it, and the cores that a host's processes share.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +15,7 @@ const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 const DATAGRAM_OVERHEAD_BYTES: usize = 768;
 
 /// The CPU time of a process. Datagrams and their bytes count in both directions.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CpuCost {
     /// For each iteration of the event loop.
     pub per_iteration: Duration,
@@ -33,10 +33,17 @@ impl CpuCost {
     }
 }
 
+/// The cores of one host, which serve its processes in the order of their wake-ups. Each holds the end of its reservations.
+pub(crate) struct HostCores(Vec<Time>);
+
 /// An iteration takes effect at its start, and its cost delays the next one.
+#[derive(Default)]
 pub(crate) struct Processor {
     cost: CpuCost,
     pub busy_until: Time,
+    /// The duration of the previous iteration, for which the next one reserves a core.
+    iteration_duration: Duration,
+    reserved_core: Option<usize>,
     pub socket_buffer: VecDeque<Datagram>,
     buffered_bytes: usize,
 }
@@ -58,21 +65,43 @@ impl Processor {
         Some(datagram)
     }
 
-    /// Charges an iteration that has started at `now`.
-    pub fn charge_iteration(&mut self, now: Time, usage: Usage) {
+    /// Reserves one of `cores` for the next iteration, which may start at [`Self::busy_until`].
+    pub fn reserve_core(&mut self, now: Time, cores: &mut HostCores) {
+        if self.reserved_core.is_none()
+            && let Some((index, idle_time)) = cores.0.iter_mut().enumerate().min_by_key(|(_, time)| **time)
+        {
+            (self.reserved_core, self.busy_until) = (Some(index), now.max(*idle_time));
+            *idle_time = self.busy_until + self.iteration_duration;
+        }
+    }
+
+    /// Charges an iteration that has started at `now`, and corrects its reservation of one of `cores`.
+    pub fn charge_iteration(&mut self, now: Time, usage: Usage, cores: Option<&mut HostCores>) {
         let CpuCost { per_iteration, per_datagram, per_kilobyte } = self.cost;
         let datagram_cost = per_datagram * (usage.sent_datagram_count + usage.received_datagram_count) as u32;
         let byte_cost = per_kilobyte * (usage.sent_bytes + usage.received_bytes) as u32 / 1000;
-        self.busy_until = now + per_iteration + datagram_cost + byte_cost;
+        let reserved_duration = std::mem::replace(&mut self.iteration_duration, per_iteration + datagram_cost + byte_cost);
+        self.busy_until = now + self.iteration_duration;
+        if let Some(idle_time) = self.reserved_core.take().and_then(|index| cores?.0.get_mut(index)) {
+            idle_time.0 = (*idle_time + self.iteration_duration).0.saturating_sub(reserved_duration.as_micros() as u64);
+        }
     }
 }
 
 impl Simulation {
     /// Makes the processes of `peer` take CPU time from now on. Otherwise they take none.
     pub fn set_cpu_cost(&mut self, peer: PeerNumber, cost: CpuCost) {
-        let (busy_until, socket_buffer, buffered_bytes) = Default::default();
-        let processor = &mut self.cluster.machines[peer].interface.processor;
-        processor.get_or_insert_with(|| Box::new(Processor { cost, busy_until, socket_buffer, buffered_bytes })).cost =
-            cost;
+        self.cluster.machines[peer].interface.processor.get_or_insert_default().cost = cost;
+    }
+
+    /// Makes the processes of the host of `peer` that have a CPU cost share `core_count` cores. Otherwise each has its own.
+    ///
+    /// # Panics
+    ///
+    /// If the machines of the host belong to different workers, which advance independently.
+    pub fn share_cores(&mut self, peer: PeerNumber, core_count: usize) {
+        let (host, worker_count) = (self.cluster.machines[peer].host, self.cluster.configuration.worker_count);
+        assert_eq!(peer % worker_count, host % worker_count, "the host count must be a multiple of {worker_count}");
+        self.cluster.machines.get_worker(peer).output.host_cores.insert(host, HostCores(vec![Time(0); core_count]));
     }
 }

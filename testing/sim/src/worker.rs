@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use cpu_time::ThreadTime;
 use listcast_directory::Directory;
 use listcast_wire::Time;
+use rustc_hash::FxHashMap;
 
 use crate::check::Violation;
 use crate::client::NewCall;
@@ -15,6 +16,7 @@ use crate::history::PeerNumber;
 use crate::journal::Entries;
 use crate::machine::Machine;
 use crate::network::Datagram;
+use crate::processor::HostCores;
 use crate::queue::EventQueue;
 use crate::usage::Usage;
 use crate::{Random, trace};
@@ -53,6 +55,8 @@ pub struct Output {
     /// The directory of a controller leader that ran in the current window.
     pub leader_directory: Option<Directory>,
     pub transmit_buffer: Vec<u8>,
+    /// By host, for those whose processes share cores.
+    pub host_cores: FxHashMap<usize, HostCores>,
 }
 
 #[derive(Default)]

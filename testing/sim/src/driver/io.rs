@@ -28,6 +28,9 @@ impl Driver<'_> {
             return false;
         }
         if !std::mem::replace(&mut datagram.has_passed_downlink, true) {
+            if interface.draw_loss(self.random) {
+                return false;
+            }
             let Some(time) = self.environment.network.queue_arrival(self.now, interface, datagram.bytes.len()) else {
                 usage.dropped_datagram_count += 1;
                 return false;

@@ -70,7 +70,7 @@ impl Driver<'_> {
             IoEvent::Wake => {
                 let process = self.machine.get_active_process();
                 let is_due = process.is_some_and(|process| process.wake_time.take_if(|due| *due == self.now).is_some());
-                return if is_due { self.run_iteration() } else { Ok(()) };
+                return if is_due && self.acquire_core() { self.run_iteration() } else { Ok(()) };
             }
         };
         match has_input {
@@ -153,6 +153,18 @@ impl Driver<'_> {
         has_completion
     }
 
+    /// Returns whether the process can run now. If not, it is woken when a core of its host is free.
+    fn acquire_core(&mut self) -> bool {
+        let Some(processor) = &mut self.machine.interface.processor else { return true };
+        let Some(cores) = self.output.host_cores.get_mut(&self.machine.host) else { return true };
+        processor.reserve_core(self.now, cores);
+        let is_acquired = processor.busy_until <= self.now;
+        if !is_acquired {
+            self.schedule_wake(self.now);
+        }
+        is_acquired
+    }
+
     /// Flushes the process. One with a CPU cost first takes a batch from its socket buffer.
     fn run_iteration(&mut self) -> Result<(), Violation> {
         let Machine { process: Some(process), interface: Interface { processor: Some(processor), .. }, usage, .. } =
@@ -172,7 +184,9 @@ impl Driver<'_> {
         process.peer.finish_batch(process.read_clock(self.now), datagram_count, has_more_input);
         self.flush_process()?;
         let usage = self.machine.usage - start_usage;
-        self.machine.interface.processor.iter_mut().for_each(|processor| processor.charge_iteration(self.now, usage));
+        if let Some(processor) = &mut self.machine.interface.processor {
+            processor.charge_iteration(self.now, usage, self.output.host_cores.get_mut(&self.machine.host));
+        }
         // The flush has set its timer before its cost was known.
         let wake_time = self.machine.get_active_process().and_then(|process| process.wake_time.take());
         has_more_input.then_some(self.now).or(wake_time).into_iter().for_each(|time| self.schedule_wake(time));

@@ -34,6 +34,8 @@ enum Scenario {
     LargeGroup(LargeGroupOptions),
     /// Sends to one very large group while its senders and members fail.
     LargeFaults(LargeFaultOptions),
+    /// Sends to one very large group under churn, while some hosts are saturated.
+    SaturatedHosts(SaturationOptions),
     /// Bursts of joins and leaves.
     Joins(JoinOptions),
     /// The memory and idle CPU time of one peer.
@@ -68,6 +70,7 @@ impl FleetCommand {
             Scenario::Traffic => run_traffic(&fleet),
             Scenario::LargeGroup(options) => run_large_group(&fleet, options),
             Scenario::LargeFaults(options) => run_large_faults(&fleet, options),
+            Scenario::SaturatedHosts(options) => run_saturated_hosts(&fleet, options),
             Scenario::Joins(options) => run_joins(&fleet, options),
             Scenario::Footprint => run_footprint(&fleet),
             Scenario::Durability(options) => run_durability(&fleet, options),

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use listcast_group::{Receipts, Response, Sequence};
 use listcast_wire::Time;
 use listcast_workload::Workload;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ pub struct PhaseRecord {
     pub last_established_latencies: FxHashMap<(u32, Sequence), u32>,
     /// From a send to a large group to each member that was online throughout.
     pub large_latencies: Vec<u32>,
+    /// The latencies of the members on saturated hosts, which the other fields leave out.
+    pub saturated_latencies: Vec<u32>,
 }
 
 impl PhaseRecord {
@@ -44,6 +46,8 @@ pub struct Measurements {
     send_times: Vec<Time>,
     /// By peer.
     connection_times: Vec<Time>,
+    /// The peers on saturated hosts.
+    pub saturated_peers: FxHashSet<usize>,
     pub phases: BTreeMap<u8, PhaseRecord>,
     pub delivery_count: u64,
     /// The deliveries of messages that were sent before their member connected, and the time of the last one.
@@ -73,6 +77,7 @@ impl Measurements {
             open_call_indexes: Vec::new(),
             send_times: Vec::new(),
             connection_times: Vec::new(),
+            saturated_peers: FxHashSet::default(),
             phases: BTreeMap::new(),
             delivery_count: 0,
             missed_delivery_count: 0,
@@ -108,6 +113,10 @@ impl Measurements {
                     if connection_time <= send_time {
                         let (phase, latency) =
                             (fleet.message_phases[message], get_micros(record.stamp.time - send_time));
+                        if self.saturated_peers.contains(&record.peer) {
+                            self.phases.entry(phase).or_default().saturated_latencies.push(latency);
+                            continue;
+                        }
                         self.record_latency(
                             phase,
                             (group as u32, sequence),

@@ -15,6 +15,9 @@ pub struct FleetOptions {
     /// The number of sites. The round trips between them are 30, 60 and 80 ms.
     #[arg(long = "sites", global = true, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=3))]
     pub site_count: u32,
+    /// The number of hosts. The default is one per 150 peers, and enough for five replicas after the loss of a site.
+    #[arg(long = "hosts", global = true, value_parser = clap::value_parser!(u32).range(1..))]
+    pub host_count: Option<u32>,
     /// The seed of all randomness.
     #[arg(long, global = true, default_value_t = 1)]
     pub seed: u64,
@@ -24,9 +27,9 @@ pub struct FleetOptions {
 }
 
 impl FleetOptions {
-    /// Returns the number of hosts: one per 150 peers, and enough for five replicas after the loss of a site.
+    /// Returns the number of hosts.
     pub fn get_host_count(&self) -> u32 {
-        self.peer_count.div_ceil(150).max(9)
+        self.host_count.unwrap_or(self.peer_count.div_ceil(150).max(9))
     }
 
     /// Returns the site of `peer`.

@@ -20,7 +20,7 @@ use crate::worker::Command;
 use crate::{LinkModel, RunConfiguration, Simulation};
 
 /// It is fixed, so that the order of events does not depend on the number of threads.
-const WORKER_COUNT: usize = 48;
+pub const WORKER_COUNT: usize = 48;
 /// 100 Mbit/s for each peer, in each direction.
 pub const BYTES_PER_SECOND: u64 = 12_500_000;
 /// The framing is that of Ethernet, IP and UDP.

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use std::time::Duration;
 
 /// The part of the regular churn that precedes the first send, so that peers already return as fast as they leave.
-const CHURN_WARM_UP: Duration = Duration::from_secs(12);
+pub(super) const CHURN_WARM_UP: Duration = Duration::from_secs(12);
 /// The time after the last delivery in which late copies and reports are still counted.
 const SETTLE_DURATION: Duration = Duration::from_secs(5);
 /// The first three are reported per delivery, and the others as they are.
@@ -177,7 +177,7 @@ impl Run<'_> {
 
     /// Runs `inject_fault`, which also sends, and then until everything is delivered. The counters of a process that
     /// ends meanwhile are left out.
-    fn measure_fault(&mut self, label: &str, inject_fault: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    pub(super) fn measure_fault(&mut self, label: &str, inject_fault: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let read_counters = |experiment: &Experiment| -> Vec<_> {
             let read_peer = |peer| {
                 let counters = experiment.fleet.get_peer(peer)?.get_status().counters;
@@ -198,6 +198,10 @@ impl Run<'_> {
         let established_latencies = record.last_established_latencies.into_values().collect();
         self.report.add_latencies(&format!("{label}: last established member"), established_latencies);
         self.report.add_latencies(&format!("{label}: every member"), record.large_latencies);
+        self.report.add_figure(format!("{label}: failed sends"), record.failed_count as f64);
+        if !record.saturated_latencies.is_empty() {
+            self.report.add_latencies(&format!("{label}: members on saturated hosts"), record.saturated_latencies);
+        }
         let Experiment { fleet, measurements, .. } = &self.experiment;
         let delivery_count = (measurements.delivery_count - start_delivery_count) as f64;
         let (usage, primary_usage) =

@@ -66,7 +66,7 @@ impl<'a> Run<'a> {
     }
 
     /// Returns a member that holds no role which would add to its traffic.
-    fn choose_sender(&mut self) -> u32 {
+    pub fn choose_sender(&mut self) -> u32 {
         let Experiment { workload, random, fleet, .. } = self.experiment;
         let roster = workload.get_roster(self.group);
         let mut members = std::iter::repeat_with(|| roster.get_member(random.random()));
