@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use listcast_group::{GroupName, Operation, OperationError, Outcome, Request, Response, SessionId, SessionTag};
 use listcast_wire::PeerId;
+use listcast_wire::Time;
 
 use crate::history::{Action, CallResult, GroupNumber, MessageNumber};
 use crate::journal::{Entry, Journal};
@@ -170,6 +171,13 @@ impl Client {
 
     /// Extends the deadlines that passed while the node's process was paused.
     pub fn handle_pause_end(&self, journal: &mut Journal) {
-        self.list_tokens(true).into_iter().for_each(|token| journal.record_entry(Entry::DeadlineExtended { token }));
+        self.extend_deadlines(journal, Time(0));
+    }
+
+    /// Extends the deadlines that have passed since the process last ran.
+    pub fn extend_deadlines(&self, journal: &mut Journal, last_run_time: Time) {
+        for token in self.list_tokens(true) {
+            journal.record_entry(Entry::DeadlineExtended { token, last_run_time });
+        }
     }
 }

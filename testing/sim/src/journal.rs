@@ -21,7 +21,9 @@ pub enum Entry {
         deadline: Time,
     },
     /// The process was paused until now.
+    /// The process has not run since `last_run_time`, so a later deadline moves to the present.
     DeadlineExtended {
+        last_run_time: Time,
         token: u64,
     },
     /// `result` is `None` if the process has ended.
@@ -79,9 +81,11 @@ impl Simulation {
                 let start = history.create_stamp(time);
                 history.calls[get_index(token)].attempts.push(Attempt { start, deadline, end: None });
             }
-            Entry::DeadlineExtended { token } => {
+            Entry::DeadlineExtended { token, last_run_time } => {
                 let attempt = history.calls[get_index(token)].attempts.last_mut().expect("a call has an attempt");
-                attempt.deadline = attempt.deadline.max(time);
+                if last_run_time < attempt.deadline {
+                    attempt.deadline = attempt.deadline.max(time);
+                }
             }
             Entry::AttemptEnded { token, result } => {
                 let (index, is_answered) = (get_index(token), result.is_some());

@@ -40,6 +40,7 @@ pub(crate) struct HostCores(Vec<Time>);
 #[derive(Default)]
 pub(crate) struct Processor {
     cost: CpuCost,
+    pub last_run_time: Time,
     pub busy_until: Time,
     /// The duration of the previous iteration, for which the next one reserves a core.
     iteration_duration: Duration,
@@ -80,7 +81,8 @@ impl Processor {
         let CpuCost { per_iteration, per_datagram, per_kilobyte } = self.cost;
         let datagram_cost = per_datagram * (usage.sent_datagram_count + usage.received_datagram_count) as u32;
         let byte_cost = per_kilobyte * (usage.sent_bytes + usage.received_bytes) as u32 / 1000;
-        let reserved_duration = std::mem::replace(&mut self.iteration_duration, per_iteration + datagram_cost + byte_cost);
+        let reserved_duration =
+            std::mem::replace(&mut self.iteration_duration, per_iteration + datagram_cost + byte_cost);
         self.busy_until = now + self.iteration_duration;
         if let Some(idle_time) = self.reserved_core.take().and_then(|index| cores?.0.get_mut(index)) {
             idle_time.0 = (*idle_time + self.iteration_duration).0.saturating_sub(reserved_duration.as_micros() as u64);

@@ -5,7 +5,15 @@ use listcast_sim::fleet::{FleetOptions, Report};
 use std::ops::RangeInclusive;
 
 fn create_fleet(peer_count: u32, site_count: u32) -> FleetOptions {
-    FleetOptions { peer_count, group_count: 200, send_rate: 100.0, site_count, host_count: None, seed: 1, peers_per_shard: 64 }
+    FleetOptions {
+        peer_count,
+        group_count: 200,
+        send_rate: 100.0,
+        site_count,
+        host_count: None,
+        seed: 1,
+        peers_per_shard: 64,
+    }
 }
 
 #[track_caller]

@@ -167,11 +167,18 @@ impl Driver<'_> {
 
     /// Flushes the process. One with a CPU cost first takes a batch from its socket buffer.
     fn run_iteration(&mut self) -> Result<(), Violation> {
-        let Machine { process: Some(process), interface: Interface { processor: Some(processor), .. }, usage, .. } =
-            &mut *self.machine
+        let Machine {
+            process: Some(process),
+            interface: Interface { processor: Some(processor), .. },
+            usage,
+            client,
+            ..
+        } = &mut *self.machine
         else {
             return self.flush_process();
         };
+        let journal = &mut Journal { now: self.now, peer: self.peer, entries: &mut self.output.entries };
+        client.extend_deadlines(journal, std::mem::replace(&mut processor.last_run_time, self.now));
         let (start_usage, mut datagram_count) = (*usage, 0);
         while !process.peer.is_batch_full(datagram_count, (usage.received_bytes - start_usage.received_bytes) as usize)
             && let Some(datagram) = processor.pop_datagram()

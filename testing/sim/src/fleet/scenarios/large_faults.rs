@@ -177,7 +177,11 @@ impl Run<'_> {
 
     /// Runs `inject_fault`, which also sends, and then until everything is delivered. The counters of a process that
     /// ends meanwhile are left out.
-    pub(super) fn measure_fault(&mut self, label: &str, inject_fault: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    pub(super) fn measure_fault(
+        &mut self,
+        label: &str,
+        inject_fault: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         let read_counters = |experiment: &Experiment| -> Vec<_> {
             let read_peer = |peer| {
                 let counters = experiment.fleet.get_peer(peer)?.get_status().counters;
