@@ -9,6 +9,7 @@ use crate::frame::{
     DataFrame, Frame, Header, MAX_HOP_COUNT, Route, TraceReport, TraceTag, decode_frame, encode_report,
 };
 use crate::held_frames::{HeldFrame, HeldFrames};
+use crate::late_hops::LateHops;
 use crate::retry_budget::RetryBudget;
 use crate::suspects::Suspects;
 use crate::trace::TraceCollector;
@@ -33,6 +34,7 @@ pub struct Forwarder {
     paced_outputs: VecDeque<(Time, ForwardOutput)>,
     held_frames: HeldFrames,
     suspects: Suspects,
+    late_hops: LateHops,
     arrivals: Arrivals,
     retry_budget: RetryBudget,
     traces: TraceCollector,
@@ -55,6 +57,7 @@ impl Forwarder {
             paced_outputs: VecDeque::new(),
             held_frames: HeldFrames::default(),
             suspects: Suspects::default(),
+            late_hops: LateHops::default(),
             arrivals: Arrivals::default(),
             retry_budget: RetryBudget::default(),
             has_subscriber: false,

@@ -4,20 +4,21 @@
 //! destinations by site and host, and sends one copy to one destination of each branch.
 //!
 //! Invariants:
-//! - A [`Forwarder`] knows no group and keeps nothing about a frame once it is sent. Its state is bounded by constants.
+//! - A [`Forwarder`] knows no group and keeps nothing about a frame once it is acknowledged. Its state is bounded by constants.
 //! - Branches are disjoint, so without failures each live destination receives one copy, and so does each remote site.
 //! - A listed index is skipped if its peer is down or its incarnation exceeds the list's version.
 //! - Delivery is best effort: a body may be lost, repeated or reordered, and the layer above repairs that.
 //! - Repair traffic is bounded per path by a retry count and per forwarder by a fraction of its regular traffic.
 //!
 //! The driver passes frames that start with the forwarder's channel tag to [`Forwarder::handle_frame`], the transport's
-//! unacknowledged frames to [`Forwarder::handle_unresponsive`] and [`Forwarder::handle_undelivered`], and drains
-//! [`Forwarder::poll_output`] after each batch of calls.
+//! unacknowledged frames to [`Forwarder::handle_unresponsive`] and [`Forwarder::handle_undelivered`]. After each
+//! batch of inputs, it calls [`Forwarder::reroute_late_branches`] and drains [`Forwarder::poll_output`].
 
 mod arrivals;
 mod forwarder;
 mod frame;
 mod held_frames;
+mod late_hops;
 mod merger;
 mod options;
 mod output;

@@ -60,11 +60,6 @@ pub enum TransportEvent {
         /// Its bytes.
         frame: Bytes,
     },
-    /// A live neighbor acknowledged neither a segment nor its first retransmission in time. It may be merely slow.
-    Stalled {
-        /// The neighbor.
-        endpoint: Endpoint,
-    },
     /// A live neighbor acknowledged nothing, directly or over a detour, for 150 ms plus a retransmission timeout
     /// during which this process was running. Repeated with backoff.
     Unresponsive {

@@ -20,7 +20,6 @@ pub enum Entry {
         token: u64,
         deadline: Time,
     },
-    /// The process was paused until now.
     /// The process has not run since `last_run_time`, so a later deadline moves to the present.
     DeadlineExtended {
         last_run_time: Time,

@@ -93,7 +93,8 @@ fn run_large_fault(fault: LargeFault) -> Report {
 
 fn run_seeded_large_fault(fault: LargeFault, seed: u64) -> Report {
     let options = LargeFaultOptions {
-        member_count: 550,
+        // The senders of a larger group do not start its multicasts.
+        member_count: if fault == LargeFault::DeadSenders { 500 } else { 550 },
         faults: vec![fault],
         dead_sender_count: 20,
         send_count: 50,
@@ -134,6 +135,23 @@ fn send_to_half_dead_members_causes_no_storm() {
         assert_figure(report, "half dead: kB from the sender", 4.0..=200.0);
         assert_figure(report, "half dead: survivors marked down", 0.0..=0.0);
     }
+}
+
+#[test]
+fn saturated_hosts_delay_only_their_own_members() {
+    let options = SaturationOptions {
+        member_count: 600,
+        send_count: 60,
+        large_send_rate: 10.0,
+        churn_percentage: 2.0,
+        saturated_percentage: 20.0,
+        healthy_divisor: 4,
+        saturated_divisor: 200,
+    };
+    let report = run_saturated_hosts(&FleetOptions { send_rate: 10.0, ..create_fleet(720, 1) }, &options).unwrap();
+    assert_figure(&report, "healthy hosts: members on saturated hosts: p50, ms", 1000.0..=f64::MAX);
+    assert_figure(&report, "healthy hosts: last member: p99, ms", 0.0..=500.0);
+    assert_figure(&report, "healthy hosts: multicasts received per delivery", 0.9..=1.2);
 }
 
 #[test]

@@ -80,8 +80,10 @@ impl Forwarder {
         let mut send_time = context.now;
         for (key, branch) in branches {
             let output_count = self.outputs.len();
-            self.send_list_branch(context, payload, &branch, Some(RelaySeed::MAX));
-            if is_paced && matches!(key, BranchKey::OwnHost(_)) {
+            let is_delayed = is_paced && matches!(key, BranchKey::OwnHost(_));
+            let now = if is_delayed { send_time } else { context.now };
+            self.send_list_branch(&Context { now, ..*context }, payload, &branch, Some(RelaySeed::MAX));
+            if is_delayed {
                 self.paced_outputs.extend(self.outputs.drain(output_count..).map(|output| (send_time, output)));
                 send_time = send_time + PACING_INTERVAL_PER_PEER * branch.len() as u32;
             }

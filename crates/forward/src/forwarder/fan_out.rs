@@ -13,10 +13,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// From this size on, the acknowledgments of a multicast to all peers cost more than its rare repairs.
 const MIN_UNACKNOWLEDGED_PEER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Cluster, 1024, 5);
 
+/// A shorter list of a small group is left to the transport's timeouts, so that the common send pays for no other.
+const MIN_WATCHED_LENGTH: usize = 16;
+
 /// Why a peer is avoided as a relay, from the best to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum HopPenalty {
     None,
+    SlowHost,
     NewArrival,
     /// Draining, or suspected.
     Failing,
@@ -72,7 +76,15 @@ impl Forwarder {
             self.send_branch(context, payload, destination.endpoint, &Route::Direct);
         } else if let Some(next_hop) = self.choose_next_hop(context, branch, relay_seed) {
             let destinations: DestinationSet = branch.iter().map(|location| location.endpoint).collect();
-            self.send_branch(context, payload, next_hop, &Route::List(destinations.with_relay_seed(relay_seed)));
+            let route = Route::List(destinations.with_relay_seed(relay_seed));
+            let frame = self.send_branch(context, payload, next_hop.endpoint, &route);
+            if (relay_seed.is_some() || branch.len() >= MIN_WATCHED_LENGTH)
+                && matches!(payload.header.lane, Lane::Control | Lane::Data)
+            {
+                let is_remote = next_hop.site != get_local_placement(context).0;
+                let round_trip = context.network.get_round_trip(next_hop.site).smoothed_time();
+                self.late_hops.watch_branch(next_hop, frame, context.now + round_trip * u32::from(is_remote));
+            }
         }
     }
 
@@ -83,26 +95,27 @@ impl Forwarder {
         context: &Context,
         branch: &[Location],
         relay_seed: Option<RelaySeed>,
-    ) -> Option<Endpoint> {
+    ) -> Option<Location> {
         let seed = relay_seed.map_or_else(|| self.get_rotation_seed(context), |seed| seed.get().into());
-        let get_rank = |endpoint: &Endpoint| xxh3_64_with_seed(&endpoint.index.0.to_le_bytes(), seed);
-        let candidates = branch.iter().map(|location| location.endpoint);
-        let first_choice = candidates.clone().min_by_key(get_rank)?;
+        let get_rank = |location: &Location| xxh3_64_with_seed(&location.endpoint.index.0.to_le_bytes(), seed);
+        let first_choice = branch.iter().copied().min_by_key(get_rank)?;
         if self.get_hop_penalty(context, first_choice) == HopPenalty::None {
             return Some(first_choice);
         }
-        candidates.min_by_key(|&endpoint| (self.get_hop_penalty(context, endpoint), get_rank(&endpoint)))
+        branch.iter().copied().min_by_key(|location| (self.get_hop_penalty(context, *location), get_rank(location)))
     }
 
-    fn get_hop_penalty(&self, context: &Context, endpoint: Endpoint) -> HopPenalty {
+    fn get_hop_penalty(&self, context: &Context, Location { endpoint, host, .. }: Location) -> HopPenalty {
         if context.directory.get_state(endpoint.index) != Some(PeerState::Up)
             || self.suspects.is_suspected(context.now, endpoint)
         {
             HopPenalty::Failing
-        } else if self.arrivals.is_established(context.now, endpoint.incarnation) {
-            HopPenalty::None
-        } else {
+        } else if !self.arrivals.is_established(context.now, endpoint.incarnation) {
             HopPenalty::NewArrival
+        } else if self.late_hops.is_avoided(context.now, host) {
+            HopPenalty::SlowHost
+        } else {
+            HopPenalty::None
         }
     }
 
@@ -111,7 +124,8 @@ impl Forwarder {
         xxh3_64_with_seed(&(context.now.0 / interval_microseconds).to_le_bytes(), self.random_seed)
     }
 
-    fn send_branch(&mut self, context: &Context, payload: &Payload, next_hop: Endpoint, route: &Route) {
+    /// Returns the frame.
+    fn send_branch(&mut self, context: &Context, payload: &Payload, next_hop: Endpoint, route: &Route) -> Bytes {
         let encode_frame = || encode_data(self.channel_tag, &payload.header, route, payload.body);
         let frame = match route {
             Route::Direct => payload.direct_frame.get_or_init(encode_frame).clone(),
@@ -130,7 +144,8 @@ impl Forwarder {
             Route::Direct => payload.header.lane == Lane::Data && payload.header.trace.is_none(),
             Route::List(_) => false,
         };
-        self.emit_frame(context, next_hop, if is_leaf { Lane::LastHop } else { payload.header.lane }, frame);
+        self.emit_frame(context, next_hop, if is_leaf { Lane::LastHop } else { payload.header.lane }, frame.clone());
+        frame
     }
 
     pub(super) fn emit_frame(&mut self, context: &Context, to: Endpoint, lane: Lane, frame: Bytes) {

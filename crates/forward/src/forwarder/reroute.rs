@@ -1,36 +1,35 @@
-//! Recovery from a next hop that does not acknowledge.
+//! Recovery from a next hop that acknowledges late or never.
 //!
-//! The forwarder keeps no sent frame. The transport hands the unacknowledged ones back, and their headers say what is
-//! still to be reached. A list is sent on as one frame, so a failure never makes a relay contact a
-//! whole subtree. The failed hop itself is left to the transport, which keeps trying and may find a path through a third
-//! peer.
+//! The header of an unacknowledged frame says what is still to be reached. A list is sent on as one frame, so a failure
+//! never makes a relay contact a whole subtree. The failed hop itself is left to the transport, which keeps trying and may
+//! find a path through a third peer.
 
 use super::Forwarder;
 use super::fan_out::{Payload, resolve_destinations};
 use crate::frame::{DataFrame, Frame, Header, Route, decode_frame};
+use crate::late_hops::HostEvidence;
 use bytes::Bytes;
 use listcast_directory::Context;
-use listcast_wire::Endpoint;
-
-/// A needless reroute gives the whole branch a second copy, so a longer list waits for more evidence. Of the relays of
-/// 40,000 members, only about 12 carry one.
-const MAX_EARLY_REROUTE_LENGTH: usize = 512;
+use listcast_wire::{Endpoint, Time};
 
 impl Forwarder {
-    /// Like [`Self::handle_unresponsive`], for a neighbor that is late and may be merely slow. It reroutes only the small
-    /// branches of large groups, which have so many relays that one is dead during most seconds of ordinary churn.
-    pub fn handle_stalled(&mut self, context: &Context, endpoint: Endpoint, frames: impl IntoIterator<Item = Bytes>) {
-        let channel_tag = self.channel_tag;
-        let is_small_branch = |frame: &Bytes| match decode_frame(channel_tag, frame) {
-            Some(Frame::Data(DataFrame { route: Route::List(destinations), .. })) => {
-                destinations.relay_seed().is_some() && destinations.indexes().len() <= MAX_EARLY_REROUTE_LENGTH
+    /// Gives each branch whose next hop is much later than the others to another one. A frame counts as acknowledged once
+    /// the driver has dropped its buffer.
+    #[inline]
+    pub fn reroute_late_branches(&mut self, context: &Context) {
+        if self.late_hops.has_branches() {
+            for (next_hop, frame) in self.late_hops.take_late_branches(context.now) {
+                if !self.is_confined_to_slow_host(context, next_hop.endpoint, &frame, HostEvidence::OtherLateHop) {
+                    self.handle_unresponsive(context, next_hop.endpoint, [frame]);
+                }
             }
-            _ => false,
-        };
-        let mut frames = frames.into_iter().filter(is_small_branch).peekable();
-        if frames.peek().is_some() {
-            self.handle_unresponsive(context, endpoint, frames);
         }
+    }
+
+    /// Returns when [`Self::reroute_late_branches`] is due even without an input.
+    #[inline]
+    pub fn get_branch_deadline(&self) -> Option<Time> {
+        self.late_hops.get_next_deadline()
     }
 
     /// Avoids `endpoint` as a next hop, and reroutes `frames`, the transport's `iter_unacknowledged_frames(endpoint)`.
@@ -46,6 +45,7 @@ impl Forwarder {
             if let Some(Frame::Data(frame)) = decode_frame(self.channel_tag, &encoded_frame)
                 && frame.route != Route::Direct
                 && self.suspects.mark_rerouted(endpoint, &encoded_frame)
+                && !self.is_confined_to_slow_host(context, endpoint, &encoded_frame, HostEvidence::LateAcknowledgment)
             {
                 self.reroute_frame(context, endpoint, frame);
             }
@@ -61,6 +61,23 @@ impl Forwarder {
     ) {
         self.handle_unresponsive(context, endpoint, frames);
         self.suspects.clear_rerouted(endpoint);
+        self.late_hops.forget_branches(endpoint);
+    }
+
+    /// Returns whether all destinations of `frame` share the host of `hop`, with `min_evidence` that this host is slow. A
+    /// further copy would then only add to its load.
+    fn is_confined_to_slow_host(
+        &self,
+        context: &Context,
+        hop: Endpoint,
+        frame: &[u8],
+        min_evidence: HostEvidence,
+    ) -> bool {
+        let Some(hop) = context.directory.get_live_location(hop.index) else { return false };
+        self.late_hops.get_host_evidence(context.now, hop) >= min_evidence
+            && matches!(decode_frame(self.channel_tag, frame),
+                Some(Frame::Data(DataFrame { route: Route::List(destinations), .. }))
+                    if resolve_destinations(context, &destinations).all(|location| location.host == hop.host))
     }
 
     fn reroute_frame(&mut self, context: &Context, failed_hop: Endpoint, frame: DataFrame) {

@@ -2,7 +2,7 @@
 
 use crate::network::Network;
 use listcast_forward::ForwardOutput;
-use listcast_wire::{Lane, RelaySeed};
+use listcast_wire::Lane;
 use std::time::Duration;
 
 #[test]
@@ -66,18 +66,4 @@ fn retries_stay_within_a_fraction_of_regular_traffic_when_every_neighbor_is_slow
         }
     });
     assert!(retry_count <= regular_count / 5 + 400, "{retry_count} retries of {regular_count} frames");
-}
-
-#[test]
-fn a_stalled_hop_reroutes_only_small_branches_of_large_groups_and_only_once() {
-    for (member_count, relay_seed, expected_count) in [(600, 1, 1), (600, 0, 0), (9000, 1, 0)] {
-        let mut network = Network::new(10_000, 1, 10_000);
-        let destinations = network.create_set(&network.choose_members(member_count));
-        network.send_multicast(&destinations.with_relay_seed(RelaySeed::new(relay_seed)), 4096);
-        let (hop, frame) = (network.get_endpoint(network.transmissions[0].to), network.transmissions[0].frame.clone());
-        network.run_peer(0, |forwarder, context| forwarder.handle_stalled(context, hop, [frame.clone()]));
-        assert_eq!(network.get_statistics(0).rerouted_frame_count, expected_count);
-        network.run_peer(0, |forwarder, context| forwarder.handle_unresponsive(context, hop, [frame]));
-        assert_eq!(network.get_statistics(0).rerouted_frame_count, 1);
-    }
 }

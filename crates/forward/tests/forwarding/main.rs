@@ -2,5 +2,6 @@
 
 mod cluster_wide;
 mod failures;
+mod late_hops;
 mod multicast;
 mod network;

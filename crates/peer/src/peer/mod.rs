@@ -370,6 +370,7 @@ impl Peer {
             self.cluster.poll_timeout(),
             self.controller_timeout,
             self.forwarder.poll_timeout(),
+            self.forwarder.get_branch_deadline().filter(|_| is_admitted),
             self.report_merger.poll_timeout(),
             self.member.poll_timeout().filter(|_| is_admitted),
             self.shard_timeout.filter(|_| is_admitted),

@@ -50,12 +50,6 @@ impl Peer {
     fn dispatch_event(&mut self, now: Time, event: TransportEvent, sink: &mut dyn EventSink) {
         match event {
             TransportEvent::Frame { source, frame } => _ = self.dispatch_frame(now, source, &frame, sink),
-            TransportEvent::Stalled { endpoint } => {
-                if let Some(context) = self.cluster.get_context(now) {
-                    let frames = self.network.transport.iter_unacknowledged_frames(endpoint).cloned();
-                    self.forwarder.handle_stalled(&context, endpoint, frames);
-                }
-            }
             TransportEvent::Unresponsive { endpoint } => {
                 self.cluster.suspect_peer(now, endpoint, self.network.transport.get_excess_delay(endpoint));
                 if let Some(context) = self.cluster.get_context(now) {

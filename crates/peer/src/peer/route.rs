@@ -29,6 +29,7 @@ impl Peer {
         self.network.release_frames();
         self.publish_conditions();
         self.forwarder.handle_timeout(now);
+        self.cluster.get_context(now).iter().for_each(|context| self.forwarder.reroute_late_branches(context));
         self.forwarder.has_subscriber = self.member.has_subscriber();
         let is_draining = self.drain_phase != DrainPhase::Serving;
         self.unflushed.member = true;

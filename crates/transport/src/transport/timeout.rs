@@ -13,8 +13,6 @@ use std::time::Duration;
 
 /// A peer that is marked down gets retransmissions only if it was heard from within this time.
 const DOWN_PEER_TIMEOUT: Duration = Duration::from_secs(1);
-/// A link is stalled at this number of consecutive retransmission timeouts.
-const STALL_TIMEOUT_COUNT: u32 = 2;
 /// From this size on, enough peers may be waiting for one overloaded neighbor to keep it overloaded. Retransmissions then
 /// back off faster, and the search for a detour starts later.
 const LARGE_PEER_COUNT: usize = 512;
@@ -76,7 +74,6 @@ impl Transport {
         let is_probed = is_silent && link.path.current == Path::Direct && session.endpoint().is_some();
         let outcome = link.sender.handle_timeout(now, is_large && !link.sender.is_lossy, is_probed);
         let timeout_count = link.sender.timeout_count();
-        let is_stalled = outcome.is_retransmitting && timeout_count == STALL_TIMEOUT_COUNT;
         let is_heard = session.is_heard_within(now, DOWN_PEER_TIMEOUT);
         link.path.needs_route |= outcome.should_give_up;
         match (session.endpoint(), directory) {
@@ -84,8 +81,6 @@ impl Transport {
             (Some(endpoint), Some(directory)) if directory.is_live(endpoint) => {
                 if outcome.is_unresponsive {
                     self.events.push_back(TransportEvent::Unresponsive { endpoint });
-                } else if is_stalled {
-                    self.events.push_back(TransportEvent::Stalled { endpoint });
                 }
                 if outcome.is_retransmitting {
                     self.search_path(now, directory, id, timeout_count - u32::from(is_large));

@@ -160,17 +160,14 @@ fn packet_waits_for_the_local_endpoint() {
 }
 
 #[test]
-fn silent_neighbor_is_stalled_once_before_it_is_unresponsive() {
+fn silent_neighbor_is_reported_as_unresponsive_once_in_300_ms() {
     let mut network = create_warm_network(2, 0);
     network.block_pair(0, 1);
     network.send_frame(0, 1, Lane::Data, "frame".into());
     network.run_for_millis(300);
     let (endpoint, events) =
         (network.nodes[1].endpoint, network.nodes[0].events.iter().map(|(_, event)| event.clone()));
-    assert_eq!(
-        events.collect::<Vec<_>>(),
-        [TransportEvent::Stalled { endpoint }, TransportEvent::Unresponsive { endpoint }]
-    );
+    assert_eq!(events.collect::<Vec<_>>(), [TransportEvent::Unresponsive { endpoint }]);
 }
 
 #[test]

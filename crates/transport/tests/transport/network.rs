@@ -262,10 +262,8 @@ impl Network {
         self.nodes[node].transport.statistics()
     }
 
-    /// Leaves out `Stalled`, which is a hint and reports no failure.
     pub fn list_events(&self, node: usize) -> Vec<TransportEvent> {
-        let events = self.nodes[node].events.iter().map(|(_, event)| event.clone());
-        events.filter(|event| !matches!(event, TransportEvent::Stalled { .. })).collect()
+        self.nodes[node].events.iter().map(|(_, event)| event.clone()).collect()
     }
 
     pub fn list_deliveries(&self, node: usize) -> Vec<(Source, Bytes)> {

@@ -95,8 +95,8 @@ impl Server<'_> {
         let found = cached.unwrap_or_else(|| self.list_destinations(name, group.iter_members(), (sequence, sequence)));
         let reconciler = &mut self.service.reconciler;
         found.unlisted.iter().for_each(|&process| reconciler.queue_status(process, name, false));
-        let needs_confirmation = size_class.is_large() && self.environment.multicast_source == MulticastSource::Sender;
-        let mut fan_out = FanOut { destinations: found.listed, behind_mask: found.behind_mask, needs_confirmation };
+        let mut fan_out =
+            FanOut { destinations: found.listed, behind_mask: found.behind_mask, needs_confirmation: false };
         if size_class.is_large() {
             let large_group = reconciler.watches.groups.get_mut(name)?.large_group.get_or_insert_default();
             let listed = fan_out.destinations.clone();
@@ -104,6 +104,8 @@ impl Server<'_> {
             if large_group.relay_budget.try_charge_cost(now, SHARED_SEND_INTERVAL, SHARED_BURST_DURATION) {
                 fan_out.destinations = share_relays(fan_out.destinations, name, now);
             }
+            fan_out.needs_confirmation = fan_out.destinations.relay_seed().is_none()
+                && self.environment.multicast_source == MulticastSource::Sender;
         }
         if let Some(declining) = reconciler.watches.groups.get(name).and_then(|watch| watch.declining_members.as_ref())
         {
@@ -120,18 +122,19 @@ impl Server<'_> {
                 now + get_report_timeout(self.context, SizeClass::default()) / 2,
             );
         }
-        if needs_confirmation {
+        if fan_out.needs_confirmation {
             self.await_fan_out(name, sequence);
         }
         (!fan_out.destinations.indexes().is_empty()).then_some(fan_out)
     }
 
     /// The primary multicasts a distant sender's message to a small group itself, which saves the way there and back. See
-    /// `journal/multicast-source.md`.
+    /// `journal/multicast-source.md`. It is also the root of shared relays: it knows which of the first hops are slow, and no
+    /// slow sender's message holds up the later ones.
     pub(in crate::service) fn choose_multicast_source(&self, sender: Endpoint, fan_out: &FanOut) -> MulticastSource {
         let get_round_trip = |endpoint| self.context.get_round_trip(endpoint).smoothed_time();
         let is_distant = get_round_trip(sender) >= get_round_trip(self.context.local) + MIN_DISTANT_ROUND_TRIP;
-        if is_distant && !fan_out.needs_confirmation {
+        if fan_out.destinations.relay_seed().is_some() || (is_distant && !fan_out.needs_confirmation) {
             MulticastSource::Primary
         } else {
             self.environment.multicast_source

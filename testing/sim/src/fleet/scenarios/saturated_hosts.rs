@@ -38,7 +38,7 @@ pub struct SaturationOptions {
     #[arg(long = "healthy-divisor", default_value_t = 4)]
     pub healthy_divisor: u32,
     /// The same for a saturated host.
-    #[arg(long = "saturated-divisor", default_value_t = 100)]
+    #[arg(long = "saturated-divisor", default_value_t = 50)]
     pub saturated_divisor: u32,
 }
 
