@@ -59,8 +59,12 @@ pub struct ControllerStatistics {
 /// Writes the initial state of a cluster whose only controller is `founder` to an empty `storage`. The cluster exists
 /// once the checkpoint that this starts has completed.
 pub fn create_cluster(storage: &mut dyn Storage, founder: PeerId, cluster_id: [u8; 16], settings: ClusterSettings) {
-    let state = State { directory: Directory::new(cluster_id, settings), tables: Tables::default() };
-    listcast_consensus::create_group(storage, founder, state);
+    create_cluster_from(storage, founder, Directory::new(cluster_id, settings));
+}
+
+/// Like [`create_cluster`], with version 0 of its directory.
+pub fn create_cluster_from(storage: &mut dyn Storage, founder: PeerId, directory: Directory) {
+    listcast_consensus::create_group(storage, founder, State { directory, tables: Tables::default() });
 }
 
 /// The controller role of one peer. Call [`Controller::flush`] after each batch of inputs, then drain

@@ -20,6 +20,6 @@ mod lifecycle;
 mod output;
 mod state;
 
-pub use controller::{Controller, ControllerOptions, ControllerStatistics, create_cluster};
+pub use controller::{Controller, ControllerOptions, ControllerStatistics, create_cluster, create_cluster_from};
 pub use listcast_consensus::ConsensusMessage;
 pub use output::ControllerOutput;

@@ -50,6 +50,7 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn encode_command(&self) -> Vec<u8> {
+        listcast_wire::audit_variants(&(&self.deltas, &self.refused_commands));
         let mut command = Vec::new();
         encode_tagged_into(self, &mut command);
         command

@@ -96,6 +96,14 @@ impl Directory {
         self.contents.active_version
     }
 
+    /// Makes a new directory that of a cluster which the previous release has created, for a test of upgrades.
+    #[must_use]
+    pub fn with_previous_version(mut self) -> Self {
+        assert_eq!(self.version(), 0, "the active version of a used directory cannot be lowered");
+        std::sync::Arc::make_mut(&mut self.contents).active_version = Release::CURRENT.protocols.min;
+        self
+    }
+
     /// Returns whether this peer may send to others, and store, what release 0.4.0 does not know.
     ///
     /// Only the creator of a message or log entry asks. Its receiver accepts it in any case, because its directory may

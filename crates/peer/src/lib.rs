@@ -22,6 +22,7 @@ mod status;
 
 pub use counters::{add_counters, get_counter_help};
 pub use listcast_cluster::FatalError;
+pub use listcast_controller::create_cluster_from;
 pub use listcast_directory::control::ClusterStatus;
 pub use listcast_forward::{Trace, TraceHop};
 pub use listcast_member::{BlockId, MemorySpool, Notice, Spool};

@@ -6,7 +6,7 @@ use listcast_directory::control::{FromController, ToController};
 use listcast_forward::Envelope;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_shard::ReplicaMessage;
-use listcast_wire::as_tagged;
+use listcast_wire::{as_tagged, audit_variants};
 use serde::{Deserialize, Serialize};
 
 /// The tag of the forwarder's frames, which it encodes itself. No variant of [`Message`] has this index.
@@ -27,4 +27,18 @@ pub(crate) enum Message {
     ReportsToRelay(Vec<Envelope>),
     MergedReports(Vec<Envelope>),
     Segment(listcast_holder::SegmentMessage),
+}
+
+impl Message {
+    /// See [`audit_variants`].
+    #[inline]
+    pub fn audit_variants(&self) {
+        match self {
+            Self::Cluster(message) => audit_variants(message),
+            Self::ToController(message) => audit_variants(message),
+            Self::FromController(message) => audit_variants(message),
+            Self::Consensus(message) => audit_variants(message),
+            _ => audit_variants(self),
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Identifiers, time and encodings shared by all listcast crates. This crate knows no group type.
 
+mod audit;
 mod backoff;
 mod codec;
 mod destination_set;
@@ -13,6 +14,7 @@ mod thresholds;
 mod time;
 mod timers;
 
+pub use audit::{VariantAuditor, audit_variants, set_variant_auditor};
 pub use backoff::Backoff;
 pub use codec::{DecodeError, decode, encode, encode_into, get_encoded_length, take_decoded};
 pub use destination_set::{DestinationSet, RelaySeed};

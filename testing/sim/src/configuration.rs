@@ -32,6 +32,8 @@ pub enum FaultKind {
     RetentionChange,
     /// Some or all peers restart with the next release, or go back, and the operator tries to activate its version.
     RollingUpgrade,
+    /// A peer without storage restarts with a lease, and is killed for good.
+    LeaseExpiry,
     /// A symmetric, one-way, partial or site partition.
     Partition,
     /// Heavy loss, duplication and reordering on all links.
@@ -160,6 +162,8 @@ pub struct RunConfiguration {
     pub spool_bytes: usize,
     /// A spool loses one block in this many.
     pub spool_loss_interval: Option<u64>,
+    /// Whether the previous release has created the cluster. `worker_count` must then be 1.
+    pub starts_with_previous_version: bool,
     /// The kinds of fault to draw from.
     pub fault_kinds: Vec<FaultKind>,
     /// The number of faults to draw.
@@ -194,6 +198,7 @@ impl RunConfiguration {
             lowered_thresholds: Vec::new(),
             spool_bytes: 1 << 30,
             spool_loss_interval: None,
+            starts_with_previous_version: false,
             fault_kinds: Vec::new(),
             fault_count: 0,
             overlaps_destructive_faults: false,
@@ -285,6 +290,8 @@ impl RunConfiguration {
             configuration.fault_kinds.extend(kinds.filter(|_| random.random_bool(0.2)));
         }
         configuration.fault_kinds.extend((seed % 5 == 3).then_some(FaultKind::RollingUpgrade));
+        configuration.starts_with_previous_version = seed % 5 == 3 && seed % 15 != 13;
+        configuration.fault_kinds.extend((seed % 7 == 4).then_some(FaultKind::LeaseExpiry));
         // A destructive fault waits for every replica, for which a small disk may have no room.
         if !configuration.fault_kinds.iter().any(|kind| kind.is_destructive()) && random.random_bool(0.5) {
             configuration.fault_kinds.push(FaultKind::UnequalDisks);

@@ -21,6 +21,7 @@ mod heap;
 pub mod history;
 mod injector;
 mod journal;
+mod leases;
 mod machine;
 mod network;
 mod operator;
@@ -49,7 +50,7 @@ pub use restore::MachineImage;
 pub use run::{RunReport, run_configuration, run_seed};
 pub use simulation::Simulation;
 pub use subscriber::Interruption;
-pub use upgrades::NEXT_RELEASE;
+pub use upgrades::{NEXT_RELEASE, PREVIOUS_RELEASE};
 
 /// A generator whose output does not depend on the platform.
 type Random = rand::rngs::Xoshiro256PlusPlus;

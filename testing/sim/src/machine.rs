@@ -9,7 +9,7 @@ use listcast_connection::{AbsenceDetector, CaughtUpMark, ConnectionId, Dispatche
 use listcast_directory::{ClusterSettings, Directory, Release};
 use listcast_frames::Reply;
 use listcast_group::{OperationError, Request, Response};
-use listcast_peer::{Peer, create_cluster};
+use listcast_peer::{Peer, create_cluster_from};
 use listcast_storage::{CrashOutcome, MemoryStorage};
 use listcast_transport::Identity;
 use listcast_wire::{Incarnation, PeerId, Time};
@@ -48,6 +48,8 @@ pub struct Machine {
     pub is_storage: bool,
     /// The executable that its next process runs.
     pub release: Release,
+    /// The lease of the next process.
+    pub lease: Option<std::time::Duration>,
     /// Whether the peer has left permanently.
     pub is_retired: bool,
     /// Whether an operator has begun to decommission it.
@@ -97,6 +99,7 @@ impl Machine {
             host: 0,
             is_storage: true,
             release: Release::CURRENT,
+            lease: None,
             is_retired: false,
             is_decommissioned: false,
             is_probe: false,
@@ -119,9 +122,11 @@ impl Machine {
     }
 
     /// Does what `listcast init` does.
-    pub fn create_cluster(&mut self, settings: ClusterSettings) {
+    pub fn create_cluster(&mut self, settings: ClusterSettings, has_previous_version: bool) {
         let mut storage = MemoryStorage::new();
-        create_cluster(&mut storage, self.identity_seed, CLUSTER_ID, settings);
+        let directory = Directory::new(CLUSTER_ID, settings);
+        let directory = if has_previous_version { directory.with_previous_version() } else { directory };
+        create_cluster_from(&mut storage, self.peer_id, directory);
         self.volumes[CONTROLLER_VOLUME].image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
         (self.cluster_file.cluster_id, self.first_incarnation) = (Some(CLUSTER_ID), Some(0));
     }
@@ -230,6 +235,7 @@ impl Process {
         self.dispatcher.flush(&mut self.peer, now);
         if self.checks_invariants {
             self.peer.check_member_invariants();
+            self.peer.check_controller_invariants();
         }
         self.absence.update_mark(&mut self.peer, now, || wall_time);
         self.dispatcher.write_streams(now);

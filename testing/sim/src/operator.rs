@@ -81,8 +81,8 @@ impl Simulation {
         }
     }
 
-    /// Repeats `listcast peer decommission` until it succeeds. The peer never returns.
-    pub fn decommission_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+    /// Tells the checkers that `peer` may leave all groups from now on, and must in the end.
+    pub(crate) fn record_decommission(&mut self, peer: PeerNumber) {
         let start = self.history.create_stamp(self.cluster.now);
         let attempt = Attempt { start, deadline: start.time, end: Some((start, CallResult::Unknown)) };
         for group in 0..self.cluster.configuration.group_count {
@@ -95,8 +95,14 @@ impl Simulation {
         }
         self.cluster.machines[peer].is_decommissioned = true;
         self.history.decommissions.insert(peer, start);
+    }
+
+    /// Repeats `listcast peer decommission` until it succeeds. The peer never returns.
+    pub fn decommission_peer(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let start_time = self.cluster.now;
+        self.record_decommission(peer);
         while !self.complete_command(OperatorCommand::Decommission { peer_id: self.get_peer_id(peer) })? {
-            if self.cluster.now - start.time > CONVERGENCE_TIMEOUT {
+            if self.cluster.now - start_time > CONVERGENCE_TIMEOUT {
                 self.apply_fault(Fault::Retire(peer))?;
                 return Promise::Progress
                     .fail(format!("cannot decommission peer {peer}: {:?}", self.operator_command.1));

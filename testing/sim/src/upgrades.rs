@@ -1,4 +1,8 @@
-//! Rolling upgrades to a next release, which differs only in what it announces.
+//! Rolling upgrades from the previous release and to a next one. All run the current code, and differ in what they announce.
+//! Until the first attempt to activate the current version, no peer may receive or log a variant that is new in it.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use listcast_directory::control::OperatorCommand;
 use listcast_directory::{Directory, ProtocolRange, Release};
@@ -7,11 +11,40 @@ use crate::check::{Promise, Violation};
 use crate::history::PeerNumber;
 use crate::{Fault, Simulation};
 
+const MAX_CHECKED_PEER_COUNT: usize = 32;
+
 /// Supports the protocol versions of this release, and one more.
 pub const NEXT_RELEASE: Release = Release {
     number: [u8::MAX; 3],
     protocols: ProtocolRange { max: Release::CURRENT.protocols.max + 1, ..Release::CURRENT.protocols },
 };
+
+/// Supports only the oldest protocol version of this release.
+pub const PREVIOUS_RELEASE: Release = Release {
+    number: [0, 0, 1],
+    protocols: ProtocolRange { max: Release::CURRENT.protocols.min, ..Release::CURRENT.protocols },
+};
+
+/// The variants of the serialized enums of protocol version 4, by the enum's name, which several may share.
+static KNOWN_VARIANTS: LazyLock<BTreeMap<&str, Vec<Vec<&str>>>> = LazyLock::new(|| {
+    let mut enums = BTreeMap::<_, Vec<_>>::new();
+    for (name, variants) in include_str!("version_4_enums.txt").lines().filter_map(|line| line.split_once(' ')) {
+        enums.entry(name).or_default().push(variants.split(' ').collect());
+    }
+    enums
+});
+
+/// Sets whether a variant that protocol version 4 lacks causes a panic on this thread.
+pub(crate) fn forbid_new_variants(is_forbidden: bool) {
+    listcast_wire::set_variant_auditor(is_forbidden.then_some(|name, index, variant| {
+        // A variant may have been renamed. A new enum is reached only through a new variant or an ignored field.
+        let is_known = KNOWN_VARIANTS.get(name).is_none_or(|enums| {
+            enums.iter().all(|variants| (index as usize) < variants.len())
+                || enums.iter().any(|variants| variants.get(index as usize) == Some(&variant))
+        });
+        assert!(is_known, "{name}::{variant} was sent or logged although protocol version 5 is not active");
+    }));
+}
 
 impl Simulation {
     /// Installs `release` on `peer`, and sends SIGTERM to its process. [`Fault::Start`] then starts that release.
@@ -20,17 +53,30 @@ impl Simulation {
         self.apply_fault(Fault::Drain(peer))
     }
 
-    /// Makes one attempt, through `peer`, to activate the version of [`NEXT_RELEASE`]. Returns whether it has succeeded.
+    /// Returns the releases between which the next rolling upgrade moves.
+    pub fn get_upgrade_releases(&self) -> [Release; 2] {
+        match self.find_newest_directory().map(Directory::active_version) {
+            Some(version) if version < Release::CURRENT.protocols.max => [PREVIOUS_RELEASE, Release::CURRENT],
+            _ => [Release::CURRENT, NEXT_RELEASE],
+        }
+    }
+
+    /// Makes one attempt, through `peer`, to activate the version of the newer of those. Returns whether it has succeeded.
     pub fn activate_next_version(&mut self, peer: PeerNumber) -> Result<bool, Violation> {
-        self.complete_command_through(peer, OperatorCommand::ActivateVersion { version: NEXT_RELEASE.protocols.max })
+        let version = self.get_upgrade_releases()[1].protocols.max;
+        forbid_new_variants(false);
+        self.complete_command_through(peer, OperatorCommand::ActivateVersion { version })
     }
 }
 
 /// Fails if `directory` lists a live peer that does not support its active version.
 pub(crate) fn check_active_version(directory: &Directory) -> Result<(), Violation> {
     let version = directory.active_version();
-    // Every release supports the first version, and a fleet's directory is too large to scan at each step.
-    match (version > Release::CURRENT.protocols.max).then(|| directory.iter_outdated_peers(version).next()).flatten() {
+    // A fleet's directory is too large to scan at each step.
+    match (directory.peer_count() <= MAX_CHECKED_PEER_COUNT)
+        .then(|| directory.iter_outdated_peers(version).next())
+        .flatten()
+    {
         Some((_, record)) => Promise::NoCrash.fail(format!("{record:?} is live without protocol version {version}")),
         None => Ok(()),
     }

@@ -77,6 +77,9 @@ struct SendQuery {
     key: Option<String>,
     /// The send is refused as `sequence_conflict` unless this is the group's last sequence plus 1.
     expected_sequence: Option<u64>,
+    /// Whether the key is removed when this peer's membership ends. Default: false.
+    #[serde(default)]
+    leased: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -209,9 +212,11 @@ pub(super) async fn send_message(
         .map(|value| String::from_utf8(value.as_bytes().to_vec()))
         .transpose()
         .map_err(|_| refuse_invalid("the Idempotency-Key header must be UTF-8"))?;
-    let SendQuery { key, expected_sequence } = parse_query(&uri)?;
-    submit_operation(&state, target, create_send(payload, SendOptions { idempotency_key, key, expected_sequence }))
-        .await
+    let SendQuery { key, expected_sequence, leased } = parse_query(&uri)?;
+    let options = SendOptions { idempotency_key, key, expected_sequence };
+    let operation =
+        if leased { Operation::SendLeased { payload, options: options.into() } } else { create_send(payload, options) };
+    submit_operation(&state, target, operation).await
 }
 
 /// Sends a probe along the paths of a send from this peer, and returns its tree. No application receives the probe.

@@ -129,6 +129,11 @@ impl Peer {
         self.cluster.poll_host_names().map(|(token, result)| (token, result.unwrap_or_default()))
     }
 
+    /// Panics if the controllers' state is inconsistent.
+    pub fn check_controller_invariants(&self) {
+        self.controller.check_invariants();
+    }
+
     /// Asks the controllers for a page of absent peers, which needs protocol version 5. The result comes from
     /// [`Self::poll_absent_peers`] within 2 s.
     pub fn query_absent_peers(&mut self, now: Time, token: u64, after: Option<PeerId>) {

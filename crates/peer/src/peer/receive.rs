@@ -94,7 +94,10 @@ impl Peer {
     fn dispatch_multicast(&mut self, now: Time, body: &[u8], sink: &mut dyn EventSink) -> bool {
         let Some(context) = self.cluster.get_context(now) else { return true };
         match listcast_wire::decode(body) {
-            Ok(broadcast) => self.unflushed.member |= self.member.handle_broadcast(&context, broadcast, sink),
+            Ok(broadcast) => {
+                listcast_wire::audit_variants(&broadcast);
+                self.unflushed.member |= self.member.handle_broadcast(&context, broadcast, sink);
+            }
             Err(error) => self.drop_malformed_frame(&error),
         }
         self.unflushed.member
@@ -110,6 +113,7 @@ impl Peer {
     }
 
     fn dispatch_message(&mut self, now: Time, source: Source, message: Message) {
+        message.audit_variants();
         if let (Message::ToShard(message), Source::Admitted { endpoint }) = (&message, source)
             && (self.network.is_answered_call(endpoint, message) || self.shed_message(now, endpoint, message))
         {

@@ -67,6 +67,7 @@ impl Server<'_> {
 
     /// Like [`Self::append_lazy_entry`], but leaves the clock as it is.
     pub(super) fn append_untimed_entry(&mut self, mut entry: Entry) {
+        listcast_wire::audit_variants(&entry);
         let bytes = entry.encode();
         if bytes.len() > MAX_ENTRY_BYTES.get()
             && let Some(second_half) = entry.split_off_half()

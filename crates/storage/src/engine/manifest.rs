@@ -11,10 +11,12 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
 
-/// The format version of a whole storage directory.
+/// The format version of a whole storage directory, while the previous release must be able to open it.
 pub(crate) const FORMAT_VERSION: u64 = 4;
+/// Has the same files. It keeps the previous release from taking the records of this one for damage.
+pub(crate) const ACTIVATED_FORMAT_VERSION: u64 = 5;
 /// Version 2 has a subset of the records, and its manifest lists no lost blocks.
-pub(crate) const READABLE_VERSIONS: std::ops::RangeInclusive<u64> = 2..=FORMAT_VERSION;
+pub(crate) const READABLE_VERSIONS: std::ops::RangeInclusive<u64> = 2..=ACTIVATED_FORMAT_VERSION;
 pub(crate) const MANIFEST_NAMES: [&str; 2] = ["manifest-0", "manifest-1"];
 
 /// A segment as a part of a table.
@@ -99,8 +101,10 @@ pub(crate) struct ManifestFiles {
     first_index: usize,
     /// Whether a file is damaged or out of date.
     pub needs_rewrite: bool,
-    /// Whether a file had an earlier format version when it was last read.
+    /// Whether a file has an earlier format version than the one that is written.
     pub has_earlier_version: bool,
+    /// Whether [`ACTIVATED_FORMAT_VERSION`] is written. It never reverts.
+    is_activated: bool,
     /// The number of the last attempted write.
     last_number: u64,
     /// The bytes of a write that would block, and how many of its three operations have completed.
@@ -108,13 +112,24 @@ pub(crate) struct ManifestFiles {
 }
 
 impl ManifestFiles {
+    /// Makes the next write use [`ACTIVATED_FORMAT_VERSION`].
+    #[cfg(feature = "file")]
+    pub fn activate_format(&mut self) {
+        self.has_earlier_version |= !std::mem::replace(&mut self.is_activated, true);
+    }
+
+    fn get_version(&self) -> u64 {
+        if self.is_activated { ACTIVATED_FORMAT_VERSION } else { FORMAT_VERSION }
+    }
+
     /// Returns the newest manifest of `files`, and notes whether the other one equals it.
     fn decode_newest(&mut self, files: [Vec<u8>; 2]) -> Result<StoredManifest, ManifestError> {
         self.needs_rewrite = true;
         let is_identical = files[0] == files[1];
         let [first, second] = files.map(decode_manifest);
         let copies = [first?, second?];
-        self.has_earlier_version = copies.iter().flatten().any(|(version, _)| *version < FORMAT_VERSION);
+        self.is_activated |= copies.iter().flatten().any(|(version, _)| *version == ACTIVATED_FORMAT_VERSION);
+        self.has_earlier_version = copies.iter().flatten().any(|(version, _)| *version < self.get_version());
         let mut copies = copies.map(|copy| copy.map(|(_, manifest)| manifest));
         if let [Some((first, ..)), Some((second, ..))] = &copies
             && first.storage_id != second.storage_id
@@ -183,11 +198,14 @@ impl ManifestFiles {
 
     /// Overwrites both files in place, which needs no free space unless the manifest has grown.
     pub fn write_manifest(&mut self, directory: &mut dyn Directory, manifest: &Manifest) -> io::Result<()> {
-        let blocked_write =
-            self.blocked_write.take().filter(|(bytes, _)| *bytes == encode_manifest(manifest, self.last_number));
+        let version = self.get_version();
+        let blocked_write = self
+            .blocked_write
+            .take()
+            .filter(|(bytes, _)| *bytes == encode_manifest(manifest, version, self.last_number));
         let (bytes, completed_count) = blocked_write.unwrap_or_else(|| {
             self.last_number = self.last_number.saturating_add(1);
-            (encode_manifest(manifest, self.last_number), 0)
+            (encode_manifest(manifest, version, self.last_number), 0)
         });
         for operation_index in completed_count..=MANIFEST_NAMES.len() {
             let result = match operation_index {
@@ -199,12 +217,12 @@ impl ManifestFiles {
                 return Err(error);
             }
         }
-        self.needs_rewrite = false;
+        (self.needs_rewrite, self.has_earlier_version) = (false, false);
         Ok(())
     }
 }
 
-fn encode_manifest(manifest: &Manifest, number: u64) -> Vec<u8> {
+fn encode_manifest(manifest: &Manifest, version: u64, number: u64) -> Vec<u8> {
     let get_stored_segment = |next: &TableSegment| (next.segment.summary.clone(), next.masks.clone());
     let tables = manifest.tables.each_ref().map(|table| table.iter().map(get_stored_segment).collect());
     let losses = manifest.tables[Table::Rows as usize].iter().flat_map(|next| {
@@ -214,7 +232,7 @@ fn encode_manifest(manifest: &Manifest, number: u64) -> Vec<u8> {
     });
     let stored: StoredManifest = (Header { number, ..manifest.header.clone() }, tables, losses.collect());
     let mut bytes = Vec::new();
-    listcast_wire::encode_into(&(FORMAT_VERSION, stored), &mut bytes);
+    listcast_wire::encode_into(&(version, stored), &mut bytes);
     seal(&mut bytes, 0, 0);
     bytes
 }

@@ -187,6 +187,13 @@ impl<D: Directory> Engine<D> {
         Ok(())
     }
 
+    /// Raises the format version for good. Returns whether [`Self::rewrite_manifest`] has yet to store that.
+    #[cfg(feature = "file")]
+    pub fn activate_format(&mut self) -> bool {
+        self.manifest_files.activate_format();
+        self.manifest_files.has_earlier_version
+    }
+
     pub fn get_header(&self) -> &Header {
         &self.manifest.header
     }

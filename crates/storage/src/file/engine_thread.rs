@@ -105,13 +105,22 @@ impl EngineThread {
         self.engine.directory.on_written = None;
         self.engine.run_commands()?;
         while self.engine.step_checkpoint()? {}
-        Ok(())
+        if self.needs_format_rewrite() { self.engine.rewrite_manifest() } else { Ok(()) }
+    }
+
+    fn needs_format_rewrite(&mut self) -> bool {
+        self.shared.observed.is_format_activated.load(Ordering::Relaxed)
+            && self.shared.log_files.get().is_some()
+            && self.engine.activate_format()
     }
 
     /// Returns whether there was a step to run.
     fn run_steps(&mut self, now: Instant) -> io::Result<bool> {
         if let Some(task) = self.blocked_task.take() {
             return self.run_task(task, now).map(|_| true);
+        }
+        if self.retry_time.is_none() && self.needs_format_rewrite() {
+            return self.run_task(Task::RewriteManifest, now);
         }
         // A compaction goes first while the checkpoint waits for the space that it frees.
         let [first, second] = match self.retry_time {

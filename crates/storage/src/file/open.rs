@@ -6,7 +6,7 @@ use super::log_format::{LOG_NAMES, VERSION_HEADER_BYTES, decode_version_header};
 use super::log_reader::LogReader;
 use super::log_writer::LogEnd;
 use crate::directory::Directory;
-use crate::engine::{Engine, FORMAT_VERSION, MANIFEST_NAMES, ManifestError, READABLE_VERSIONS};
+use crate::engine::{Engine, MANIFEST_NAMES, ManifestError, READABLE_VERSIONS};
 use crate::segment::FILE_PREFIX;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
@@ -19,7 +19,9 @@ use std::sync::Arc;
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     /// Another release wrote the storage.
-    #[error("{path:?} has disk format version {version}, but this release writes version {FORMAT_VERSION}")]
+    #[error(
+        "{path:?} has disk format version {version}, but this release reads only the versions {READABLE_VERSIONS:?}"
+    )]
     UnsupportedVersion {
         /// The directory.
         path: PathBuf,

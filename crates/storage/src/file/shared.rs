@@ -37,6 +37,8 @@ pub(super) struct Queue {
 pub(super) struct Observed {
     #[serde(skip)]
     failure: OnceLock<String>,
+    #[serde(skip)]
+    pub(super) is_format_activated: AtomicBool,
     /// Syncs of the write-ahead log.
     pub(super) sync_count: AtomicU64,
     /// Microseconds spent syncing the write-ahead log.
@@ -81,6 +83,12 @@ impl StorageMonitor {
     /// after a crash.
     pub fn get_failure(&self) -> Option<&str> {
         self.0.failure.get().map(String::as_str)
+    }
+
+    /// Has the format version raised within two seconds, or when the storage closes. The previous release then refuses
+    /// the storage. It cannot be undone.
+    pub fn activate_format(&self) {
+        self.0.is_format_activated.store(true, Ordering::Relaxed);
     }
 
     /// Returns the description of the counter `storage_<statistic>`.

@@ -43,6 +43,7 @@ impl Driver<'_> {
         }
         state_machine
             .set_spool(Box::new(MemorySpool::new(configuration.spool_bytes, configuration.spool_loss_interval)));
+        machine.lease.inspect(|&lease| state_machine.set_lease(lease));
         if configuration.has_primary_multicast && !peer.is_multiple_of(3) {
             state_machine.set_multicast_source(MulticastSource::Primary);
         }

@@ -3,15 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use listcast_directory::Release;
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Injector;
 use crate::check::{Promise, Violation};
 use crate::convergence::CONVERGENCE_TIMEOUT;
 use crate::history::PeerNumber;
-use crate::{DiskDamage, Fault, FaultKind, Interruption, NEXT_RELEASE, Partition, RunConfiguration};
+use crate::{DiskDamage, Fault, FaultKind, Interruption, Partition, RunConfiguration};
 
 /// The destructive faults need this many storage hosts.
 const MIN_HOST_COUNT: usize = 3;
@@ -58,7 +57,7 @@ impl Injector<'_> {
 
     /// `last_peer` may stay behind and be paused, so that the activation races with its return.
     pub(super) fn upgrade_peers(&mut self, last_peer: PeerNumber) -> Result<(), Violation> {
-        let release = if self.draw_bool(0.2) { Release::CURRENT } else { NEXT_RELEASE };
+        let release = self.simulation.get_upgrade_releases()[usize::from(!self.draw_bool(0.2))];
         let mut peers = Vec::from_iter(&self.list_peers() - &[last_peer].into());
         peers.shuffle(&mut self.simulation.cluster.random);
         peers.extend(self.draw_bool(0.5).then_some(last_peer));
@@ -75,6 +74,27 @@ impl Injector<'_> {
         self.simulation.advance_time(delay)?;
         let peer = self.simulation.choose_peer();
         self.simulation.activate_next_version(peer).map(drop)
+    }
+
+    /// Faults may begin while the lease runs.
+    pub(super) fn expire_lease(&mut self) -> Result<(), Violation> {
+        let peer = self.simulation.add_peer(false)?;
+        let [membership_time, lease] = [self.draw_milliseconds(500, 8000), self.draw_milliseconds(5000, 20_000)];
+        self.simulation.advance_time(membership_time)?;
+        let start_time = self.simulation.get_time();
+        if !self.simulation.restart_with_lease(peer, lease)? {
+            // An unconfirmed lease may be unknown to the controllers.
+            return match self.simulation.decommission_peer(peer) {
+                Err(violation) if self.may_be_unrecoverable && violation.promise == Promise::Progress => Ok(()),
+                result => result,
+            };
+        }
+        self.simulation.record_decommission(peer);
+        self.simulation.apply_fault(Fault::Retire(peer))?;
+        let kind =
+            [FaultKind::Kill, FaultKind::Pause, FaultKind::ClusterRestart].choose(&mut self.simulation.cluster.random);
+        self.inject_fault(*kind.expect("the list is not empty"))?;
+        self.simulation.check_listed_until(peer, start_time + lease)
     }
 
     fn count_staying_hosts(&self, removed_peers: &[PeerNumber]) -> usize {

@@ -138,6 +138,7 @@ impl<'a> Injector<'a> {
             FaultKind::OfflineAroundRetention => self.stop_around_retention(peer),
             FaultKind::LongAbsence => self.start_long_absence(peer),
             FaultKind::RollingUpgrade => self.upgrade_peers(peer),
+            FaultKind::LeaseExpiry => self.expire_lease(),
             FaultKind::RetentionChange => self.change_retention(),
             FaultKind::Partition => {
                 let partition = self.draw_partition(peer);

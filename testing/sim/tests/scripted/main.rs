@@ -8,6 +8,7 @@ mod drains;
 mod extra_replica;
 mod failover;
 mod histories;
+mod leases;
 mod load;
 mod lost_blocks;
 mod membership_events;
