@@ -18,6 +18,7 @@ from harness import HTTP_CLIENT, REPOSITORY, TIMEOUT, get_executable, start_host
 
 RESOURCES = {item["kind"]: item for item in yaml.safe_load_all((REPOSITORY / "deploy/kubernetes.yml").read_text())}
 [CONTAINER] = RESOURCES["StatefulSet"]["spec"]["template"]["spec"]["containers"]
+SIDECAR_RESOURCES = list(yaml.safe_load_all((REPOSITORY / "deploy/kubernetes-sidecar.yml").read_text()))
 
 
 @pytest.fixture(scope="module")
@@ -53,9 +54,9 @@ def test_status_says_whether_a_subscriber_is_attached(node):
     wait_until(lambda: not node.get_json("/v1/status")["has_subscriber"], "the subscription to end")
 
 
-@pytest.mark.parametrize("kind", RESOURCES)
-def test_manifest_matches_the_kubernetes_schema(kind):
-    kubernetes_validate.validate(RESOURCES[kind], "1.35", strict=True)
+@pytest.mark.parametrize("resource", [*RESOURCES.values(), *SIDECAR_RESOURCES], ids=lambda resource: resource["kind"])
+def test_manifest_matches_the_kubernetes_schema(resource):
+    kubernetes_validate.validate(resource, "1.35", strict=True)
 
 
 class Pod:
@@ -136,3 +137,31 @@ def test_pods_start_from_nothing_and_again_after_all_have_stopped(tmp_path, late
         wait_until_ready()
         assert pods[1].run_command("listen", "--count", "1").endswith(": saved\n")
         assert len({(pod.volume / "cluster.id").read_text() for pod in pods}) == 1
+
+
+def test_presence_of_a_killed_pod_with_a_sidecar_ends_by_itself(node, tmp_path):
+    pod_spec = SIDECAR_RESOURCES[0]["spec"]["template"]["spec"]
+    [sidecar], [application] = pod_spec["initContainers"], pod_spec["containers"]
+    variables = {variable["name"]: variable["value"] for variable in sidecar["env"] if "value" in variable}
+    assert variables["LISTCAST_LEASE"] == "30s"
+    variables |= {
+        "PATH": f"{get_executable('listcast').parent}:{os.defpath}",
+        "POD_IP": f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1",
+        "POD_NAME": "gateway-1",
+        "LISTCAST_DATA_DIR": tmp_path / "data",
+        "LISTCAST_SECRET_FILE": node.secret_file,
+        "LISTCAST_SEED": node.address,
+        "LISTCAST_LEASE": "2s",
+        "LISTCAST_TIMEOUT": f"{TIMEOUT}s",
+    }
+    node.run_command("group", "create", "presence", "--compact", "--open")
+
+    def list_keys():
+        return [entry["key"] for entry in node.get_json("/v1/groups/presence/state")["entries"]]
+
+    with ExitStack() as exit_stack:
+        for container in (sidecar, application):
+            process = subprocess.Popen(container["command"] + container["args"], env=variables)
+            exit_stack.callback(exit_stack.enter_context(process).kill)
+        wait_until(lambda: list_keys() == ["gateway-1"], "the pod's key")
+    wait_until(lambda: list_keys() == [], "the removal of the pod's key")

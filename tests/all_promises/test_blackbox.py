@@ -29,6 +29,18 @@ def test_upgrade_from_previous_release_under_load_keeps_every_promise(run_blackb
     assert " upgrade " in output
 
 
+def test_rolling_upgrade_between_other_faults_keeps_every_promise(run_blackbox, find_release, monkeypatch):
+    monkeypatch.setenv("LISTCAST_SEAL_SIZE", "1MiB")
+    monkeypatch.setenv("LISTCAST_SHARDS", "1")
+    arguments = ["--previous-binary", find_release("0.4.0"), "--faults", "rolling-upgrade,kill,pause,empty-disk"]
+    output = run_blackbox("--duration", "1s", *arguments, rate=100)
+    assert " downgrade " in output and " activate " in output
+
+
+def test_lease_ends_in_time_between_other_faults(run_blackbox):
+    assert "SIGKILL leased-" in run_blackbox("--duration", "1s", "--faults", "lease,kill,restart-all,lease")
+
+
 def test_cluster_that_seals_segments_keeps_every_promise(run_blackbox, monkeypatch, tmp_path):
     monkeypatch.setenv("LISTCAST_SEAL_SIZE", "1MiB")
     monkeypatch.setenv("LISTCAST_SHARDS", "1")

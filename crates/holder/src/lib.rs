@@ -13,6 +13,8 @@
 mod blocks;
 #[cfg(feature = "file")]
 mod file;
+#[cfg(test)]
+mod golden;
 mod holder;
 mod identifiers;
 mod memory;

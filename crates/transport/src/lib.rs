@@ -18,6 +18,8 @@ mod delivery_rate;
 mod detour;
 mod dialer;
 mod fragments;
+#[cfg(test)]
+mod golden;
 mod held;
 mod hello;
 mod interface;

@@ -31,6 +31,9 @@ pub struct CommonArguments {
     /// The binary of an earlier release, which runs until the fault `upgrade`
     #[arg(long)]
     initial_binary: Option<PathBuf>,
+    /// The binary of the previous release, which runs until the fault `rolling-upgrade` has replaced it
+    #[arg(long, conflicts_with = "initial_binary")]
+    previous_binary: Option<PathBuf>,
     /// Receives the history and the nodes' logs
     #[arg(long)]
     output_directory: PathBuf,
@@ -118,6 +121,7 @@ impl CommonArguments {
         ClusterOptions {
             binary: self.binary.clone(),
             initial_binary: self.initial_binary.clone(),
+            previous_binary: self.previous_binary.clone(),
             name: name.into(),
             data_directory: self.output_directory.join("data"),
             log_directory: self.output_directory.clone(),
@@ -149,12 +153,14 @@ impl CommonArguments {
         let is_possible = |fault: &Fault| match fault {
             Fault::Offline => self.retention < SHORT_RETENTION_LIMIT,
             Fault::Upgrade => self.initial_binary.is_some(),
+            Fault::RollingUpgrade => self.previous_binary.is_some(),
             _ => has_namespaces || !fault.needs_namespaces(),
         };
         let Some(faults) = &self.faults else { return Ok(default.into_iter().filter(is_possible).collect()) };
         match faults.iter().find(|fault| !is_possible(fault)) {
             Some(Fault::Offline) => bail!("the fault Offline needs a --retention below {SHORT_RETENTION_LIMIT:?}"),
             Some(Fault::Upgrade) => bail!("the fault Upgrade needs --initial-binary"),
+            Some(Fault::RollingUpgrade) => bail!("the fault RollingUpgrade needs --previous-binary"),
             Some(fault) => bail!("the fault {fault:?} needs `run --namespaces`"),
             None => Ok(faults.clone()),
         }

@@ -69,6 +69,16 @@ pub fn read_files(directory: impl AsRef<Path>, create_lines: impl FnOnce() -> Ve
     files
 }
 
+/// Panics unless `create_lines` still returns each line of each file in `directory`.
+pub fn assert_unchanged(directory: &str, create_lines: fn() -> Vec<Line>) {
+    let current_lines = create_lines();
+    for (version, lines) in read_files(directory, create_lines) {
+        for line in lines {
+            assert!(current_lines.contains(&line), "the bytes of {} differ from those of release {version}", line.name);
+        }
+    }
+}
+
 /// Panics unless each variant of the positional enum `T` starts one of `encodings`.
 pub fn assert_all_variants<T: DeserializeOwned>(encodings: impl IntoIterator<Item = impl AsRef<[u8]>>) {
     let covered_indexes = Vec::from_iter(encodings.into_iter().map(|encoding| encoding.as_ref()[0]));

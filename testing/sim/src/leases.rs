@@ -26,15 +26,15 @@ impl Simulation {
         self.complete_command_through(peer, command)
     }
 
-    /// Returns whether the newest directory lists `peer` as decommissioned, which it does until every shard has removed it.
-    pub fn is_being_decommissioned(&self, peer: PeerNumber) -> bool {
-        self.find_newest_directory().is_some_and(|directory| directory.is_decommissioned(&self.get_peer_id(peer)))
+    /// Returns whether the newest directory has forgotten `peer`. Within two hours, only a decommission causes that.
+    pub fn has_expired(&self, peer: PeerNumber) -> bool {
+        self.find_newest_directory().is_some_and(|directory| !directory.is_peer_known(&self.get_peer_id(peer)))
     }
 
     /// Lets time pass until `end_time`, and fails if the decommission of `peer` is seen before.
     pub fn check_listed_until(&mut self, peer: PeerNumber, end_time: Time) -> Result<(), Violation> {
         if self.get_time() < end_time
-            && self.wait_until(end_time - self.get_time(), |simulation| simulation.is_being_decommissioned(peer))?
+            && self.wait_until(end_time - self.get_time(), |simulation| simulation.has_expired(peer))?
         {
             let remaining = end_time - self.get_time();
             return Promise::MembershipBoundaries.fail(format!("peer {peer} has expired {remaining:?} too early"));

@@ -258,3 +258,23 @@ fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, StoredManifest)>, 
         (version, _) => Err(ManifestError::UnsupportedVersion(version)),
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+    use listcast_golden::{Line, assert_unchanged, create_samples};
+
+    fn create_lines() -> Vec<Line> {
+        let (_, stored) = create_samples::<StoredManifest>(&[b"bytes"]).remove(0);
+        let manifest = Manifest { header: stored.0.clone(), tables: Default::default() };
+        vec![
+            Line::new("fields", &[&listcast_wire::encode(&stored)]),
+            Line::new("file", &[&encode_manifest(&manifest, FORMAT_VERSION, 7)]),
+        ]
+    }
+
+    #[test]
+    fn manifest_keeps_its_bytes() {
+        assert_unchanged("golden/manifest", create_lines);
+    }
+}

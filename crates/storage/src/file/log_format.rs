@@ -97,3 +97,26 @@ pub(super) fn iter_records(mut payload: &[u8]) -> impl Iterator<Item = &[u8]> {
         payload.split_off(..length as usize)
     })
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+    use listcast_golden::{Line, assert_unchanged};
+
+    fn create_lines() -> Vec<Line> {
+        let (mut payload, mut bytes) = (Vec::new(), Vec::new());
+        [&b"first"[..], b"second"].into_iter().for_each(|record| append_record(&mut payload, record));
+        let location = FrameLocation { storage_id: 1001, file_index: 1, offset: 4104 };
+        Frame { location, number: 1002, payload_bytes: payload.len(), file_bytes: 8192 }
+            .encode_into(&payload, &mut bytes);
+        vec![
+            Line::new("header", &[&encode_version_header(crate::engine::FORMAT_VERSION)]),
+            Line::new("frame", &[&bytes]),
+        ]
+    }
+
+    #[test]
+    fn log_keeps_its_bytes() {
+        assert_unchanged("golden/log", create_lines);
+    }
+}

@@ -5,7 +5,7 @@ mod node;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -37,6 +37,7 @@ pub enum AddressPlan {
 pub struct ClusterOptions {
     pub binary: PathBuf,
     pub initial_binary: Option<PathBuf>,
+    pub previous_binary: Option<PathBuf>,
     pub name: String,
     pub data_directory: PathBuf,
     pub log_directory: PathBuf,
@@ -73,12 +74,14 @@ pub struct Cluster {
     node_count: AtomicU32,
     address_count: AtomicU32,
     peak_memory: AtomicU64,
+    /// Whether a rolling upgrade has ended.
+    pub is_activated: AtomicBool,
 }
 
 impl Cluster {
     pub fn new(options: ClusterOptions, history: Arc<HistoryWriter>) -> Self {
-        let (nodes, node_count, address_count, peak_memory) = Default::default();
-        Self { options, history, nodes, node_count, address_count, peak_memory }
+        let (nodes, node_count, address_count, peak_memory, is_activated) = Default::default();
+        Self { options, history, nodes, node_count, address_count, peak_memory, is_activated }
     }
 
     /// Runs `listcast init` for the first node, unless its data directory exists.
@@ -95,7 +98,15 @@ impl Cluster {
 
     pub fn get_binary(&self) -> PathBuf {
         let is_before_upgrade = self.options.workload.is_before_upgrade.load(Ordering::Relaxed);
-        self.options.initial_binary.as_ref().filter(|_| is_before_upgrade).unwrap_or(&self.options.binary).clone()
+        let previous_binary =
+            self.options.previous_binary.as_ref().filter(|_| !self.is_activated.load(Ordering::Relaxed));
+        self.options
+            .initial_binary
+            .as_ref()
+            .filter(|_| is_before_upgrade)
+            .or(previous_binary)
+            .unwrap_or(&self.options.binary)
+            .clone()
     }
 
     pub fn get_nodes(&self) -> Vec<Arc<Node>> {
@@ -116,17 +127,14 @@ impl Cluster {
         }
     }
 
-    /// Starts a node with a new name and address, and its client.
-    pub async fn add_node(&self) -> Result<()> {
-        let index = self.node_count.fetch_add(1, Ordering::Relaxed) as usize;
-        let options = &self.options;
-        let name = format!("{}-{index}", options.name);
-        let (host, site) = (options.host.as_ref().unwrap_or(&name), &options.sites[index % options.sites.len()]);
+    /// Returns a process with a new address, which is not started yet.
+    pub fn create_process(&self, name: &str, site: &str) -> NodeProcess {
+        let (options, host) = (&self.options, self.options.host.as_deref().unwrap_or(name));
         let arguments =
             ["--secret-file", &options.secret_file.to_string_lossy(), "--host", host, "--site", site].map(String::from);
-        let mut process = NodeProcess {
+        NodeProcess {
             binary: self.get_binary(),
-            data_directory: options.data_directory.join(&name),
+            data_directory: options.data_directory.join(name),
             log_path: options.log_directory.join(format!("{name}.log")),
             arguments: arguments.into(),
             address: self.allocate_address(),
@@ -135,7 +143,14 @@ impl Cluster {
             may_fail: false,
             is_draining: false,
             child: None,
-        };
+        }
+    }
+
+    /// Starts a node with a new name and address, and its client.
+    pub async fn add_node(&self) -> Result<()> {
+        let index = self.node_count.fetch_add(1, Ordering::Relaxed) as usize;
+        let name = format!("{}-{index}", self.options.name);
+        let mut process = self.create_process(&name, &self.options.sites[index % self.options.sites.len()]);
         process.start()?;
         self.start_client(name, process.data_directory.clone(), Some(process)).await
     }

@@ -6,10 +6,12 @@
 mod backlog;
 mod delay;
 mod disk;
+mod lease;
 mod network;
 mod overload;
 mod process;
 mod rehearsal;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +42,10 @@ pub enum Fault {
     Reboot,
     /// A restart of all nodes with a backlog, from --initial-binary to --binary
     Upgrade,
+    /// Restarts of one node after the other between --previous-binary and --binary, and at last the activation
+    RollingUpgrade,
+    /// SIGKILL of a further node that has a lease and a leased key
+    Lease,
     /// A return with only identity.key, on a new address
     EmptyDisk,
     /// A return with an older copy of the data directory
@@ -113,11 +119,12 @@ pub(crate) struct Injector<'a> {
     cluster: &'a Cluster,
     random: StdRng,
     retention: Duration,
+    upgrade_step_count: usize,
 }
 
 impl<'a> Injector<'a> {
     pub fn new(cluster: &'a Cluster, retention: Duration, seed: u64) -> Self {
-        Self { cluster, random: StdRng::seed_from_u64(seed), retention }
+        Self { cluster, random: StdRng::seed_from_u64(seed), retention, upgrade_step_count: 0 }
     }
 
     /// Injects `faults` until `end_time`, or until the cluster fails to recover. Every fault is removed on return.
@@ -131,13 +138,17 @@ impl<'a> Injector<'a> {
         let mut is_required = completes_first_round;
         while self.cluster.history.get_time() < end_time || is_required {
             let mut round = faults.to_vec();
+            let upgrade_steps = faults.iter().filter(|fault| **fault == Fault::RollingUpgrade);
+            round.extend(upgrade_steps.flat_map(|fault| [fault; upgrade::STEP_COUNT - 1]));
             round.shuffle(&mut self.random);
             self.sleep_randomly(200, 1_000).await;
             for fault in round.into_iter().flat_map(|fault| self.expand_fault(fault)).collect::<Vec<_>>() {
                 if self.cluster.history.get_time() >= end_time && !is_required {
                     break;
                 }
-                let is_combined = !fault.is_network_fault() && fault != Fault::Backlog && self.random.random_bool(0.3);
+                let is_combined = !fault.is_network_fault()
+                    && !matches!(fault, Fault::Backlog | Fault::Lease)
+                    && self.random.random_bool(0.3);
                 let overlap = network_faults.choose(&mut self.random).copied().filter(|_| is_combined);
                 if !self.run_episode(fault, overlap).await? {
                     return Ok(());
@@ -179,6 +190,8 @@ impl<'a> Injector<'a> {
             Fault::Replace | Fault::ReplaceAll => self.replace_oldest_node().await,
             Fault::Drain => self.drain_nodes().await,
             Fault::Upgrade => self.upgrade_all_nodes().await,
+            Fault::RollingUpgrade => self.continue_rolling_upgrade().await,
+            Fault::Lease => self.expire_lease().await,
             Fault::Quota => self.limit_quota().await,
             Fault::Offline => self.approach_retention().await,
             Fault::Backlog => self.build_backlog().await,

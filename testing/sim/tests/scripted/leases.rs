@@ -20,7 +20,7 @@ fn start_with_lease() -> Result<Simulation, Violation> {
 }
 
 fn assert_expiry(simulation: &mut Simulation, peer: PeerNumber, timeout: Duration) -> TestResult {
-    assert!(simulation.wait_until(timeout, |simulation| simulation.is_being_decommissioned(peer))?);
+    assert!(simulation.wait_until(timeout, |simulation| simulation.has_expired(peer))?);
     Ok(())
 }
 
@@ -41,11 +41,27 @@ fn lease_ends_in_time_and_the_returning_peer_is_told() -> TestResult {
         simulation.apply_fault(fault)?;
         simulation.check_listed_until(RECEIVER, simulation.get_time() + LEASE)?;
         assert_expiry(&mut simulation, RECEIVER, MAX_DELAY - SECOND)?;
-        // The shards are still removing it.
         simulation.apply_fault(repair)?;
         assert!(simulation.wait_until(MINUTE, |simulation| has_absence_notice(simulation, RECEIVER))?);
         assert!(simulation.is_ready(RECEIVER));
     }
+    Ok(())
+}
+
+#[test]
+fn expired_peer_waits_until_every_shard_has_removed_it() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1);
+    })?;
+    assert!(simulation.restart_with_lease(RECEIVER, LEASE)?);
+    let primary = simulation.find_primary(GROUP).unwrap();
+    apply_faults(&mut simulation, [Fault::Pause(primary), Fault::Pause(RECEIVER)])?;
+    assert_expiry(&mut simulation, RECEIVER, LEASE + MAX_DELAY)?;
+    simulation.apply_fault(Fault::Resume(RECEIVER))?;
+    simulation.advance_time(MINUTE)?;
+    assert!(simulation.has_expired(RECEIVER) && !simulation.is_ready(RECEIVER));
+    simulation.apply_fault(Fault::Resume(primary))?;
+    assert!(simulation.wait_until(MINUTE, |simulation| has_absence_notice(simulation, RECEIVER))?);
     Ok(())
 }
 
