@@ -26,6 +26,14 @@ Hellos carry the range only to give a clear error between releases that cannot d
 
 The range and the release number take 5 bytes for each peer in memory. A snapshot holds them as runs, and a restart with the same release adds nothing to its delta.
 
-## Not shown yet
+## From 0.4.0 to 0.5.0
 
-Only version 4 exists, so the tests use a next release that differs in nothing but its announcement. No format depends on the active version yet.
+**The storage's version.** Release 0.4.0 checks only the versions in its storages, so the manifests get version 5 once the node's directory shows the activation. Overwriting the log's header from the node was rejected, because that file uses direct I/O.
+A replica whose directory lags can store an entry of version 5 up to two seconds before its manifest says so. That matters only if it crashes then and is started with 0.4.0, which the cluster refuses.
+
+**Earlier clusters.** A leader activates version 5 by itself if no peer of its directory has ever announced a release. Such a cluster has come from 0.3.0 or earlier, and cannot go back.
+
+**Finding a missing condition.** Two real builds find only what the workload reaches. The simulator reaches more, but has one build, so it checks the variants that are received and logged against a frozen list.
+Comparing the identifiers in a value's `Debug` output was rejected, because every renamed type would fail. The list compares a variant's index, and its name only where several enums share theirs.
+
+**`Header::is_upgraded` stays.** It selects the rules of format 2 at about 35 places in the application of entries. A frozen module would have to hold a copy of that whole state machine.
