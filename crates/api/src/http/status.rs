@@ -67,6 +67,7 @@ pub(super) async fn get_status(state: SharedState) -> Result<impl IntoResponse, 
 /// | `storage_full_peers` | The storage peers that are at their quota or out of space |
 /// | `diverged_peers` | Peers from whose directory the controllers' does not descend, as after a restore |
 /// | `absent_peer_count`, `absent_retained_bytes` | The peers that are down and not decommissioned, and the messages that they are owed |
+/// | `peer_expiry` | The time after which an absent peer without a lease is decommissioned, or null |
 /// | `settings` | Those of `init` |
 #[utoipa::path(get, path = "/v1/cluster",
     responses((status = OK, body = Object), (status = "default", body = ErrorBody)))]
