@@ -28,7 +28,10 @@ impl Simulation {
 
     /// Returns whether the newest directory has forgotten `peer`. Within two hours, only a decommission causes that.
     pub fn has_expired(&self, peer: PeerNumber) -> bool {
-        self.find_newest_directory().is_some_and(|directory| !directory.is_peer_known(&self.get_peer_id(peer)))
+        // The only running processes may have directories from before its admission.
+        let first_version = self.cluster.machines[peer].first_incarnation.unwrap_or(0);
+        let directory = self.find_newest_directory().filter(|directory| directory.version() >= first_version);
+        directory.is_some_and(|directory| !directory.is_peer_known(&self.get_peer_id(peer)))
     }
 
     /// Lets time pass until `end_time`, and fails if the decommission of `peer` is seen before.
