@@ -1,7 +1,9 @@
 //! The data directories of the releases since 0.2.0 that use the group features which 0.1.0 lacks.
 
 use crate::{
-    fixture::{connect_clients, get_fixture_directory, read_counters, start_archive, write_archive},
+    fixture::{
+        assert_next_sequence, connect_clients, get_fixture_directory, read_counters, start_archive, write_archive,
+    },
     support::{await_in_time, create_options, wait_until},
 };
 use futures_util::future::try_join_all;
@@ -98,7 +100,7 @@ fn list_contents(messages: &[MessageInfo]) -> Vec<(u64, Option<&str>, &[u8])> {
     messages.iter().map(|message| (message.sequence, message.key.as_deref(), &message.payload[..])).collect()
 }
 
-async fn assert_groups([sender, _, admin]: &[Client; 3], phase: &str) {
+async fn assert_groups([sender, _, admin]: &[Client; 3], release: &str, phase: &str) {
     let [history, compact, _, recreated, dormant, removed] = name_groups(phase);
     let info = sender.describe_group(&history).await.unwrap();
     assert_eq!((info.retention_ms, info.max_bytes, info.history_ms), (YEAR_MILLIS, SETTINGS.max_bytes, YEAR_MILLIS));
@@ -111,7 +113,7 @@ async fn assert_groups([sender, _, admin]: &[Client; 3], phase: &str) {
     assert_eq!((list_contents(&state.entries), state.last_sequence), (vec![(3, Some("replaced"), &b"new"[..])], 4));
 
     assert_eq!(admin.read_messages(&recreated, 0, 10).await.unwrap().messages, []);
-    assert_eq!(admin.send(&recreated, "new").await, Ok(2));
+    assert_next_sequence(release, admin.send(&recreated, "new").await.unwrap(), 1);
 
     let members = sender.list_members(&dormant, None, 1000).await.unwrap().members;
     assert_eq!(members.iter().map(|member| member.peer_id).collect::<Vec<_>>(), list_absent_peers());
@@ -135,7 +137,7 @@ async fn assert_archive(release: &str) {
     let (cluster, _resources) = start_archive(&get_archive_path(release), BASE_PORT).await;
     let clients = connect_clients(&cluster).await;
     for phase in PHASES {
-        assert_groups(&clients, phase).await;
+        assert_groups(&clients, release, phase).await;
     }
     let mut expected = BTreeMap::new();
     for [_, _, purged, recreated, ..] in PHASES.map(name_groups) {

@@ -9,6 +9,7 @@ use futures_util::future::try_join_all;
 use listcast_client::{Client, ErrorCode, Event, GroupName, PeerId, Sequence, SubscribeOptions};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use std::{
+    cmp::Ordering,
     collections::BTreeMap,
     fs,
     net::{Ipv4Addr, UdpSocket},
@@ -137,7 +138,7 @@ async fn data_directories_of_each_release_are_read() {
         let clients = connect_clients(&cluster).await;
         assert_owed_messages(&clients[1], clients[0].peer_id()).await;
         for phase in PHASES {
-            assert_groups(&clients, phase).await;
+            assert_groups(&clients, release, phase).await;
         }
     }
 }
@@ -186,7 +187,14 @@ async fn assert_owed_messages(member: &Client, expected_sender: PeerId) {
     }
 }
 
-async fn assert_groups([sender, member, admin]: &[Client; PEER_COUNT], phase: &str) {
+/// From 0.4.0 on, a data directory without its marker may be a restore, so the sequences skip.
+#[track_caller]
+pub fn assert_next_sequence(release: &str, sequence: Sequence, last_sequence: Sequence) {
+    let expected = if release < "0.4.0" { Ordering::Equal } else { Ordering::Greater };
+    assert_eq!(sequence.cmp(&(last_sequence + 1)), expected, "{sequence} follows {last_sequence} of release {release}");
+}
+
+async fn assert_groups([sender, member, admin]: &[Client; PEER_COUNT], release: &str, phase: &str) {
     let [acked, deleted, left] = ["acked", "deleted", "left"].map(|purpose| name_group(phase, purpose));
     let info = sender.describe_group(&acked).await.unwrap();
     assert_eq!((info.is_open, info.last_sequence, info.admins.len()), (true, MESSAGE_COUNT, 2));
@@ -195,10 +203,11 @@ async fn assert_groups([sender, member, admin]: &[Client; PEER_COUNT], phase: &s
     let cursors: Vec<_> = members.iter().map(|member| (member.peer_id, member.cursor)).collect();
     assert_eq!(cursors, [(member.peer_id(), ACKED_SEQUENCE)]);
     // The old idempotency keys return their sequences, also those of dropped messages, and the last key is new.
-    send_range(sender, &acked, 1..=MESSAGE_COUNT + 1).await;
+    send_range(sender, &acked, 1..=MESSAGE_COUNT).await;
+    assert_next_sequence(release, sender.send_with_key(&acked, "new", "new").await.unwrap(), MESSAGE_COUNT);
 
     let info = sender.describe_group(&left).await.unwrap();
     assert_eq!((info.is_open, info.last_sequence, info.member_count), (false, MESSAGE_COUNT + 1, 0));
     assert_eq!(sender.describe_group(&deleted).await.unwrap_err().code, ErrorCode::GroupNotFound);
-    assert_eq!(sender.create_group(&deleted, Vec::new(), false).await, Ok(MESSAGE_COUNT + 1));
+    assert_next_sequence(release, sender.create_group(&deleted, Vec::new(), false).await.unwrap(), MESSAGE_COUNT);
 }
