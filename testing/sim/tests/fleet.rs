@@ -230,8 +230,15 @@ fn backlog_survives_its_primary_and_the_loss_rate_is_below_one_shard_in_ten_year
 
 #[test]
 fn peers_that_are_decommissioned_at_25_a_second_leave_no_record() {
-    let options = DecommissionOptions { departure_count: 50, departure_rate: 25 };
+    let options = DecommissionOptions { departure_count: 50, departure_rate: 25, peer_expiry_seconds: None };
     let report = run_decommissions(&create_fleet(300, 1), &options).unwrap();
     assert_figure(&report, "most decommissioned peers in the directory", 1.0..=50.0);
     assert_figure(&report, "directory bytes freed per peer", 67.0..=69.0);
+}
+
+#[test]
+fn peers_that_expire_at_50_a_second_leave_their_groups_within_15_seconds() {
+    let options = DecommissionOptions { departure_count: 100, departure_rate: 50, peer_expiry_seconds: Some(5) };
+    let report = run_decommissions(&create_fleet(300, 1), &options).unwrap();
+    assert_figure(&report, "the last one is forgotten after, s", 5.0..=20.0);
 }

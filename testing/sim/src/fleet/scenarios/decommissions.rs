@@ -16,6 +16,9 @@ pub struct DecommissionOptions {
     /// The departures per second.
     #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u32).range(1..))]
     pub departure_rate: u32,
+    /// Sets the cluster's peer expiry to this many seconds, in place of an operator's command for each peer.
+    #[arg(long = "peer-expiry")]
+    pub peer_expiry_seconds: Option<u64>,
 }
 
 /// Kills and decommissions the last peers, and fails unless the directory and every replica end without a record of them.
@@ -25,14 +28,19 @@ pub fn run_decommissions(fleet_options: &FleetOptions, options: &DecommissionOpt
     let remaining_count = fleet_options.peer_count - options.departure_count;
     let (initial_bytes, mut max_listed_count) = (get_encoded_length(experiment.fleet.directory()), 0);
     let count_listed = |experiment: &Experiment| experiment.fleet.directory().iter_decommissioned_after(0).len();
+    if let Some(seconds) = options.peer_expiry_seconds {
+        ensure!(experiment.fleet.simulation.set_peer_expiry(0, Duration::from_secs(seconds))?, "cannot set the expiry");
+        // A new leader expires no peer of a large cluster in its first minute.
+        experiment.run_for(Duration::from_secs(60))?;
+    }
     let phase = experiment.begin_phase();
     experiment.start_traffic()?;
     for peer in remaining_count..fleet_options.peer_count {
         experiment.fleet.kill_and_measure_heap(peer);
-        experiment
-            .fleet
-            .simulation
-            .submit_command(0, OperatorCommand::Decommission { peer_id: experiment.fleet.get_peer_id(peer) });
+        if options.peer_expiry_seconds.is_none() {
+            let command = OperatorCommand::Decommission { peer_id: experiment.fleet.get_peer_id(peer) };
+            experiment.fleet.simulation.submit_command(0, command);
+        }
         experiment.run_for(Duration::from_secs(1) / options.departure_rate)?;
         max_listed_count = max_listed_count.max(count_listed(&experiment));
     }
