@@ -1,101 +1,126 @@
-"""Extrapolates the reference fleet's shard count, loss rate and repair traffic. See journal/long-running-cluster.md."""
+"""Extrapolates the reference fleet's outages, losses and repair traffic. See journal/backlog-tier.md.
 
+Lifetimes are exponential, and departures are independent except in the loss of a site. The repairs of a segment are
+simulated with a fixed seed, and the rest is calculated.
+"""
+
+import argparse
+import heapq
 import math
 import random
-from collections.abc import Callable, Iterator
+import statistics
+from dataclasses import dataclass, replace
 
-PEER_COUNT, GROUP_COUNT, RECORD_BYTES = 150_000, 3_000_000, 500
-# The rates `min(MAX_GROUP_RATE, ZIPF_SCALE / rank)` add up to 500,000 sends per second.
-ZIPF_SCALE, MAX_GROUP_RATE = 43_700, 500
-MEAN_LIFETIME_SECONDS, DISK_LOSS_PROBABILITY = 6000, 0.1
-SECONDS_PER_DAY = 86_400
-# From `listcast-sim fleet durability`.
-DETECTION_SECONDS, COPY_BYTES_PER_SECOND = 8.4, 10.8e6
-# The product's thresholds. The depth gives 512 shards, about one for each of 500 hosts.
-MIN_SHARD_DEPTH, SPLIT_MESSAGE_COUNT, EXTRA_REPLICA_MESSAGE_COUNT = 9, 500_000, 1 << 20
-DEFERRAL_BYTES, DEFERRAL_SECONDS = 1 << 30, 300
-
-# Maps a time to the probability that a replica's peer stays longer, that probability's integral up to the time, and
-# its whole integral. All times are in mean lifetimes.
-SurvivalFunction = Callable[[float], tuple[float, float, float]]
-
-
-def get_exponential_survival(time: float) -> tuple[float, float, float]:
-    return math.exp(-time), -math.expm1(-time), 1
+MIB, HOUR, DAY, YEAR = 1 << 20, 3600, 86_400, 365 * 86_400
+PEER_COUNT, SHARD_COUNT, SITE_COUNT = 150_000, 512, 3
+# A day of 500,000 sends a second, each stored in 365 bytes.
+BACKLOG_BYTES = 500_000 * 365 * DAY
+# The product's defaults.
+REPLICA_COUNT, SEAL_BYTES, SEGMENT_BYTES, EXTRA_COPY_COUNT = 5, 512 * MIB, 32 * MIB, 3
+SEGMENT_COUNT = BACKLOG_BYTES / SEGMENT_BYTES
+# A shard's location rows for a day, and the messages that it saves while it seals one run.
+BASE_ROW_BYTES = 33e6 + SEAL_BYTES / 3
+# Assumption: a peer that keeps its disk returns after one of these times, each with equal probability.
+ABSENCE_SECONDS = (60, HOUR, 23 * HOUR)
+SAMPLE_COUNT = 2000
 
 
-def get_weibull_survival(time: float) -> tuple[float, float, float]:
-    """For the shape 0.5, and a peer that has just joined."""
-    root = math.sqrt(2 * time)
-    return math.exp(-root), 1 - (1 + root) * math.exp(-root), 1
+@dataclass(frozen=True)
+class Scenario:
+    detection_seconds: float
+    replica_bytes_per_second: float
+    repair_seconds: float
+    departures_per_second: float = 25
+    disk_loss_probability: float = 0.1
+    copy_count: int = 5
+
+    @property
+    def lifetime_seconds(self) -> float:
+        return PEER_COUNT / self.departures_per_second
 
 
-def get_residual_weibull_survival(time: float) -> tuple[float, float, float]:
-    """For the shape 0.5, and a random live peer."""
-    root = math.sqrt(2 * time)
-    return (1 + root) * math.exp(-root), 3 - (3 + 3 * root + root**2) * math.exp(-root), 3
+@dataclass(frozen=True)
+class Cost:
+    yearly_outage_count: float
+    yearly_loss_count: float
+    repair_bytes_per_second: float
 
 
-SURVIVAL_FUNCTIONS = {
-    "uniform": get_exponential_survival,
-    "heavy-tailed, new peers": get_weibull_survival,
-    "heavy-tailed, random peers": get_residual_weibull_survival,
-}
+def evaluate_shard(row_bytes: float, scenario: Scenario) -> Cost:
+    """Charges a whole copy for every departure. The log's tail is lost if a write quorum departs before a failover."""
+    lifetime, write_quorum = scenario.lifetime_seconds, REPLICA_COUNT - 1
+    copy_lifetimes = row_bytes / scenario.replica_bytes_per_second / lifetime
+    copy_seconds, cycle_seconds = -math.expm1(-copy_lifetimes) * lifetime, scenario.detection_seconds + lifetime
+    departure_rate = REPLICA_COUNT / cycle_seconds
+    incomplete_fraction = (scenario.detection_seconds + copy_seconds) / cycle_seconds
+    outage_rate = departure_rate * math.exp(-copy_lifetimes) * incomplete_fraction**write_quorum
+    quorum_rate = departure_rate * write_quorum * (scenario.detection_seconds / cycle_seconds) ** (write_quorum - 1)
+    probability = scenario.disk_loss_probability
+    loss_rate = (outage_rate * probability + quorum_rate) * probability**write_quorum
+    return Cost(outage_rate * YEAR, loss_rate * YEAR, departure_rate * copy_seconds * scenario.replica_bytes_per_second)
 
 
-def split_shard(message_counts: list[float], generator: random.Random, depth: int = 0) -> Iterator[float]:
-    """Yields the message count of each shard that results from groups with `message_counts`."""
-    total_count = sum(message_counts)
-    if depth >= MIN_SHARD_DEPTH and total_count - max(message_counts, default=0) <= SPLIT_MESSAGE_COUNT:
-        yield total_count
-        return
-    halves: list[list[float]] = [[], []]
-    for message_count in message_counts:
-        halves[generator.getrandbits(1)].append(message_count)
-    for half in halves:
-        yield from split_shard(half, generator, depth + 1)
+def count_daily_repairs(scenario: Scenario, generator: random.Random) -> int:
+    """Simulates one segment. A returning copy counts again while the segment has room in its list."""
+    now, live_count, repair_count, event_times = 0.0, scenario.copy_count, 0, [float(DAY)]
+    while now < DAY:
+        departure_time = now + generator.expovariate(live_count / scenario.lifetime_seconds)
+        if event_times[0] <= departure_time:
+            now = heapq.heappop(event_times)
+            live_count = min(live_count + 1, scenario.copy_count + EXTRA_COPY_COUNT)
+            continue
+        now, live_count = departure_time, live_count - 1
+        if generator.random() >= scenario.disk_loss_probability:
+            heapq.heappush(event_times, now + generator.choice(ABSENCE_SECONDS))
+        if live_count < scenario.copy_count:
+            live_count, repair_count = scenario.copy_count, repair_count + 1
+    return repair_count
 
 
-def evaluate_shard(message_count: float, get_survival: SurvivalFunction, has_log: bool) -> tuple[float, float, float]:
-    """Returns the losses, backlog outages and repair bytes per second of a shard, or of a sealed segment."""
-    backlog_bytes = message_count * RECORD_BYTES
-    replica_count = 5 + (message_count >= EXTRA_REPLICA_MESSAGE_COUNT)
-    delay_seconds = DETECTION_SECONDS + DEFERRAL_SECONDS * (backlog_bytes > DEFERRAL_BYTES)
-    copy_probability, copy_time, stay_time = get_survival(backlog_bytes / COPY_BYTES_PER_SECOND / MEAN_LIFETIME_SECONDS)
-    copy_seconds, cycle_seconds = copy_time * MEAN_LIFETIME_SECONDS, delay_seconds + stay_time * MEAN_LIFETIME_SECONDS
-    departure_rate = replica_count / cycle_seconds
-    incomplete_fraction = (delay_seconds + copy_seconds) / cycle_seconds
-    outage_rate = departure_rate * copy_probability * incomplete_fraction ** (replica_count - 1)
-    write_quorum = replica_count - 1
-    quorum_departure_rate = departure_rate * write_quorum * (DETECTION_SECONDS / cycle_seconds) ** (write_quorum - 1)
-    loss_rate = (
-        outage_rate * DISK_LOSS_PROBABILITY + has_log * quorum_departure_rate
-    ) * DISK_LOSS_PROBABILITY**write_quorum
-    return loss_rate, outage_rate, departure_rate * copy_seconds * COPY_BYTES_PER_SECOND
+def evaluate_segments(scenario: Scenario) -> Cost:
+    """An outage is a repair during which all other holders depart."""
+    generator = random.Random(1)
+    repair_rate = SEGMENT_COUNT * statistics.fmean(count_daily_repairs(scenario, generator) for _ in range(SAMPLE_COUNT))
+    probability = (scenario.detection_seconds + scenario.repair_seconds) / scenario.lifetime_seconds
+    outage_count = repair_rate * YEAR / DAY * probability ** (scenario.copy_count - 1)
+    loss_count = outage_count * scenario.disk_loss_probability**scenario.copy_count
+    return Cost(outage_count, loss_count, repair_rate / DAY * SEGMENT_BYTES)
+
+
+def estimate_site_outages(scenario: Scenario, window_seconds: float) -> float:
+    """Returns the segments that are unreadable `window_seconds` after a site's loss, if none has been repaired."""
+    probability = -math.expm1(-window_seconds / scenario.lifetime_seconds)
+    lost_counts = ((scenario.copy_count + site) // SITE_COUNT for site in range(SITE_COUNT))
+    return SEGMENT_COUNT * statistics.fmean(probability ** (scenario.copy_count - count) for count in lost_counts)
+
+
+def print_scenario(name: str, scenario: Scenario) -> None:
+    """The shards are at evenly spaced points of their sealing cycles."""
+    sizes = (BASE_ROW_BYTES + SEAL_BYTES * (index + 0.5) / SHARD_COUNT for index in range(SHARD_COUNT))
+    costs = [evaluate_segments(scenario), *(evaluate_shard(size, scenario) for size in sizes)]
+    figures = [
+        sum(cost.yearly_outage_count for cost in costs),
+        sum(cost.yearly_loss_count for cost in costs),
+        *(estimate_site_outages(scenario, seconds) for seconds in (60, 300)),
+    ]
+    kilobits = sum(cost.repair_bytes_per_second for cost in costs) * 8e-3 / PEER_COUNT
+    print(f"| {name} | {' | '.join(f'{figure:.2g}' for figure in figures)} | {kilobits:,.0f} |")
 
 
 def main() -> None:
-    print("| Days retained | Layout | Lifetimes | Losses a year | Backlog outages a year | Repair, kbit/s per peer |")
-    print("|--:|---|---|--:|--:|--:|")
-    send_rates = [min(MAX_GROUP_RATE, ZIPF_SCALE / rank) for rank in range(1, GROUP_COUNT + 1)]
-    for retained_days in (0.01, 0.2, 1):
-        message_counts = [rate * SECONDS_PER_DAY * retained_days for rate in send_rates]
-        shards = [(count, True) for count in split_shard(message_counts, random.Random(1))]
-        # The alternative that is not built: few shards, which leave their backlogs behind in sealed segments.
-        segment_count = round(sum(message_counts) / SPLIT_MESSAGE_COUNT)
-        segments = [(SPLIT_MESSAGE_COUNT / 2, True)] * 2**MIN_SHARD_DEPTH + [
-            (SPLIT_MESSAGE_COUNT, False)
-        ] * segment_count
-        for layout, units in {
-            f"{len(shards):,} shards": shards,
-            f"{segment_count:,} sealed segments": segments,
-        }.items():
-            for name, get_survival in SURVIVAL_FUNCTIONS.items():
-                rates = (evaluate_shard(count, get_survival, has_log) for count, has_log in units)
-                loss_rate, outage_rate, repair_rate = map(sum, zip(*rates, strict=True))
-                yearly_counts = " | ".join(f"{365 * SECONDS_PER_DAY * rate:.2g}" for rate in (loss_rate, outage_rate))
-                repair_kilobits = 8 * repair_rate / 1000 / PEER_COUNT
-                print(f"| {retained_days} | {layout} | {name} | {yearly_counts} | {repair_kilobits:,.0f} |")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--detection-seconds", type=float, default=8.4, help="from a departure until it is marked down")
+    parser.add_argument("--replica-rate", type=float, default=10.8e6, help="bytes per second of a replica's copy")
+    parser.add_argument("--repair-seconds", type=float, default=5.0, help="from then until a segment has a new copy")
+    arguments = parser.parse_args()
+    base = Scenario(arguments.detection_seconds, arguments.replica_rate, arguments.repair_seconds)
+    print("| Scenario | Outages a year | Losses a year | Unreadable 60 s after a site's loss | After 300 s | Repair, kbit/s per peer |")
+    print("|---|--:|--:|--:|--:|--:|")
+    for copy_count in (5, 6):
+        for rate in (25, 50):
+            for probability in (0.1, 1):
+                scenario = replace(base, departures_per_second=rate, disk_loss_probability=probability, copy_count=copy_count)
+                print_scenario(f"{copy_count} copies, {rate} departures/s, {probability:.0%} destroy the disk", scenario)
 
 
 if __name__ == "__main__":

@@ -1,9 +1,10 @@
 """A shard's backlog is sealed into segments, which other hosts hold, repair, serve and delete."""
 
 import collections
+import subprocess
 import time
 
-from harness import poll_until, require
+from harness import get_messages, poll_until
 
 GROUPS = [f"room-{index}" for index in range(8)]
 COPY_COUNT = 3
@@ -11,7 +12,7 @@ INIT_ARGUMENTS = ["--shards=1", "--seal-size=4MiB", f"--segment-copies={COPY_COU
 
 
 def list_copies(node):
-    return sorted((node.data_directory / "sealed").glob("*.evictable"))
+    return sorted((node.data_directory / "sealed").glob("*.required"))
 
 
 def count_copies(nodes):
@@ -93,23 +94,81 @@ def test_segments_are_repaired_after_kills_and_disk_faults_and_then_collected(st
     assert poll_until(lambda: not count_copies(cluster.storage_nodes), 60), count_copies(cluster.storage_nodes)
 
 
-def test_member_gets_sealed_messages_whose_only_rows_are_damaged(start_cluster):
-    cluster = start_cluster(4, 2, init_arguments=[*INIT_ARGUMENTS, "--replicas=1"])
+def find_segment_holders(cluster):
+    """Returns the nodes with a copy of one segment, which is on no replica."""
+    holders = collections.defaultdict(list)
+    for node in cluster.storage_nodes:
+        for segment in count_copies([node]):
+            holders[segment].append(node)
+    spare_nodes = find_holders(cluster)
+    return next(nodes for nodes in holders.values() if all(node in spare_nodes for node in nodes))
+
+
+def test_replicas_drop_sealed_messages_and_status_counts_the_copies(start_cluster):
+    cluster = start_cluster(2, 2, init_arguments=INIT_ARGUMENTS[:2])
     saved = seal_backlog(cluster)
-    replica = next(node for node in cluster.storage_nodes if node.get_metric("shard_groups") > 0)
-    # The first message of a group is sealed, and a block that has it has no later kind of row.
-    markers = [saved[group, 1][:40] for group in GROUPS]
-    damaged_count = 0
-    for path in (replica.data_directory / "shards").glob("segment-*"):
-        contents = path.read_bytes()
-        with path.open("r+b") as file:
-            for offset in (contents.find(marker) for marker in markers if marker in contents):
-                file.seek(offset)
-                file.write(bytes(1024))
-                damaged_count += 1
-    require(damaged_count > 0, f"the files of {replica} have none of the first messages")
+    # Rows of 16 MiB were stored, and less than a run of 4 MiB is unsealed.
+    assert poll_until(lambda: max(node.get_segment_mib() for node in cluster.storage_nodes) < 7, 60)
+    totals = cluster.get_status()["segments"]
+    assert (totals["segment_count"], totals["lowest_copy_count"]) == (sum_metric(cluster, "shard_segments"), 2)
+    assert "0 under-replicated, fewest copies: 2" in cluster.nodes[0].run_command("status")
     cluster.member_nodes[1].assert_delivery(saved, 60)
-    assert replica.get_metric("shard_sealed_read_total") >= damaged_count
+    assert sum_metric(cluster, "shard_sealed_read_total") > len(saved) / 2
+
+
+def test_unreachable_segment_delays_its_reader_until_a_holder_returns_or_its_loss_is_accepted(start_cluster):
+    cluster = start_cluster(9, 2, init_arguments=[*INIT_ARGUMENTS[:2], "--replicas=2", "--write-quorum=2"])
+    saved, member = seal_backlog(cluster), cluster.member_nodes[1]
+    holders = find_segment_holders(cluster)
+    cluster.kill_nodes(holders)
+    assert poll_until(lambda: cluster.get_status().get("unavailable_shard_count") == 1, 60)
+    events = member.receive_through(saved, 10)
+    assert len(get_messages(events)) < len(saved) and not [event for event in events if event["type"] == "gap"]
+    exit_code, output = member.try_command("peer", "decommission", holders[0].peer_id)
+    assert exit_code != 0 and "too few complete live copies" in output, output
+    exit_code, output = member.try_command("cluster", "recover")
+    assert exit_code != 0 and "--accept-data-loss" in output, output
+
+    cluster.start_nodes(holders)
+    member.assert_delivery(saved, 60)
+    cluster.wait_until_settled()
+
+    # The surplus copies of the first outage must not count.
+    segment, _ = count_copies(cluster.storage_nodes).most_common()[-1]
+    holders = [node for node in cluster.storage_nodes if segment in count_copies([node])]
+    cluster.kill_nodes(holders)
+    for node in holders:
+        for path in (node.data_directory / "sealed").glob(f"{segment}.*"):
+            path.unlink()
+    cluster.start_nodes(holders)
+    assert poll_until(lambda: "sealed segment" in str(cluster.get_status().get("unavailable_shards")), 60)
+    member.run_command("cluster", "recover", "--accept-data-loss")
+    cluster.wait_until_settled()
+    retained = member.read_retained_messages(GROUPS)
+    assert retained.items() < saved.items() and len(saved) - len(retained) <= 70
+
+
+def test_drained_holders_can_be_erased(start_cluster):
+    cluster = start_cluster(7, 2, init_arguments=[*INIT_ARGUMENTS[:2], "--replicas=2", "--write-quorum=2"])
+    saved = seal_backlog(cluster)
+    holders = find_segment_holders(cluster)
+    for process in [subprocess.Popen(node.build_command("peer", "drain")) for node in holders]:
+        assert process.wait(90) == 0
+    assert not count_copies(holders)
+    cluster.member_nodes[1].assert_delivery(saved, 60)
+
+
+def test_backup_restores_sealed_messages_that_were_deleted_since(start_cluster):
+    cluster = start_cluster(6, 2, init_arguments=[*INIT_ARGUMENTS, "--replicas=3", "--write-quorum=2"])
+    saved, (sender, member) = seal_backlog(cluster), cluster.member_nodes
+    cluster.back_up_nodes(cluster.storage_nodes)
+    for group in GROUPS:
+        sender.run_command("group", "purge", group)
+    assert poll_until(lambda: not count_copies(cluster.storage_nodes), 60)
+    cluster.restore_nodes(cluster.storage_nodes)
+    cluster.storage_nodes[0].force_recovery()
+    member.wait_until_ready()
+    assert get_messages(member.receive_through(saved, 60)) == saved
 
 
 def test_node_serves_although_its_segment_directory_cannot_be_opened(start_cluster):

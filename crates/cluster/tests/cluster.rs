@@ -236,6 +236,7 @@ fn directive_waits_for_its_directory_version() {
         active: None,
         activation_count: 0,
         target: Vec::new(),
+        sealed_since: None,
     };
     let directive = ShardDirective { assignments: vec![assignment], ..Default::default() };
     cluster.handle_controller_message(Time(0), create_sender(0), FromController::Shards(directive.clone()));

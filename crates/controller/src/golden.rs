@@ -102,6 +102,7 @@ fn create_assignment(shard: ShardId, accepted_loss_epoch: Option<u64>, index_flo
         active: Some(active),
         activation_count: 25,
         target: list_endpoints(&[6, 0]),
+        sealed_since: None,
     }
 }
 

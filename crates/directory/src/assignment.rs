@@ -3,7 +3,7 @@
 //! The controllers decide who leads a shard and where its replicas should be. The primary moves the data and proposes
 //! each configuration. Every message may be lost, repeated or reordered; the replica side repeats its requests.
 
-use crate::{ClusterSettings, Directory, Epoch, PeerState, ShardId};
+use crate::{ClusterSettings, Directory, Epoch, SegmentSummary, ShardId};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex, as_positional, impl_serde_as_tagged};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -53,20 +53,13 @@ impl Configuration {
         self.members.iter().copied().filter(|member| !self.incomplete_members.contains(member))
     }
 
-    /// Sets the former members of the configuration that follows `previous`. A shard that `needs_extra_replica` also keeps
-    /// a member that has stopped, unless another has taken its place.
-    pub fn inherit_former_members(&mut self, previous: &Self, directory: &Directory, needs_extra_replica: bool) {
+    /// Sets the former members of the configuration that follows `previous`.
+    pub fn inherit_former_members(&mut self, previous: &Self, directory: &Directory) {
         let is_short = !self.incomplete_members.is_empty() || self.members.len() < directory.get_replica_target();
-        let lacks_extra_replica =
-            needs_extra_replica && self.members.len() <= directory.settings().replica_count.into();
         let is_former = |holder: &&Endpoint| {
-            let Some(record) = directory.get_peer(holder.index) else { return false };
-            let has_stopped = record.state != PeerState::Up || record.incarnation != holder.incarnation;
-            let is_replacement =
-                |member: &Endpoint| directory.get_peer(member.index).is_some_and(|next| next.host == record.host);
-            let is_extra_replica =
-                lacks_extra_replica && record.is_storage && has_stopped && !self.members.iter().any(is_replacement);
-            (is_short || is_extra_replica) && self.members.iter().all(|member| member.index != holder.index)
+            is_short
+                && directory.get_peer(holder.index).is_some()
+                && self.members.iter().all(|member| member.index != holder.index)
         };
         let holders = previous.former_members.iter().chain(&previous.members);
         self.former_members = holders.filter(is_former).take(MAX_FORMER_MEMBER_COUNT).copied().collect();
@@ -111,6 +104,9 @@ pub struct Assignment {
     /// Where the replicas should be: live storage peers on different hosts, the preferred primary first.
     #[n(7)]
     pub target: Vec<Endpoint>,
+    /// While the shard has sealed segments, the directory version at which the controllers learned of them.
+    #[n(8)]
+    pub sealed_since: Option<DirectoryVersion>,
 }
 
 impl_serde_as_tagged!(Configuration, Assignment);
@@ -132,6 +128,7 @@ impl Assignment {
             active: None,
             activation_count: 0,
             target: Vec::new(),
+            sealed_since: None,
         }
     }
 
@@ -140,14 +137,9 @@ impl Assignment {
         self.active.as_ref().is_some_and(|active| active.start.epoch == self.epoch)
     }
 
-    /// Returns whether the target has a peer beyond the replica count, as granted for a [`ShardReport::Backlog`].
-    pub fn has_extra_replica(&self, settings: &ClusterSettings) -> bool {
-        self.target.len() > settings.replica_count.into()
-    }
-
-    /// Returns the number of replicas that the shard should have.
+    /// Returns the number of replicas that the shard should have. A controller of release 0.4.0 may name one more.
     pub fn get_replica_count(&self, settings: &ClusterSettings) -> usize {
-        usize::from(settings.replica_count) + usize::from(self.has_extra_replica(settings))
+        self.target.len().max(settings.replica_count.into())
     }
 
     /// Returns the members of the active configuration. A shard that has never served has none.
@@ -270,8 +262,7 @@ pub enum ShardReport {
         #[n(1)]
         epoch: Epoch,
     },
-    /// The backlog has grown so large that the target needs an extra replica, or has shrunk again. Repeated until the
-    /// target has the matching length.
+    /// A request of release 0.4.0 for an extra replica. It is ignored.
     #[n(7)]
     Backlog {
         /// The shard.
@@ -370,6 +361,19 @@ pub enum ShardReport {
         /// The size of the retained messages that a peer which is not live is owed.
         #[n(1)]
         byte_count: u64,
+    },
+    /// The state of the shard's sealed segments. Repeated while it or its assignment has any. It needs protocol version 5.
+    #[n(16)]
+    Segments {
+        /// The shard.
+        #[cbor(n(0), with = "as_positional")]
+        shard: ShardId,
+        /// The sender's epoch.
+        #[n(1)]
+        epoch: Epoch,
+        /// The state.
+        #[n(2)]
+        summary: Box<SegmentSummary>,
     },
 }
 

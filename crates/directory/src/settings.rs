@@ -4,6 +4,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+const MAX_SEGMENT_COPY_COUNT: u8 = 16;
+
 /// The settings of the whole cluster. `init` fixes all but `retention`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterSettings {
@@ -50,9 +52,18 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
-    /// Returns the value of `segment_copy_count` that applies.
+    /// Returns the value of `segment_copy_count` that applies. A sealed message has at least the copies of a new one,
+    /// although release 0.4.0 has accepted a lower value.
     pub fn get_segment_copy_count(&self) -> usize {
-        self.segment_copy_count.unwrap_or(self.replica_count).into()
+        match self.segment_copy_count.unwrap_or(self.replica_count) {
+            0 => 0,
+            count => count.max(self.write_quorum.min(self.replica_count)).into(),
+        }
+    }
+
+    /// Returns the values of `segment_copy_count` that an operator may choose for a cluster that seals.
+    pub fn get_segment_copy_range(&self) -> std::ops::RangeInclusive<u8> {
+        self.write_quorum..=MAX_SEGMENT_COPY_COUNT.max(self.replica_count)
     }
 
     /// Returns the value of `seal_bytes` that applies.
@@ -71,7 +82,7 @@ impl ClusterSettings {
     }
 
     /// Returns the write quorum of a configuration of `member_count` replicas. A replica beyond `replica_count`, which
-    /// a shard has for a large backlog or a move, raises the quorum, so the recovery quorum does not grow.
+    /// a shard has during a move, raises the quorum, so the recovery quorum does not grow.
     pub fn get_write_quorum(&self, member_count: usize) -> usize {
         member_count.min(self.write_quorum.into()) + member_count.saturating_sub(self.replica_count.into())
     }

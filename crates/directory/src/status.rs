@@ -1,7 +1,7 @@
 //! The controllers' report on the cluster, for operators.
 
 use crate::control::OperatorCommand;
-use crate::{ClusterSettings, Epoch, ShardId};
+use crate::{ClusterSettings, Epoch, SegmentTotals, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId, as_positional};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -25,10 +25,10 @@ pub struct ClusterStatus {
     /// The shards that are not activated in their epoch, lack a live primary, or lack a live write quorum.
     #[n(3)]
     pub unavailable_shard_count: usize,
-    /// The shards with fewer live, complete replicas than `replica_target`.
+    /// The shards with fewer live, complete replicas than `replica_target`, or with a sealed segment that lacks copies.
     #[n(4)]
     pub under_replicated_shard_count: usize,
-    /// The shards without a live, complete replica. Only their copies will show whether a part of the backlog is missing.
+    /// The shards without a live, complete replica, or without a confirmed copy of a sealed segment. Only their copies will show whether a part of the backlog is missing.
     #[n(5)]
     pub incomplete_shard_count: usize,
     /// The shards whose members or primary differ from their target.
@@ -83,6 +83,9 @@ pub struct ClusterStatus {
     /// The time after which an absent peer without a lease is decommissioned.
     #[n(22)]
     pub peer_expiry: Option<Duration>,
+    /// The sealed segments of the shards whose primaries have reported them, unless the leader's release is 0.4.0.
+    #[n(23)]
+    pub segments: Option<SegmentTotals>,
 }
 
 impl ClusterStatus {

@@ -3,10 +3,9 @@
 use crate::{CopyId, Operation, OperationId, SegmentStore};
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
@@ -26,7 +25,6 @@ pub struct FileSegmentStore {
     workers: [Option<Worker>; 2],
     completions: (Sender<Completion>, Receiver<Completion>),
     on_progress: Arc<dyn Fn() + Send + Sync>,
-    evictable_bytes: Arc<AtomicU64>,
 }
 
 impl FileSegmentStore {
@@ -44,16 +42,7 @@ impl FileSegmentStore {
             sync_directory(&directory)?;
         }
         ignore_absence(fs::remove_file(directory.join(INCOMING_FILE)))?;
-        let (workers, evictable_bytes) = Default::default();
-        Ok(Self { directory, initial_copies, workers, completions: channel(), on_progress, evictable_bytes })
-    }
-
-    /// Publishes the size of the evictable copies in `evictable_bytes`, if they share a file system with `path`.
-    pub fn share_evictable_bytes(&mut self, path: &Path, evictable_bytes: Arc<AtomicU64>) {
-        let find_device = |path: &Path| path.ancestors().find_map(|path| path.metadata().ok()).map(|next| next.dev());
-        if find_device(path) == find_device(&self.directory) {
-            self.evictable_bytes = evictable_bytes;
-        }
+        Ok(Self { directory, initial_copies, workers: Default::default(), completions: channel(), on_progress })
     }
 
     fn spawn_worker(&self) -> io::Result<Worker> {
@@ -104,10 +93,6 @@ impl SegmentStore for FileSegmentStore {
     fn measure_free_bytes(&self) -> u64 {
         let statistics = self.directory.join(".").ancestors().find_map(|path| rustix::fs::statvfs(path).ok());
         statistics.map_or(u64::MAX, |statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize))
-    }
-
-    fn set_evictable_bytes(&mut self, byte_count: u64) {
-        self.evictable_bytes.store(byte_count, Ordering::Relaxed);
     }
 }
 

@@ -32,7 +32,7 @@ pub struct CopyId {
     pub segment: SegmentId,
     /// The ID from the primary that placed it.
     pub placement: UniqueId,
-    /// Whether the holder may delete the copy to make room, because the shard's replicas have its data too.
+    /// Whether release 0.4.0 has placed the copy. Its holders could delete it to make room. Now it only names the file.
     pub is_evictable: bool,
 }
 

@@ -178,7 +178,4 @@ impl SegmentStore for MemorySegmentStore {
     fn measure_free_bytes(&self) -> u64 {
         u64::MAX
     }
-
-    /// The capacity of a storage in memory does not depend on other files.
-    fn set_evictable_bytes(&mut self, _byte_count: u64) {}
 }

@@ -79,6 +79,16 @@ pub enum Body {
     },
     /// The states of copies at the sending holder.
     Report(Vec<(CopyId, CopyState)>),
+    /// Like [`Self::Place`], which may fill three quarters of the disk. It needs protocol version 5.
+    PlaceWithin {
+        /// The request.
+        order: Box<Order>,
+        /// How full the disk may be with the copy. Above 100, the holder uses a part of its reserve.
+        max_percent: u8,
+    },
+    /// Asks a primary to release those of the sender's copies that their segments can do without, because its disk is
+    /// crowded or drained. It needs protocol version 5.
+    Shed(Vec<CopyId>),
     /// Asks a holder for data that has a checksum of its own. The answer is [`Self::Data`]. It needs version 5.
     ReadData {
         /// The segment.

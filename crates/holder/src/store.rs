@@ -55,7 +55,4 @@ pub trait SegmentStore: Send {
 
     /// Returns the free space of the store's file system.
     fn measure_free_bytes(&self) -> u64;
-
-    /// Publishes the size of the files that the holder deletes if the shards' storage needs the space.
-    fn set_evictable_bytes(&mut self, byte_count: u64);
 }

@@ -20,7 +20,6 @@ const MAX_INITIAL_SHARD_COUNT: u32 = 65_536;
 const MAX_PAYLOAD_BYTES: u32 = 1 << 20;
 /// A segment is a sixteenth of `seal_bytes`, and each one takes memory on every replica.
 const MIN_SEAL_BYTES: u64 = 1 << 20;
-const MAX_SEGMENT_COPY_COUNT: u8 = 16;
 
 /// What [`init_cluster`] created.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -82,7 +81,7 @@ pub fn load_peer_id(data_directory: &Path) -> Result<PeerId, NodeError> {
 
 fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {
     let ClusterSettings { replica_count, write_quorum, initial_shard_count, max_payload_bytes, .. } = *settings;
-    let min_quorum = replica_count.min(2);
+    let (min_quorum, copy_counts) = (replica_count.min(2), settings.get_segment_copy_range());
     let (name, reason) = if replica_count == 0 {
         ("--replicas", "expected at least 1, got 0".into())
     } else if !(min_quorum..=replica_count).contains(&write_quorum) {
@@ -91,8 +90,12 @@ fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {
         ("--shards", format!("expected 1 to {MAX_INITIAL_SHARD_COUNT}, got {initial_shard_count}"))
     } else if max_payload_bytes > MAX_PAYLOAD_BYTES {
         ("--max-payload-bytes", format!("expected at most {MAX_PAYLOAD_BYTES}, got {max_payload_bytes}"))
-    } else if let Some(count) = settings.segment_copy_count.filter(|&count| count > MAX_SEGMENT_COPY_COUNT) {
-        ("--segment-copies", format!("expected at most {MAX_SEGMENT_COPY_COUNT}, got {count}"))
+    } else if let Some(count) = settings.segment_copy_count.filter(|&count| count > 0 && !copy_counts.contains(&count))
+    {
+        (
+            "--segment-copies",
+            format!("expected 0, or {write_quorum} (--write-quorum) to {}, got {count}", copy_counts.end()),
+        )
     } else if settings.get_seal_bytes() < MIN_SEAL_BYTES {
         ("--seal-size", format!("expected at least {MIN_SEAL_BYTES} bytes, got {}", settings.get_seal_bytes()))
     } else if settings.retention.is_zero() {

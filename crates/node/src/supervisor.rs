@@ -304,10 +304,7 @@ fn recover_peer(
     );
     let log_marker = evidence.map(|evidence| LogMarker::start(evidence, &shards)).transpose()?;
     let (path, inbox) = (data_directory.path.join(SEGMENT_STORE), inbox.clone());
-    let mut segments = FileSegmentStore::open(path.clone(), Arc::new(move || inbox.wake_event_loop()));
-    if let Ok(segments) = &mut segments {
-        segments.share_evictable_bytes(&data_directory.path.join(SHARD_STORE), shards.share_evictable_bytes());
-    }
+    let segments = FileSegmentStore::open(path.clone(), Arc::new(move || inbox.wake_event_loop()));
     let monitors = [shards.create_monitor(), controller.create_monitor()];
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;

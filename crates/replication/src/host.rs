@@ -235,6 +235,9 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.filler.run(environment, table, &mut self.touched);
         let (mut unstaged_bytes, mut live_bytes) = (0, 0u64);
         for copy in table.iter_copies() {
+            if copy.state.has_dead_unstaged_rows() {
+                environment.host.scheduler.request_checkpoint();
+            }
             unstaged_bytes += copy.state.get_unstaged_bytes();
             live_bytes = live_bytes.saturating_add(copy.state.estimate_stored_bytes());
         }

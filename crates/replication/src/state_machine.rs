@@ -2,7 +2,7 @@
 
 use crate::SkipCause;
 use bytes::Bytes;
-use listcast_directory::{ClusterSettings, ShardId};
+use listcast_directory::ShardId;
 use listcast_storage::{Storage, StorageError};
 
 /// The deterministic state of one shard. It has three parts:
@@ -58,11 +58,13 @@ pub trait StateMachine: Sized {
     /// Returns the size of the rows that [`Self::pop_dirty_record`] has yet to put. It takes constant time.
     fn get_unstaged_bytes(&self) -> u64;
 
+    /// Returns whether many of those rows may be dead. They take space until a checkpoint and a compaction.
+    fn has_dead_unstaged_rows(&self) -> bool {
+        false
+    }
+
     /// Estimates the size of the records and the live rows.
     fn estimate_stored_bytes(&self) -> u64;
-
-    /// Returns whether the rows take so long to copy that the shard should have one replica more than `settings` say.
-    fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool;
 
     /// Returns whether the row can still be needed. A dead row stays dead.
     fn is_row_live(&self, key: &[u8], index: u64) -> bool;

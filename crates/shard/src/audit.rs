@@ -1,6 +1,7 @@
-//! Compares a stopped replica's rows with its sealed segments.
+//! Compares a stopped replica's retained messages and rows with its sealed segments.
 
 use crate::state::extents::{self, Location};
+use crate::state::hash_ordered_map::END_PREFIX;
 use crate::state::segments::{Segment, SegmentIndex, get_shard_keys};
 use crate::state::{ShardState, rows};
 use bytes::Bytes;
@@ -23,13 +24,15 @@ pub(crate) fn list_segments(state: &ShardState) -> SegmentList {
 }
 
 /// Loads the copy of `shard` from `storage`, whose reads must complete at once, and checks that every sealed row is in a
-/// listed segment with the same bytes. `read_segment` returns a segment's data, if any holder has it.
+/// listed segment with the same bytes, and that so is every retained message without a row. `read_segment` returns a segment's data, if any holder has it.
+/// With `may_lack_rows`, an operator may have given up rows before the first segment.
 ///
 /// Returns the number of compared messages. That is 0 if the copy has holes, or if it does not list `expected`.
 pub fn audit_segments(
     storage: &mut dyn Storage,
     (shard, expected): (ShardId, &SegmentList),
     read_segment: &dyn Fn(SegmentId) -> Option<Vec<u8>>,
+    may_lack_rows: bool,
 ) -> Result<usize, String> {
     let replicas = ReplicaHost::<ShardState>::open(storage).map_err(|error| error.to_string())?;
     let state = replicas.iter_copies().find(|(id, state, _)| *id == shard && list_segments(state) == *expected);
@@ -39,23 +42,31 @@ pub fn audit_segments(
     let data: BTreeMap<_, _> =
         state.segments.iter_segments().map(|(index, next)| (index, read_segment(next.id))).collect();
     let mut compared_count = 0;
-    for row in rows.values() {
-        let Some((name, sequence)) = rows::parse_message_key(&row.key) else { continue };
-        if !state.is_row_sealed(row) || !state.groups.get(&name).is_some_and(|group| group.is_sealable(sequence)) {
+    let groups = state.groups.iter_range(0..END_PREFIX);
+    let messages = groups.flat_map(|(name, group)| {
+        let sequences =
+            group.iter_retained(0, group.get_first_unstored_sequence() - 1).flat_map(|(first, last)| first..=last);
+        sequences.filter(|&sequence| group.is_sealable(sequence)).map(move |sequence| (name, sequence))
+    });
+    for (name, sequence) in messages {
+        let row = rows.get(&rows::get_message_key(name, sequence)[..]);
+        if row.is_some_and(|row| !state.is_row_sealed(row)) {
             continue;
         }
-        let Some((index, location)) = find_location(state, &rows, &name, sequence) else {
-            // An accepted loss may have taken the location, and left the message.
-            match state.header.sealing.loss_index {
-                0 => return Err(format!("message {sequence} of {name:?} at index {} is in no segment", row.index)),
-                _ => continue,
+        let Some((index, location)) = find_location(state, &rows, name, sequence) else {
+            // An accepted loss may have taken the row or the location.
+            if state.header.sealing.loss_index == 0 && (row.is_some() || !may_lack_rows) {
+                return Err(format!(
+                    "message {sequence} of {name:?} is in no segment, and its row is sealed or absent"
+                ));
             }
+            continue;
         };
         let Some(data) = &data[&index] else { continue };
         let extent = data.get(location.range.start as usize..location.range.end as usize).unwrap_or_default();
-        let messages = extents::decode_extent(&name, &location, extent).unwrap_or_default();
-        if !messages.contains(&(sequence, row.value.clone())) {
-            return Err(format!("segment {index} differs from the row of message {sequence} of {name:?}"));
+        let messages = extents::decode_extent(name, &location, extent).unwrap_or_default();
+        if !messages.iter().any(|(next, value)| *next == sequence && row.is_none_or(|row| row.value == value)) {
+            return Err(format!("segment {index} lacks message {sequence} of {name:?}, or differs from its row"));
         }
         compared_count += 1;
     }

@@ -70,12 +70,16 @@ pub struct ShardStatistics {
     pub sealed_bytes: u64,
     /// Copies of sealed segments replaced as a primary.
     pub segment_repair_count: u64,
-    /// Messages read from sealed segments, because no replica had them.
+    /// Sealed segments written as a primary to replace sparse or small ones.
+    pub segment_rewrite_count: u64,
+    /// Messages read from sealed segments.
     pub sealed_read_count: u64,
     /// Sealed segments of the shards served as a primary now.
     pub segments: u64,
     /// Those of these segments that had too few copies at their last review, now.
     pub under_replicated_segments: u64,
+    /// Shards served as a primary whose messages are being sealed, or wait for that, now.
+    pub sealing_shards: u64,
     /// Shards served as a primary now.
     pub primaries: u64,
     /// Copies of shards held now.
@@ -436,6 +440,11 @@ impl ShardHost {
         self.environment.storage.get_space()
     }
 
+    /// See [`Storage::set_external_bytes`].
+    pub fn set_external_bytes(&mut self, byte_count: u64) {
+        self.environment.storage.set_external_bytes(byte_count);
+    }
+
     /// Returns the sealed segments of each shard that this host leads.
     pub fn list_led_segments(&self) -> Vec<(ShardId, crate::SegmentList)> {
         let copies = self.replicas.iter_copies().filter(|&(.., is_primary)| is_primary);
@@ -457,6 +466,7 @@ impl ShardHost {
             received_copy_bytes: replication.received_copy_bytes,
             checkpoint_count: replication.checkpoint_count,
             under_replicated_segments: self.services.values().map(|next| next.count_under_replicated_segments()).sum(),
+            sealing_shards: self.services.values().filter(|service| service.is_sealing()).count() as u64,
             ..self.environment.statistics
         };
         for (_, state, is_primary) in self.replicas.iter_copies() {

@@ -252,6 +252,9 @@ pub trait Storage: Send {
     /// rested are committed. Returns whether the compaction takes effect, which a [`Storage::discard_rows`] also prevents.
     fn finish_compaction(&mut self, is_committed: bool) -> bool;
 
+    /// Sets the size of the other files that count toward the quota. The capacity is what they leave.
+    fn set_external_bytes(&mut self, byte_count: u64);
+
     /// Returns how much the storage holds, and may hold.
     fn get_space(&self) -> Space;
 

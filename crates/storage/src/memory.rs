@@ -295,9 +295,9 @@ impl Backend for MemoryDisk {
         self.lock_state().are_writes_failing
     }
 
-    fn get_capacity_bytes(&self, used_bytes: u64) -> u64 {
+    fn get_capacity_bytes(&self, used_bytes: u64, external_bytes: u64) -> u64 {
         let mut state = self.lock_state();
-        let quota_bytes = state.quota_bytes.unwrap_or(1 << 50);
+        let quota_bytes = state.quota_bytes.unwrap_or(1 << 50).saturating_sub(external_bytes);
         let capacity_bytes = if state.is_full || state.are_writes_failing {
             state.engine.statistics.segment_bytes - state.engine.statistics.replaced_state_bytes
         } else {

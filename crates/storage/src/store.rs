@@ -48,7 +48,7 @@ pub trait Backend: Send {
     fn poll_event(&mut self) -> Option<Event>;
     fn get_progress(&self) -> Progress;
     /// See [`Space::capacity_bytes`].
-    fn get_capacity_bytes(&self, used_bytes: u64) -> u64;
+    fn get_capacity_bytes(&self, used_bytes: u64, external_bytes: u64) -> u64;
     /// See [`Storage::are_writes_failing`].
     fn are_writes_failing(&self) -> bool;
 }
@@ -71,6 +71,7 @@ pub struct Store<B> {
     unstaged_bytes: u64,
     appended_bytes: u64,
     turnover_bytes_per_second: u64,
+    external_bytes: u64,
     started_checkpoint_count: u64,
     holes: Holes,
     /// For each unanswered read, the holes that have overlapped it since it started.
@@ -95,6 +96,7 @@ impl<B: Backend> Store<B> {
             unstaged_bytes: 0,
             appended_bytes: 0,
             turnover_bytes_per_second: 0,
+            external_bytes: 0,
             started_checkpoint_count: 0,
             holes: Holes::new(holes),
             running_reads: VecDeque::new(),
@@ -366,6 +368,10 @@ impl<B: Backend> Storage for Store<B> {
         is_confirmed
     }
 
+    fn set_external_bytes(&mut self, byte_count: u64) {
+        self.external_bytes = byte_count;
+    }
+
     fn get_space(&self) -> Space {
         let progress = self.backend.get_progress();
         let Sizes { state_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
@@ -373,6 +379,6 @@ impl<B: Backend> Storage for Store<B> {
         let stored_state_bytes = progress.state_bytes.saturating_sub(progress.replaced_state_bytes);
         let stored_bytes = progress.segment_bytes.saturating_sub(progress.replaced_state_bytes);
         let used_bytes = stored_bytes + state_bytes.saturating_sub(stored_state_bytes) + row_bytes;
-        Space { used_bytes, capacity_bytes: self.backend.get_capacity_bytes(used_bytes) }
+        Space { used_bytes, capacity_bytes: self.backend.get_capacity_bytes(used_bytes, self.external_bytes) }
     }
 }

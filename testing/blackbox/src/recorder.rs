@@ -77,6 +77,9 @@ pub struct RunArguments {
     /// The number of nodes
     #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u32).range(6..))]
     nodes: u32,
+    /// The number of hosts that the nodes are assigned to in turn. Default: one for each node
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
+    hosts: Option<u32>,
     /// Run in new network and mount namespaces, which allows partitions, loss and a full disk. Needs root and nft
     #[arg(long)]
     pub namespaces: bool,
@@ -128,7 +131,7 @@ impl CommonArguments {
             secret_file: self.output_directory.join("secret"),
             addresses,
             external_seeds: Vec::new(),
-            host: None,
+            hosts: Vec::new(),
             sites: self.sites.clone(),
             recovery_timeout: self.recovery_timeout,
             workload: WorkloadOptions {
@@ -181,7 +184,9 @@ pub async fn run_cluster(arguments: &RunArguments) -> Result<Report> {
     // A random block of loopback addresses keeps a stopped node's address from being taken by another program.
     let first_address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random_range(0..240), 1);
     let addresses = AddressPlan::ConsecutiveAddresses(first_address, rand::random_range(10_000..30_000));
-    let (cluster, history_path) = common.open_cluster(common.create_cluster_options("node", addresses))?;
+    let hosts = (0..arguments.hosts.unwrap_or(0)).map(|index| format!("host-{index}")).collect();
+    let (cluster, history_path) =
+        common.open_cluster(ClusterOptions { hosts, ..common.create_cluster_options("node", addresses) })?;
     supervise_recording(&cluster, async {
         cluster.initialize(common.retention, common.replicas, common.write_quorum)?;
         for _ in 0..arguments.nodes {
@@ -212,7 +217,7 @@ pub async fn record_machine(arguments: &RecordArguments) -> Result<()> {
         data_directory: arguments.data_directory.clone(),
         secret_file: arguments.secret_file.clone(),
         external_seeds: arguments.seed_nodes.clone(),
-        host: arguments.host.clone(),
+        hosts: Vec::from_iter(arguments.host.clone()),
         ..common.create_cluster_options(&arguments.name, AddressPlan::ConsecutivePorts(arguments.listen))
     })?;
     supervise_recording(&cluster, async {

@@ -81,6 +81,12 @@ impl Simulation {
         }
     }
 
+    /// Asks once, through `sender`, to decommission the storage peer `peer`, which is in no group. It may then exit.
+    pub fn start_decommission(&mut self, sender: PeerNumber, peer: PeerNumber) {
+        self.cluster.machines[peer].is_decommissioned = true;
+        self.submit_command(sender, OperatorCommand::Decommission { peer_id: self.get_peer_id(peer) });
+    }
+
     /// Tells the checkers that `peer` may leave all groups from now on, and must in the end.
     pub(crate) fn record_decommission(&mut self, peer: PeerNumber) {
         let start = self.history.create_stamp(self.cluster.now);
@@ -125,6 +131,7 @@ impl Simulation {
                     Err(reason) => tracing::trace!(peer, reason, "the drain was refused"),
                     Ok(Some(progress)) => tracing::trace!(peer, ?progress, "draining"),
                     Ok(None) => {
+                        self.check_drained_holder(peer)?;
                         // The shutdown that follows has a timeout, so nothing may depend on it.
                         let fault = if self.cluster.random.random() { Fault::Drain(peer) } else { Fault::Kill(peer) };
                         self.apply_fault(fault)?;

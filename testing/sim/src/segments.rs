@@ -1,4 +1,4 @@
-//! Checks the sealed segments while a run goes on. No application can see them, because the replicas keep their rows.
+//! Checks the sealed segments while a run goes on. An application would notice only the loss of the last copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,6 +26,7 @@ pub(crate) struct SegmentChecker {
     pub known_segments: BTreeSet<SegmentId>,
     next_audit_time: Time,
     pub has_restored_image: bool,
+    has_lost_rows: bool,
     pub compared_message_count: usize,
 }
 
@@ -63,6 +64,7 @@ impl Simulation {
     /// Kills `peer`, and turns its rows of `group` whose keys have the byte `kind` into a hole, as the loss of their blocks does.
     pub fn lose_rows(&mut self, peer: PeerNumber, group: GroupNumber, kind: u8) {
         self.drive_machine(peer, |driver| driver.stop_process(Some(CrashOutcome::KEEP_ALL)));
+        self.segment_checker.has_lost_rows = true;
         let image = &mut self.cluster.machines[peer].volumes[SHARD_VOLUME].image;
         let mut storage = MemoryStorage::open_automatic(std::mem::take(image));
         let mut records = Vec::new();
@@ -82,6 +84,12 @@ impl Simulation {
         storage.start_checkpoint();
         records.iter().for_each(|record| _ = storage.append_record(record));
         *image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
+    }
+
+    /// Damages one copy of a sealed segment at `peer`, and no other file.
+    pub fn damage_segment(&mut self, peer: PeerNumber, fault: listcast_storage::FileFault) {
+        self.segment_checker.has_lost_rows = true;
+        self.cluster.machines[peer].segment_volume.damage_file(&mut self.cluster.random, fault);
     }
 
     fn copy_segment_image(&self, peer: PeerNumber) -> SegmentImage {
@@ -128,14 +136,30 @@ impl Simulation {
 
     fn check_listed_copy(&self, shard: ShardId, holder: PeerNumber, copy: &CopyId) -> Result<(), Violation> {
         let volume = &self.cluster.machines[holder].segment_volume;
-        // A limited disk may evict a copy.
-        let may_be_removed = self.limited_disks.contains_key(&holder) || self.may_fork_history();
         let problem = match volume.find_fate(copy) {
             None => "was never durable",
-            Some(crate::segment_volume::Fate::Removed) if !may_be_removed => "has been deleted",
+            Some(crate::segment_volume::Fate::Removed) if !self.may_fork_history() => "has been deleted",
             Some(_) => return Ok(()),
         };
         Promise::SealedIsStored.fail(format!("shard {shard} lists the copy {copy}, which {problem} at peer {holder}"))
+    }
+
+    /// Fails if a shard lists a copy on the disk of `peer`, whose drain has ended.
+    pub(crate) fn check_drained_holder(&self, peer: PeerNumber) -> Result<(), Violation> {
+        let Some(directory) = self.find_newest_directory().filter(|next| next.is_version_5_active()) else {
+            return Ok(());
+        };
+        let stored = self.list_stored_copies(peer);
+        let segments = self.list_primary_segments(directory).into_iter().flat_map(|(.., segments)| segments);
+        match segments
+            .flat_map(|(_, copies)| copies)
+            .find(|(_, copy)| stored.contains(copy) && !self.may_fork_history())
+        {
+            Some((_, copy)) => {
+                Promise::SealedIsStored.fail(format!("peer {peer} is drained, but its copy {copy} is listed"))
+            }
+            None => Ok(()),
+        }
     }
 
     fn audit_primary(&self, primary: PeerNumber, shard: ShardId, segments: &SegmentList) -> Result<usize, Violation> {
@@ -147,8 +171,13 @@ impl Simulation {
         };
         let mut storage =
             MemoryStorage::open_automatic(self.cluster.machines[primary].volumes[SHARD_VOLUME].copy_image());
-        audit_segments(&mut storage, (shard, segments), &read_segment)
-            .or_else(|error| Promise::SealedIsStored.fail(format!("shard {shard} at peer {primary}: {error}")))
+        audit_segments(
+            &mut storage,
+            (shard, segments),
+            &read_segment,
+            self.may_fork_history() || self.segment_checker.has_lost_rows,
+        )
+        .or_else(|error| Promise::SealedIsStored.fail(format!("shard {shard} at peer {primary}: {error}")))
     }
 
     /// Returns a listed segment that lacks intact copies, or a stored copy that should have been deleted.
@@ -176,10 +205,11 @@ impl Simulation {
         if let Some((_, copy)) = listed.first().filter(|_| peers.iter().map(get_retained_count).sum::<u64>() == 0) {
             return Some(format!("segment {} is listed, although no message is retained", copy.segment));
         }
-        // The copies of another history are in quarantine.
+        // The copies of another history, or from before an accepted loss, are in quarantine.
+        let has_quarantine = self.may_fork_history() || self.segment_checker.has_lost_rows;
         let mut stored =
             peers.iter().flat_map(|&peer| self.list_stored_copies(peer).into_iter().map(move |copy| (peer, copy)));
-        let (peer, copy) = stored.find(|stored| !listed.contains(stored) && !self.may_fork_history())?;
+        let (peer, copy) = stored.find(|stored| !listed.contains(stored) && !has_quarantine)?;
         Some(format!("peer {peer} keeps the orphan {copy}"))
     }
 

@@ -19,12 +19,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use listcast_group::{ErrorCode, Operation, Response, Sequence};
 use listcast_wire::PeerId;
 use std::{
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 use tokio::time::{Instant, sleep};
 
 const DESCRIBE_CONCURRENCY: usize = 64;
+const SEALING_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Creates the identity of the machine's absent member, if the run has one.
@@ -42,7 +44,26 @@ impl Driver {
         self.absent_application.get().is_some()
     }
 
+    /// Returns once no shard that this machine leads is sealing, so that the load measures a steady state.
+    async fn wait_for_sealing(&self) -> Result<()> {
+        let (start, mut progress) = (Instant::now(), (0, Instant::now()));
+        loop {
+            let counters = self.sum_backlog_counters().await?;
+            let get_counter = |name: &str| counters.get(name).copied().unwrap_or(0);
+            if get_counter("shard_sealing_shards") == 0 {
+                eprintln!("sealing has ended after {:.1?}", start.elapsed());
+                return Ok(());
+            } else if get_counter("shard_sealed_bytes") != progress.0 {
+                progress = (get_counter("shard_sealed_bytes"), Instant::now());
+            } else if progress.1.elapsed() >= self.setup_timeout {
+                bail!("sealing has stayed at {} bytes for --setup-timeout; the disks may lack room", progress.0);
+            }
+            sleep(SEALING_POLL_INTERVAL).await;
+        }
+    }
+
     pub async fn record_backlog_before_load(&self) -> Result<()> {
+        self.wait_for_sealing().await?;
         let (sample, _) = self.sample_backlog().await?;
         self.backlog_figures.lock().before_load = Some(sample);
         Ok(())
@@ -106,16 +127,21 @@ impl Driver {
             sample.retained.merge(retained);
             saved_count += last_sequence;
         }
-        for application in &applications {
+        Ok((BacklogSample { counters: self.sum_backlog_counters().await?, ..sample }, saved_count))
+    }
+
+    async fn sum_backlog_counters(&self) -> Result<BTreeMap<String, u64>> {
+        let mut counters = BTreeMap::new();
+        for application in self.list_all_applications().iter().filter(|application| application.is_online()) {
             let status = application.connection.get_status().await;
             let status = status.with_context(|| format!("cannot read the status of peer {}", application.peer))?;
             for (name, _) in BACKLOG_COUNTERS {
                 if let Some(value) = status["counters"][name].as_u64() {
-                    *sample.counters.entry(name.into()).or_default() += value;
+                    *counters.entry(name.into()).or_default() += value;
                 }
             }
         }
-        Ok((sample, saved_count))
+        Ok(counters)
     }
 }
 

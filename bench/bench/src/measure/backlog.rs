@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The nodes' counters that a [`BacklogSample`] sums, with their labels in the report.
-pub const BACKLOG_COUNTERS: [(&str, &str); 8] = [
+pub const BACKLOG_COUNTERS: [(&str, &str); 9] = [
     ("shard_retained_bytes", "retained bytes in all replicas"),
     ("shard_primaries", "shards"),
+    ("shard_sealing_shards", "  that are sealing"),
     ("shard_segments", "sealed segments"),
     ("shard_under_replicated_segments", "  with too few copies"),
     ("holder_copies", "segment copies"),

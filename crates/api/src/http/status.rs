@@ -60,6 +60,7 @@ pub(super) async fn get_status(state: SharedState) -> Result<impl IntoResponse, 
 /// | `live_peer_count`, `live_peers_by_site`, `directory_version` | The directory |
 /// | `shard_count`, `unavailable_shard_count`, `under_replicated_shard_count`, `moving_shard_count` | Shard health |
 /// | `incomplete_shard_count` | The shards of which no live replica has the whole backlog |
+/// | `segments` | The sealed segments: `segment_count`, `byte_count`, `under_replicated_count` and `lowest_copy_count` |
 /// | `unavailable_shards` | Each one's `reason` and `awaited_peers` |
 /// | `replica_target` | The replicas that each shard should have |
 /// | `live_storage_host_count`, `missing_host_count` | The storage hosts, and how many more a failover needs |

@@ -85,6 +85,14 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
     if let Some((peer_count, byte_count)) = cluster.absent_peer_count.zip(cluster.absent_retained_bytes) {
         rows.push(("absent peers", format!("{peer_count} ({} retained for them)", bytesize::ByteSize(byte_count))));
     }
+    if let Some(totals) = cluster.segments
+        && let Some(copy_count) = totals.lowest_copy_count
+    {
+        let (size, lacking_count) = (bytesize::ByteSize(totals.byte_count), totals.under_replicated_count);
+        let text =
+            format!("{} ({size}, {lacking_count} under-replicated, fewest copies: {copy_count})", totals.segment_count);
+        rows.push(("sealed segments", text));
+    }
     rows.extend(cluster.storage_full_peers.iter().map(|peer_id| ("storage full", peer_id.to_string())));
     rows.extend(cluster.controllers.iter().map(|controller| {
         let role = match (controller.is_leader, controller.is_voter) {

@@ -3,7 +3,6 @@
 mod configuration;
 mod damage;
 mod drain;
-mod extra_replica;
 mod feature_fixture;
 mod fixture;
 mod lagging_fixture;

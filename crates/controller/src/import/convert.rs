@@ -159,5 +159,6 @@ fn convert_assignment(assignment: frozen::Assignment) -> Result<Arc<Assignment>>
         active: assignment.active.map(convert_configuration),
         activation_count: assignment.activation_count,
         target: assignment.target.into_iter().map(convert_endpoint).collect(),
+        sealed_since: None,
     }))
 }

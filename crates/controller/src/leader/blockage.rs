@@ -25,8 +25,13 @@ impl ShardTable {
 
     /// Returns the epoch in which `shard` is blocked, if a live process has an intact log to continue from.
     pub fn find_recoverable_epoch(&self, now: Time, directory: &Directory, shard: ShardId) -> Option<Epoch> {
-        let best_holder = self.find_blockage(now, shard)?.best_holder?;
         let assignment = self.assignments.get(&shard)?;
+        let best_holder = match self.find_blockage(now, shard) {
+            Some(blockage) => blockage.best_holder?,
+            None => {
+                (assignment.is_activated() && self.has_missing_segments(now, shard)).then_some(assignment.primary)?
+            }
+        };
         (directory.is_live(best_holder) && directory.is_live(assignment.primary)).then_some(assignment.epoch)
     }
 
@@ -60,8 +65,6 @@ impl ShardTable {
         loss: AcceptedLoss,
     ) -> Option<()> {
         self.find_recoverable_epoch(draft.now, &draft.directory, shard).filter(|&current| current == epoch)?;
-        let Blockage { missing_replicas, best_holder, .. } = self.find_blockage(draft.now, shard)?;
-        let primary = (*best_holder)?;
         let mut assignment = self.copy_assignment(shard)?;
         if assignment.is_activated() {
             tracing::error!(%shard, epoch, "accepting the loss of the part of the backlog that no live peer has");
@@ -69,6 +72,8 @@ impl ShardTable {
             self.store_assignment(draft.now, assignment, false);
             return Some(());
         }
+        let Blockage { missing_replicas, best_holder, .. } = self.find_blockage(draft.now, shard)?;
+        let primary = (*best_holder)?;
         let index_floor = loss.choose_index_floor(&draft.directory, &assignment);
         let previous = assignment.active.take()?;
         let mut active = Configuration { index_floor, ..previous.clone() };
@@ -79,7 +84,7 @@ impl ShardTable {
             (active.members, active.start) = (vec![primary], LogPosition::default());
         }
         active.incomplete_members.retain(|member| active.members.contains(member));
-        active.inherit_former_members(&previous, &draft.directory, false);
+        active.inherit_former_members(&previous, &draft.directory);
         active.former_members.retain(|former| former.index != primary.index);
         assignment.active = Some(active);
         let records = missing_replicas.iter().filter_map(|replica| draft.directory.get_peer(replica.index));

@@ -115,6 +115,7 @@ impl Leader {
             check_pending_count(directory)?;
         }
         directory.find_index(&peer_id).map_or(Ok(()), |index| self.check_quorums_without(index, voters))?;
+        self.record_holder_removal(peer_id);
         self.roster.remove_peer(&mut self.draft, peer_id, Change::Revoke { peer_id });
         Ok(())
     }
@@ -128,11 +129,13 @@ impl Leader {
             Some((index, _)) => self.check_other_copies(index)?,
             None => {}
         }
+        self.record_holder_removal(peer_id);
         self.roster.remove_peer(&mut self.draft, peer_id, Change::Decommission { peer_id });
         Ok(())
     }
 
-    /// Fails if a shard may need the log or the backlog of the peer at `index`, as a member or a former one.
+    /// Fails if a shard may need the log or the backlog of the peer at `index`, as a member, a former one, or a holder of
+    /// sealed segments.
     ///
     /// Only the live processes of a configuration that have answered the ping count in its place. A peer that is down or
     /// has restarted may have lost its disk, and the next configuration shows whether it has.
@@ -161,7 +164,7 @@ impl Leader {
                 return Err(CommandError::ShardQuorum(shard));
             }
         }
-        Ok(())
+        self.check_segment_copies(index)
     }
 
     /// Fails if the controllers or a shard could not continue without the peer at `index`.

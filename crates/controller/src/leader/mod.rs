@@ -25,6 +25,7 @@ mod rebalance;
 mod removals;
 mod repair;
 mod reports;
+mod segments;
 mod shard_table;
 mod slowness;
 mod status;

@@ -20,12 +20,6 @@ pub(super) fn find_layout_move(placement: &Placement, target: &[Location]) -> Op
     (placement.get_cost(&best) < placement.get_cost(target)).then_some(best)
 }
 
-/// Returns `target` without the backup that its layout needs least.
-pub(super) fn find_backup_removal(placement: &Placement, target: &[Location]) -> Option<Vec<Location>> {
-    let alternatives = (1..target.len()).map(|position| [&target[..position], &target[position + 1..]].concat());
-    alternatives.min_by_key(|target| placement.get_cost(target))
-}
-
 /// Returns `target` with a less loaded peer instead of the backup `donor`. Moving a primary would stall its senders.
 pub(super) fn find_replica_move(placement: &Placement, donor: PeerIndex, target: &[Location]) -> Option<Vec<Location>> {
     let replicas = &placement.loads.replicas;

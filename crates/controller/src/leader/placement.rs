@@ -13,8 +13,7 @@ const REMOTE_MARGIN_MS: u32 = 5;
 /// least cost is two replicas in the primary's site, two in the nearest and one in the third.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LayoutCost {
-    /// The number of replicas beyond an even share of their site. An extra replica does not count, so that it
-    /// can be near the primary: it raises the write quorum, which would otherwise reach into the farthest site.
+    /// The number of replicas beyond an even share of their site.
     excess_count: usize,
     /// The round trip from the preferred primary to its write quorum.
     quorum_distance_ms: u32,

@@ -2,7 +2,7 @@
 
 use super::MAX_BATCH_ITEM_COUNT;
 use super::draft::Draft;
-use super::moves::{find_backup_removal, find_layout_move, find_primary_move, find_replica_move};
+use super::moves::{find_layout_move, find_primary_move, find_replica_move};
 use super::placement::Placement;
 use super::shard_table::{ShardTable, is_settled};
 use listcast_directory::{Assignment, Change, Location, ShardId};
@@ -147,20 +147,6 @@ impl ShardTable {
         self.store_assignment(draft.now, assignment, true);
     }
 
-    /// Adds a peer to the target for a large backlog, or removes one. The primary repeats a request without effect.
-    pub fn set_extra_replica(&mut self, draft: &Draft, assignment: Assignment, is_needed: bool) {
-        let Some((_, target)) = self.get_movable_shard(assignment.shard) else { return };
-        let placement = self.get_placement(&draft.directory);
-        let new_target = match (is_needed, assignment.has_extra_replica(placement.settings)) {
-            (true, false) => placement.choose_addition(&target, |_| true).map(|added| [&target[..], &[added]].concat()),
-            (false, true) => find_backup_removal(&placement, &target),
-            _ => None,
-        };
-        if let Some(new_target) = new_target {
-            self.start_move(draft, assignment, &new_target);
-        }
-    }
-
     /// Completes short targets and improves layouts. A shard that finds no budget stays queued.
     fn review_shards(&mut self, draft: &mut Draft) {
         let mut postponed_shards = Vec::new();
@@ -228,8 +214,7 @@ impl ShardTable {
 
     /// Replaces all replicas in one move, which takes a fifth of the Raft entries of replacing them one at a time.
     fn move_whole_shard(&mut self, draft: &Draft, shard: ShardId) {
-        let has_small_backlog = |assignment: &Assignment| !assignment.has_extra_replica(draft.directory.settings());
-        let Some(assignment) = self.copy_assignment(shard).filter(has_small_backlog) else { return };
+        let Some(assignment) = self.copy_assignment(shard) else { return };
         if let Some(target) = self.get_placement(&draft.directory).choose_new_target(assignment.target.len()) {
             self.start_move(draft, assignment, &target);
         }

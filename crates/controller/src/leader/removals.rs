@@ -7,7 +7,7 @@ use super::{Leader, take_batch};
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use listcast_directory::control::{FromController, OperatorCommand, Sender};
-use listcast_wire::{Endpoint, PeerIndex, Time};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ pub(super) struct DeferredCommands {
     requests: Vec<CommandRequest>,
     /// The replicas that have not answered since the batch was taken from the queue.
     pub silent_replicas: BTreeSet<Endpoint>,
+    /// If the batch removes a storage peer, the version that the summaries of the sealed segments should have seen.
+    summary_version: Option<DirectoryVersion>,
     deadline: Time,
     next_ping_time: Time,
 }
@@ -44,12 +46,20 @@ impl Leader {
         if self.deferred.is_empty() {
             let requests = take_batch(&mut self.commands);
             let removed_peers = requests.iter().filter_map(|request| self.find_removed_peer(request));
+            let is_storage = |index| self.draft.directory.get_peer(index).is_some_and(|record| record.is_storage);
+            let summary_version = removed_peers.clone().any(is_storage).then_some(self.shards.segments.change_version);
             let silent_replicas = removed_peers.flat_map(|index| self.iter_other_members(index)).collect();
-            self.deferred =
-                DeferredCommands { requests, silent_replicas, deadline: now + ANSWER_TIMEOUT, next_ping_time: now };
+            self.deferred = DeferredCommands {
+                requests,
+                silent_replicas,
+                summary_version,
+                deadline: now + ANSWER_TIMEOUT,
+                next_ping_time: now,
+            };
         }
-        let Self { deferred, draft, .. } = self;
-        let is_awaiting = deferred.silent_replicas.iter().any(|&replica| draft.directory.is_live(replica));
+        let Self { deferred, draft, shards, .. } = self;
+        let is_awaiting = deferred.silent_replicas.iter().any(|&replica| draft.directory.is_live(replica))
+            || deferred.summary_version.is_some_and(|version| shards.is_awaiting_summary(now, version));
         if is_awaiting && now < deferred.deadline { Vec::new() } else { std::mem::take(&mut deferred.requests) }
     }
 

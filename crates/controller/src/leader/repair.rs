@@ -83,12 +83,14 @@ impl ShardTable {
 
     /// Keeps as much of the current target as possible.
     fn choose_target(&self, directory: &Directory, placement: &Placement, assignment: &Assignment) -> Vec<Location> {
-        let replica_count = assignment.get_replica_count(directory.settings());
+        let replica_count = usize::from(directory.settings().replica_count);
         let mut target: Vec<Location> = Vec::new();
         for &Endpoint { index, .. } in &assignment.target {
             let location = find_eligible_peer(directory, index);
             target.extend(location.filter(|location| target.iter().all(|other| other.host != location.host)));
         }
+        // Release 0.4.0 gave a large backlog one replica more.
+        target.truncate(replica_count);
         self.restore_members(assignment, replica_count, &mut target);
         self.order_target(directory, placement, assignment, &mut target);
         while target.len() < replica_count

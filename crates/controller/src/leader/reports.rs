@@ -28,7 +28,10 @@ impl ShardTable {
                 return shards.into_iter().for_each(|shard| self.send_assignment(from.index, shard));
             }
             ShardReport::AlreadySplit { shard } => return self.repeat_split(draft, shard),
-            ShardReport::Decommissioned { .. } | ShardReport::Silent { .. } | ShardReport::AbsentBacklog { .. } => {
+            ShardReport::Decommissioned { .. }
+            | ShardReport::Silent { .. }
+            | ShardReport::Backlog { .. }
+            | ShardReport::AbsentBacklog { .. } => {
                 return;
             }
             ShardReport::Activate { shard, epoch, .. }
@@ -36,7 +39,7 @@ impl ShardTable {
             | ShardReport::Blocked { shard, epoch, .. }
             | ShardReport::Stalled { shard, epoch, .. }
             | ShardReport::Slow { shard, epoch, .. }
-            | ShardReport::Backlog { shard, epoch, .. }
+            | ShardReport::Segments { shard, epoch, .. }
             | ShardReport::BacklogMissing { shard, epoch }
             | ShardReport::Copying { shard, epoch }
             | ShardReport::NoProgress { shard, epoch }
@@ -94,9 +97,7 @@ impl ShardTable {
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
             // Another primary would start the snapshot over.
             ShardReport::Copying { .. } if !assignment.is_activated() => self.arm_watch(draft.now, shard),
-            ShardReport::Backlog { needs_extra_replica, .. } => {
-                self.set_extra_replica(draft, assignment, needs_extra_replica);
-            }
+            ShardReport::Segments { summary, .. } => self.record_segment_summary(draft, assignment, summary),
             _ => {}
         }
     }

@@ -7,6 +7,7 @@ use super::penalties::Penalties;
 use super::placement::Placement;
 use super::rebalance::RebalanceSchedule;
 use super::repair::find_eligible_peer;
+use super::segments::SegmentSummaries;
 use super::slowness::SlownessReports;
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
@@ -52,6 +53,7 @@ pub(super) struct ShardTable {
     silent_hosts: BTreeMap<HostId, Time>,
     /// The epoch and the expiry of each recent `NoProgress` report.
     stuck_shards: BTreeMap<ShardId, (Epoch, Time)>,
+    pub segments: SegmentSummaries,
     /// Shards that name a peer whose state has changed.
     pub dirty_shards: BTreeSet<ShardId>,
     /// Shards whose target an additional storage peer could improve.
@@ -136,6 +138,9 @@ impl ShardTable {
     pub fn handle_peer_change(&mut self, Draft { now, directory, .. }: &Draft, index: PeerIndex) {
         if !self.loads.is_new_index(index) {
             self.schedule.record_turnover(*now, directory.index_limit());
+        }
+        if directory.get_peer(index).is_some_and(|record| record.is_storage) {
+            self.segments.change_version = self.segments.change_version.max(directory.version());
         }
         self.stalled_peers.forget_peer(index);
         self.slow_peers.forget_peer(index);
@@ -265,6 +270,7 @@ impl ShardTable {
         self.loads.replace_assignment(self.assignments.remove(&shard).as_deref(), None);
         self.remove_watch(shard);
         self.changed_shards.remove(&shard);
+        self.segments.remove_summary(shard);
         self.imperfect_shards.remove(&shard);
     }
 

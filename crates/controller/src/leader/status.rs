@@ -16,6 +16,7 @@ enum ShardOutage {
     NoLiveReplica,
     Blocked,
     BacklogMissing,
+    SegmentsMissing,
     NoProgress,
     NoQuorum,
     Recovering,
@@ -104,7 +105,7 @@ pub(crate) fn create_outage_status(now: Time, state: &State, outage: &Outage, lo
     }
 }
 
-impl StatusBuilder<'_> {
+impl<'a> StatusBuilder<'a> {
     fn build_status(mut self, mut controllers: Vec<ControllerStatus>) -> ClusterStatus {
         let directory = self.directory;
         let (mut storage_hosts, mut peer_counts) = (FxHashMap::default(), vec![0; directory.site_count()]);
@@ -155,9 +156,10 @@ impl StatusBuilder<'_> {
             let members = assignment.map_or(&[][..], Assignment::get_members);
             let replicas = assignment.into_iter().flat_map(|assignment| assignment.iter_complete_replicas(directory));
             let locations = Vec::from_iter(replicas.filter_map(|replica| directory.get_live_location(replica.index)));
-            let extra_count = usize::from(assignment.is_some_and(|assignment| assignment.has_extra_replica(settings)));
-            status.under_replicated_shard_count += usize::from(locations.len() < status.replica_target + extra_count);
-            status.incomplete_shard_count += usize::from(locations.is_empty());
+            let (lacks_copies, lowest_copy_count) = self.add_segments(status, assignment);
+            status.under_replicated_shard_count += usize::from(locations.len() < status.replica_target || lacks_copies);
+            status.incomplete_shard_count += usize::from(locations.is_empty() || lowest_copy_count == 0);
+            tolerance.host_count = tolerance.host_count.min(lowest_copy_count.saturating_sub(1));
             status.moving_shard_count += usize::from(assignment.is_some_and(|assignment| !is_settled(assignment)));
             let read_quorum = settings.get_read_quorum(members.len());
             tolerance.add_quorum(locations.iter().map(|location| (location.host, location.site)), read_quorum);
@@ -174,7 +176,19 @@ impl StatusBuilder<'_> {
         }
     }
 
-    fn get_assignment(&self, shard: ShardId) -> Option<&Assignment> {
+    /// Adds the sealed segments of a shard. Returns whether one may lack copies, and the lowest number that is confirmed.
+    fn add_segments(&self, status: &mut ClusterStatus, assignment: Option<&Assignment>) -> (bool, usize) {
+        let totals = status.segments.get_or_insert_default();
+        let sealed = assignment.filter(|assignment| assignment.sealed_since.is_some());
+        let Some((shards, assignment)) = self.shards.zip(sealed) else { return (false, usize::MAX) };
+        let Some(summary) = shards.find_segment_summary(self.now, assignment.shard) else { return (true, 0) };
+        totals.add_totals(&summary.totals);
+        let lacks_copies =
+            summary.totals.under_replicated_count > 0 || summary.version < shards.segments.change_version;
+        (lacks_copies, summary.totals.lowest_copy_count.unwrap_or(usize::MAX))
+    }
+
+    fn get_assignment(&self, shard: ShardId) -> Option<&'a Assignment> {
         self.state.tables.assignments.get(&shard).map(|assignment| &**assignment)
     }
 
@@ -191,7 +205,10 @@ impl StatusBuilder<'_> {
         if assignment.is_activated() && is_primary_live && live_count >= write_quorum {
             let missing_backlog =
                 self.shards?.find_blockage(self.now, assignment.shard).map(|_| ShardOutage::BacklogMissing);
-            missing_backlog.or(self.shards?.is_stuck(self.now, assignment).then_some(ShardOutage::NoProgress))
+            let has_missing_segments = self.shards?.has_missing_segments(self.now, assignment.shard);
+            missing_backlog
+                .or(has_missing_segments.then_some(ShardOutage::SegmentsMissing))
+                .or(self.shards?.is_stuck(self.now, assignment).then_some(ShardOutage::NoProgress))
         } else if self.shards.is_none() {
             Some(ShardOutage::NoController)
         } else if host_count < directory.get_replica_floor() {
@@ -222,18 +239,23 @@ impl StatusBuilder<'_> {
             ShardOutage::NoLiveReplica => "none of its replicas is live".to_owned(),
             ShardOutage::Blocked => "too few intact logs for a safe recovery".to_owned(),
             ShardOutage::BacklogMissing => "a part of its backlog is on no live peer".to_owned(),
+            ShardOutage::SegmentsMissing => "a sealed segment of its backlog is intact on no live peer".to_owned(),
             ShardOutage::NoProgress => "the disks or links of its replicas make no progress".to_owned(),
             ShardOutage::NoQuorum => "too few live replicas for the write quorum".to_owned(),
             ShardOutage::Recovering => "its new primary is recovering".to_owned(),
             ShardOutage::NoController => "needs a new configuration, and the controllers have no leader".to_owned(),
         };
         let awaited_peers = awaited.iter().filter_map(|replica| directory.get_peer(replica.index));
+        let summary = self.shards.and_then(|shards| shards.find_segment_summary(self.now, shard));
+        let awaited_holders = summary.into_iter().flat_map(|summary| summary.awaited_peers.iter().copied());
+        let mut awaited_peers = Vec::from_iter(awaited_peers.map(|peer| peer.peer_id));
+        awaited_peers.extend(Vec::from_iter(awaited_holders.filter(|peer| !awaited_peers.contains(peer))));
         UnavailableShard {
             shard,
-            awaited_peers: awaited_peers.map(|peer| peer.peer_id).collect(),
+            awaited_peers,
             reason,
             recoverable_epoch: None,
-            may_lose_data: matches!(outage, ShardOutage::BacklogMissing)
+            may_lose_data: matches!(outage, ShardOutage::BacklogMissing | ShardOutage::SegmentsMissing)
                 || awaited.len() >= directory.settings().get_write_quorum(members.len()).max(1),
         }
     }

@@ -153,34 +153,6 @@ fn lost_replica_goes_to_the_oldest_idle_process() {
 }
 
 #[test]
-fn an_extra_replica_is_near_the_primary_and_outlives_the_leader_and_a_backup() {
-    let mut cluster = Cluster::start_settled(3, 60, 3);
-    cluster.run_for(Duration::from_secs(10));
-    let find_node = |cluster: &Cluster, endpoint| cluster.find_nodes(|process| process.endpoint == Some(endpoint))[0];
-    let shard = get_first_shard(&cluster).0.shard;
-    let report_backlog = |cluster: &mut Cluster, needs_extra_replica| {
-        let Assignment { primary, epoch, .. } = cluster.assignments[&shard];
-        let report = ShardReport::Backlog { shard, epoch, needs_extra_replica };
-        cluster.send_request(find_node(cluster, primary), ToController::Shards(vec![report.clone(), report]));
-    };
-    let count_by_site = |cluster: &mut Cluster| {
-        cluster.wait_until_settled();
-        let mut counts = [0; 3];
-        let members = cluster.assignments[&shard].get_members();
-        members.iter().for_each(|&member| counts[cluster.nodes[find_node(cluster, member)].site] += 1);
-        counts.sort_unstable();
-        counts
-    };
-    report_backlog(&mut cluster, true);
-    assert_eq!(count_by_site(&mut cluster), [1, 2, 3]);
-    let backup = find_node(&cluster, cluster.assignments[&shard].target[5]);
-    [cluster.find_leader().unwrap(), backup].into_iter().for_each(|node| cluster.kill_node(node));
-    assert_eq!(count_by_site(&mut cluster), [1, 2, 3]);
-    report_backlog(&mut cluster, false);
-    assert_eq!(count_by_site(&mut cluster), [1, 2, 2]);
-}
-
-#[test]
 fn an_activation_is_a_compare_and_swap() {
     let mut cluster = Cluster::start_settled(4, 5, 1);
     let (assignment, primary) = get_first_shard(&cluster);

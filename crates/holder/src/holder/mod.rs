@@ -25,8 +25,6 @@ pub struct HolderStatistics {
     pub refusal_count: u64,
     /// Copies of sealed segments in which a read or the scrub found damage.
     pub damage_count: u64,
-    /// Copies of sealed segments that were deleted to make room.
-    pub eviction_count: u64,
     /// Copies of sealed segments that were deleted because their shards released them.
     pub release_count: u64,
     /// Copies of sealed segments held now.
@@ -47,8 +45,7 @@ pub struct Holder {
     store: Box<dyn SegmentStore>,
     /// The durable copies. Those of one segment are adjacent.
     copies: BTreeMap<CopyId, Copy>,
-    /// The size of the segments whose copies are all evictable.
-    evictable_bytes: u64,
+    shedding: space::Shedding,
     pulls: pulls::Pulls,
     reads: reads::Reads,
     reports: releases::ReportSchedule,
@@ -67,7 +64,7 @@ impl Holder {
         let mut holder = Self {
             copies: store.take_initial_copies().into_iter().map(load_copy).collect(),
             store,
-            evictable_bytes: 0,
+            shedding: Default::default(),
             pulls: Default::default(),
             reads: Default::default(),
             reports: Default::default(),
@@ -92,7 +89,10 @@ impl Holder {
             (Body::Blocks { segment, first_block, sealed }, _) => {
                 self.pulls.reader.handle_blocks(context, from, (segment, first_block), sealed);
             }
-            (Body::Place(order), Role::Primary(_)) => self.handle_order(context, from, *order),
+            (Body::Place(order), Role::Primary(_)) => self.handle_order(context, from, *order, space::NEW_DATA_PERCENT),
+            (Body::PlaceWithin { order, max_percent }, Role::Primary(_)) => {
+                self.handle_order(context, from, *order, max_percent)
+            }
             (Body::Query(copies), Role::Primary(shard)) => {
                 copies.iter().for_each(|id| self.revoke_releases(id, shard));
                 let states = copies.into_iter().map(|id| (id, self.get_copy_state(&id))).collect();
@@ -102,11 +102,11 @@ impl Holder {
                 copies.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
                 self.update_sizes();
             }
-            (Body::Report(_) | Body::Data { .. }, _) | (_, Role::Holder) => {}
+            (Body::Report(_) | Body::Shed(_) | Body::Data { .. }, _) | (_, Role::Holder) => {}
         }
     }
 
-    /// Does all work that is due. `shard_space` is that of the shards' storage, whose capacity the copies share.
+    /// Does all work that is due. `shard_space` is that of the shards' storage, whose capacity is what the copies leave.
     pub fn flush(&mut self, context: &Context, shard_space: Space) {
         while let Some((id, result)) = self.store.poll_completion() {
             self.running_operation_count -= 1;
@@ -114,7 +114,7 @@ impl Holder {
                 self.handle_disk_write(context, id, result);
             }
         }
-        self.evict_copies(context, shard_space);
+        self.shed_copies(context, shard_space);
         self.run_pulls(context, shard_space);
         self.run_scrub(context);
         self.send_due_reports(context);
@@ -133,7 +133,8 @@ impl Holder {
     /// Returns when [`Self::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
         let periodic_time = (!self.copies.is_empty()).then(|| self.reads.scrub_time.min(self.reports.next_time));
-        periodic_time.into_iter().chain(self.pulls.poll_timeout()).min()
+        let shedding_time = periodic_time.filter(|_| self.shedding.is_evacuating).map(|_| self.shedding.next_time);
+        periodic_time.into_iter().chain(shedding_time).chain(self.pulls.poll_timeout()).min()
     }
 
     /// Returns the counters.
@@ -153,7 +154,7 @@ impl Holder {
 
     /// Panics if the holder's state is inconsistent.
     pub fn check_invariants(&self) {
-        assert_eq!(self.measure_sizes(), (self.statistics.stored_bytes, self.evictable_bytes), "the sizes are stale");
+        assert_eq!(self.measure_stored_bytes(), self.statistics.stored_bytes, "the size is stale");
         assert!(self.reads.count_running() + self.pulls.count_writes() <= self.running_operation_count);
         self.pulls.check_invariants();
     }

@@ -26,6 +26,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 struct AcceptedOrder {
     order: Order,
     primary: Address,
+    /// How full the disk may be with the copy.
+    max_percent: u8,
     /// When the order ends, unless the primary repeats it.
     expiry_time: Time,
 }
@@ -56,6 +58,10 @@ pub(super) struct Pulls {
 impl Pulls {
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty() && self.running.is_none()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.is_idle() || self.commit.is_some()
     }
 
     pub fn count_writes(&self) -> usize {
@@ -97,7 +103,7 @@ impl Pulls {
 }
 
 impl Holder {
-    pub(super) fn handle_order(&mut self, context: &Context, primary: Address, mut order: Order) {
+    pub(super) fn handle_order(&mut self, context: &Context, primary: Address, mut order: Order, max_percent: u8) {
         let (id, expiry_time) = (order.copy, context.now + ORDER_LIFETIME);
         let is_new = !self.copies.contains_key(&id) && !self.pulls.has_order(&id);
         let Pulls { waiting, running, .. } = &mut self.pulls;
@@ -105,13 +111,14 @@ impl Holder {
         orders.filter(|accepted| accepted.order.copy == id).for_each(|accepted| accepted.expiry_time = expiry_time);
         if is_new
             && (waiting.len() >= MAX_WAITING_COUNT
+                || self.shedding.is_evacuating
                 || !(1..=MAX_SEGMENT_BYTES).contains(&id.segment.data_bytes)
                 || !is_storage_peer(context, context.local))
         {
-            return self.refuse_order(id, primary, "the holder is busy, or the order is invalid");
+            return self.refuse_order(id, primary, "the holder is busy or drained, or the order is invalid");
         } else if is_new {
             order.sources.truncate(MAX_SOURCE_COUNT);
-            waiting.push(AcceptedOrder { order, primary, expiry_time });
+            waiting.push(AcceptedOrder { order, primary, max_percent, expiry_time });
         }
         self.report_order(id, primary);
     }
@@ -199,7 +206,7 @@ impl Holder {
         if let Some((source, false)) = self.find_best_copy(target.segment) {
             let id = self.start_write(context.now, Operation::Link { source, target });
             self.pulls.commit = Some((id, target, accepted.primary));
-        } else if self.has_room(shard_space, &target) {
+        } else if self.has_room(shard_space, &target, accepted.max_percent) {
             let (next_request_time, reads) = (context.now, BTreeMap::new());
             let request_bytes = accepted.order.bytes_per_second / 1000 * REQUEST_INTERVAL.as_millis() as u64;
             let request_block_count =

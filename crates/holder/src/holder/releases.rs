@@ -34,12 +34,12 @@ fn is_overlapping(first: ShardId, second: ShardId) -> bool {
     first.contains_shard(second) || second.contains_shard(first)
 }
 
-/// Returns whether final `releases` cover every hash of `shard`.
-fn is_released(releases: &[Release], shard: ShardId) -> bool {
-    let mut shards = releases.iter().filter(|release| release.is_final).map(|release| release.shard);
-    shards.clone().any(|released| released.contains_shard(shard))
-        || (shards.any(|released| shard.contains_shard(released))
-            && shard.get_children().is_some_and(|children| children.iter().all(|&half| is_released(releases, half))))
+/// Returns whether the `released` shards cover every hash of `shard`.
+fn is_covered(mut released: impl Iterator<Item = ShardId> + Clone, shard: ShardId) -> bool {
+    let all = released.clone();
+    all.clone().any(|next| next.contains_shard(shard))
+        || (released.any(|next| shard.contains_shard(next))
+            && shard.get_children().is_some_and(|children| children.iter().all(|&half| is_covered(all.clone(), half))))
 }
 
 /// Returns the shards of `directory` that overlap `shard`, which may have been split.
@@ -58,11 +58,20 @@ impl Holder {
             copy.releases.len() - 1
         });
         copy.releases[index].is_final |= now - copy.releases[index].first_time >= quarantine;
-        if is_released(&copy.releases, id.placement.shard) {
+        let final_releases = copy.releases.iter().filter(|release| release.is_final);
+        if is_covered(final_releases.map(|release| release.shard), id.placement.shard) {
             tracing::debug!(%id, "deleting a released copy");
             self.statistics.release_count += 1;
             self.remove_copy(id);
         }
+    }
+
+    /// Returns the number of copies that a shard may still need, incoming ones included. Those in quarantine do not count.
+    pub fn count_unreleased_copies(&self) -> usize {
+        let is_released = |(id, copy): &(&CopyId, &super::Copy)| {
+            is_covered(copy.releases.iter().map(|release| release.shard), id.placement.shard)
+        };
+        self.copies.iter().filter(|next| !is_released(next)).count() + usize::from(self.pulls.has_work())
     }
 
     /// Forgets the releases of `id` for the hashes of `shard`, which lists the copy in some history.
@@ -82,16 +91,27 @@ impl Holder {
 
     /// Reports the state of each of `ids` to every shard that may list it.
     pub(super) fn send_reports(&mut self, context: &Context, ids: Vec<CopyId>) {
-        let mut reports = BTreeMap::<ShardId, Vec<_>>::new();
+        self.send_to_shards(context, ids, |holder, ids| {
+            Body::Report(ids.iter().map(|id| (*id, holder.get_copy_state(id))).collect())
+        });
+    }
+
+    /// Sends every shard messages about those of `ids` that it may list.
+    pub(super) fn send_to_shards(
+        &mut self,
+        context: &Context,
+        ids: Vec<CopyId>,
+        create_body: fn(&Self, &[CopyId]) -> Body,
+    ) {
+        let mut shard_ids = BTreeMap::<ShardId, Vec<_>>::new();
         for id in ids {
-            for shard in iter_current_shards(context.directory, id.placement.shard) {
-                reports.entry(shard).or_default().push((id, self.get_copy_state(&id)));
-            }
+            iter_current_shards(context.directory, id.placement.shard)
+                .for_each(|shard| shard_ids.entry(shard).or_default().push(id));
         }
-        for (shard, states) in reports {
+        for (shard, ids) in shard_ids {
             let Some(endpoint) = context.directory.get_primary(shard) else { continue };
-            for part in states.chunks(MAX_REPORT_LENGTH) {
-                self.send_message(Address { endpoint, role: Role::Primary(shard) }, Body::Report(part.to_vec()));
+            for part in ids.chunks(MAX_REPORT_LENGTH) {
+                self.send_message(Address { endpoint, role: Role::Primary(shard) }, create_body(self, part));
             }
         }
     }

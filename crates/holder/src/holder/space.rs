@@ -1,64 +1,76 @@
-//! Decides which copies fit on the disk.
+//! Decides which copies fit on the disk, and asks the shards to release copies when the disk is crowded or drained.
 //!
-//! The shards' storage counts evictable copies as free space, and refuses sends once it is three quarters full. So they
-//! are gone before that, and never cost a send.
+//! The copies and the shards' storage share one capacity. The holder never deletes a copy to make room.
 
 use super::Holder;
-use crate::CopyId;
+use crate::{Body, CopyId};
 use listcast_directory::Context;
 use listcast_storage::Space;
+use listcast_wire::{Threshold, ThresholdKind, Time};
+use std::time::Duration;
 
-/// The twelfths of the capacity up to which a copy is admitted, and from which evictable ones are deleted.
-const MAX_EVICTABLE_TWELFTHS: u64 = 6;
-const EVICTION_TWELFTHS: u64 = 8;
-const MAX_REQUIRED_TWELFTHS: u64 = 9;
+/// A [`Body::Place`] may fill this much of the capacity. The rest is for the shards' rows and for repairs.
+pub(super) const NEW_DATA_PERCENT: u8 = 75;
+/// No order exceeds the capacity by more than this, which is a part of the file system's reserve.
+const MAX_EXCESS_BYTES: u64 = 64 << 20;
+/// The intervals of [`Body::Shed`] while the holder is drained, and while its disk is crowded.
+const EVACUATION_INTERVAL: Duration = Duration::from_secs(1);
+const CROWDED_INTERVAL: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Segment, Duration::from_secs(60), Duration::from_secs(2));
+
+#[derive(Default)]
+pub(super) struct Shedding {
+    pub is_evacuating: bool,
+    pub next_time: Time,
+}
 
 impl Holder {
-    /// Returns the size of all segments, and of those whose copies are all evictable. Linked copies count once.
-    pub(super) fn measure_sizes(&self) -> (u64, u64) {
+    /// Returns the size of all segments. Linked copies count once.
+    pub(super) fn measure_stored_bytes(&self) -> u64 {
         let ids: Vec<_> = self.copies.keys().collect();
-        ids.chunk_by(|first, second| first.segment == second.segment).fold((0, 0), |(stored, evictable), ids| {
-            let file_bytes = ids[0].segment.get_file_bytes();
-            (stored + file_bytes, evictable + if ids.iter().all(|id| id.is_evictable) { file_bytes } else { 0 })
-        })
+        ids.chunk_by(|first, second| first.segment == second.segment).map(|ids| ids[0].segment.get_file_bytes()).sum()
     }
 
     /// Must follow every change of the copies.
     pub(super) fn update_sizes(&mut self) {
-        (self.statistics.stored_bytes, self.evictable_bytes) = self.measure_sizes();
-        self.statistics.copies = self.copies.len() as u64;
-        self.store.set_evictable_bytes(self.evictable_bytes);
+        (self.statistics.stored_bytes, self.statistics.copies) =
+            (self.measure_stored_bytes(), self.copies.len() as u64);
     }
 
-    fn is_within_limit(&self, shard_space: Space, added_bytes: u64, twelfths: u64) -> bool {
-        let used_bytes = shard_space.used_bytes.saturating_add(self.statistics.stored_bytes + added_bytes);
-        used_bytes <= shard_space.capacity_bytes / 12 * twelfths
+    /// Returns whether `added_bytes` more fill at most `percent` of `space` and the copies together.
+    fn is_within_limit(&self, space: Space, added_bytes: u64, percent: u8) -> bool {
+        let capacity_bytes = space.capacity_bytes.saturating_add(self.statistics.stored_bytes);
+        let limit =
+            (capacity_bytes / 100).saturating_mul(percent.into()).min(capacity_bytes.saturating_add(MAX_EXCESS_BYTES));
+        space.used_bytes.saturating_add(self.statistics.stored_bytes + added_bytes) <= limit
     }
 
     /// Returns whether the new copy `id` fits, also if the store has a file system of its own.
-    pub(super) fn has_room(&self, shard_space: Space, id: &CopyId) -> bool {
-        let twelfths = if id.is_evictable { MAX_EVICTABLE_TWELFTHS } else { MAX_REQUIRED_TWELFTHS };
-        let (file_bytes, free_bytes) = (id.segment.get_file_bytes(), self.store.measure_free_bytes());
-        let store_capacity_bytes = free_bytes.saturating_add(self.statistics.stored_bytes);
-        self.is_within_limit(shard_space, file_bytes, twelfths)
-            && self.statistics.stored_bytes + file_bytes <= store_capacity_bytes / 12 * twelfths
+    pub(super) fn has_room(&self, shard_space: Space, id: &CopyId, percent: u8) -> bool {
+        let (file_bytes, store_space) =
+            (id.segment.get_file_bytes(), Space { used_bytes: 0, capacity_bytes: self.store.measure_free_bytes() });
+        self.is_within_limit(shard_space, file_bytes, percent)
+            && self.is_within_limit(store_space, file_bytes, percent.min(100))
     }
 
-    pub(super) fn evict_copies(&mut self, context: &Context, shard_space: Space) {
-        if self.evictable_bytes == 0 || self.is_within_limit(shard_space, 0, EVICTION_TWELFTHS) {
+    /// Makes the holder refuse orders, and ask for the release of all its copies.
+    pub fn begin_evacuation(&mut self) {
+        if !self.shedding.is_evacuating {
+            self.shedding = Shedding { is_evacuating: true, next_time: Time::default() };
+        }
+    }
+
+    pub(super) fn shed_copies(&mut self, context: &Context, shard_space: Space) {
+        if context.now < self.shedding.next_time {
             return;
         }
-        let (all_ids, mut evicted_ids): (Vec<_>, _) = (self.copies.keys().copied().collect(), Vec::new());
-        for ids in all_ids.chunk_by(|first, second| first.segment == second.segment) {
-            if ids.iter().all(|id| id.is_evictable) && !self.is_within_limit(shard_space, 0, EVICTION_TWELFTHS) {
-                ids.iter().for_each(|id| self.remove_copy(id));
-                evicted_ids.extend(ids);
-                self.statistics.stored_bytes -= ids[0].segment.get_file_bytes();
-                self.statistics.eviction_count += 1;
-            }
+        let is_evacuating = self.shedding.is_evacuating;
+        self.shedding.next_time =
+            context.now + if is_evacuating { EVACUATION_INTERVAL } else { CROWDED_INTERVAL.get() };
+        if (is_evacuating || !self.is_within_limit(shard_space, 0, NEW_DATA_PERCENT))
+            && context.directory.is_version_5_active()
+        {
+            self.send_to_shards(context, self.copies.keys().copied().collect(), |_, ids| Body::Shed(ids.to_vec()));
         }
-        tracing::info!(copy_count = evicted_ids.len(), "deleting copies of sealed segments to make room");
-        self.update_sizes();
-        self.send_reports(context, evicted_ids);
     }
 }

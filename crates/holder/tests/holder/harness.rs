@@ -44,7 +44,7 @@ pub fn get_shard(number: u32) -> ShardId {
 pub fn create_copy_id(segment_counter: u64, placement_counter: u64) -> CopyId {
     let create_id = |counter| UniqueId { shard: ShardId::ROOT, position: LogPosition { epoch: 1, index: 1 }, counter };
     let segment = SegmentId { origin: create_id(segment_counter), data_bytes: DATA_BYTES };
-    CopyId { segment, placement: create_id(placement_counter), is_evictable: true }
+    CopyId { segment, placement: create_id(placement_counter), is_evictable: false }
 }
 
 impl Machine {
@@ -98,12 +98,16 @@ impl Harness {
     }
 
     pub fn send_order(&mut self, to: usize, copy: CopyId, sources: &[usize], bytes_per_second: u64) {
+        let order = self.create_order(copy, sources, bytes_per_second);
+        self.send_message((PRIMARY, ShardId::ROOT), to, Body::Place(order));
+    }
+
+    pub fn create_order(&self, copy: CopyId, sources: &[usize], bytes_per_second: u64) -> Box<Order> {
         let get_address = |&peer: &usize| Address {
             endpoint: self.get_endpoint(peer),
             role: if peer == PRIMARY { Role::Primary(ShardId::ROOT) } else { Role::Holder },
         };
-        let order = Order { copy, sources: sources.iter().map(get_address).collect(), bytes_per_second };
-        self.send_message((PRIMARY, ShardId::ROOT), to, Body::Place(order.into()));
+        Order { copy, sources: sources.iter().map(get_address).collect(), bytes_per_second }.into()
     }
 
     /// Repeats the order until it has ended, and returns the copy's state.

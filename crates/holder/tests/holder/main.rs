@@ -127,18 +127,47 @@ fn quarantine_delays_a_release_and_ends_if_a_shard_lists_the_copy() {
 }
 
 #[test]
-fn evictable_copies_fill_half_of_the_disk_and_are_gone_before_it_is_scarce() {
+fn new_copies_fill_three_quarters_of_the_disk_and_a_crowded_holder_deletes_none() {
     let mut harness = Harness::new();
-    let [first, second, third] = [0, 1, 2].map(|counter| create_copy_id(counter, 9));
-    let (required, file_bytes) = (CopyId { is_evictable: false, ..third }, first.segment.get_file_bytes());
-    harness.machines[0].shard_space.capacity_bytes = 5 * file_bytes;
-    let states = [first, second, third, required].map(|copy| harness.place_copy(0, copy, &[PRIMARY]));
-    assert_eq!(states, [Intact, Intact, Absent, Intact]);
-    for (used_count, expected) in [(1, [Absent, Intact, Intact]), (5, [Absent, Absent, Intact])] {
-        harness.machines[0].shard_space.used_bytes = used_count * file_bytes;
-        harness.advance_time(SECOND);
-        assert_eq!([first, second, required].map(|copy| harness.find_reported_state(0, copy).unwrap()), expected);
+    let copies = [0, 1, 2, 3].map(|counter| create_copy_id(counter, 9));
+    let (legacy, file_bytes) = (CopyId { is_evictable: true, ..copies[0] }, copies[0].segment.get_file_bytes());
+    // The capacity of the shards' storage is what the copies leave.
+    let set_capacity = |harness: &mut Harness| {
+        let machine = &mut harness.machines[0];
+        machine.shard_space.capacity_bytes = 3 * file_bytes + 100 - machine.holder.statistics().stored_bytes;
+    };
+    for (copy, expected_state) in [(legacy, Intact), (copies[1], Intact), (copies[2], Absent)] {
+        set_capacity(&mut harness);
+        assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), expected_state);
     }
+    for (copy, is_stored) in [(copies[2], true), (copies[3], false)] {
+        set_capacity(&mut harness);
+        let order = harness.create_order(copy, &[PRIMARY], 1 << 30);
+        harness.send_message((PRIMARY, ShardId::ROOT), 0, Body::PlaceWithin { order, max_percent: 100 });
+        harness.advance_time(SECOND);
+        assert_eq!(harness.has_data(0, copy), is_stored);
+    }
+    harness.machines[0].shard_space.used_bytes = 5 * file_bytes;
+    harness.advance_time(SECOND * 61);
+    assert!(harness.received.iter().any(|(.., body)| matches!(body, Body::Shed(ids) if ids.len() == 3)));
+    assert!([legacy, copies[1], copies[2]].into_iter().all(|copy| harness.has_data(0, copy)));
+}
+
+#[test]
+fn drained_holder_refuses_orders_and_waits_for_every_shard_but_not_for_a_quarantine() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.place_copy(0, copy, &[PRIMARY]);
+    harness.machines[0].holder.begin_evacuation();
+    assert_eq!(harness.place_copy(0, create_copy_id(1, 1), &[PRIMARY]), Absent);
+    for (shard_number, expected_count) in [(2, 1), (3, 0)] {
+        let is_request = |(_, shard, body): &(_, ShardId, Body)| {
+            u32::from(*shard) == shard_number && matches!(body, Body::Shed(ids) if *ids == [copy])
+        };
+        assert!(harness.received.iter().any(is_request));
+        harness.release_copy(shard_number, 0, copy, SECOND * 100);
+        assert_eq!(harness.machines[0].holder.count_unreleased_copies(), expected_count);
+    }
+    assert!(harness.has_data(0, copy));
 }
 
 #[test]

@@ -20,6 +20,9 @@ const COMMAND_INTERVAL: Duration = Duration::from_millis(200);
 pub struct DrainProgress {
     /// The shards of this peer that have too few complete copies elsewhere.
     pub remaining_shard_count: usize,
+    /// The copies of sealed segments that their shards have yet to release.
+    #[serde(default)]
+    pub remaining_copy_count: usize,
     /// Whether the drain cannot end without another storage host.
     pub is_blocked: bool,
     /// What the drain waits for, as text for an operator.
@@ -63,10 +66,12 @@ impl Peer {
             self.shards.begin_evacuation(now);
             // A leader never replaces itself, and keeps the other peers of its host out of the group.
             self.controller.begin_drain(now);
-            (self.unflushed.shards, self.unflushed.controller) = (true, true);
+            self.holder.iter_mut().for_each(|holder| holder.begin_evacuation());
+            (self.unflushed.shards, self.unflushed.controller, self.unflushed.holder) = (true, true, true);
         }
         if self.cluster.is_ready() && evacuation.pending_command.is_none() && evacuation.next_command_time <= now {
-            let is_evacuated = evacuation.is_accepted && progress.remaining_shard_count == 0;
+            let is_evacuated =
+                evacuation.is_accepted && progress.remaining_shard_count + progress.remaining_copy_count == 0;
             let command = if is_evacuated { OperatorCommand::FinishDrain } else { OperatorCommand::BeginDrain };
             (evacuation.pending_command, evacuation.next_command_time) = (Some(command), now + COMMAND_INTERVAL);
             evacuation.command_count += 1;
@@ -95,17 +100,23 @@ impl Peer {
         let Some(context) = self.cluster.get_context(Time::default()) else {
             let (remaining_shard_count, reason) =
                 (self.shards.statistics().replicas as usize, "the peer is not admitted yet");
-            let progress = DrainProgress { remaining_shard_count, is_blocked: false, reason: reason.into() };
+            let progress = DrainProgress {
+                remaining_shard_count,
+                remaining_copy_count: 0,
+                is_blocked: false,
+                reason: reason.into(),
+            };
             return (is_storage || remaining_shard_count > 0).then_some(progress);
         };
         let EvacuationProgress { remaining_shard_count, required_copy_count, available_host_count } =
             self.shards.get_evacuation_progress(&context);
+        let remaining_copy_count = self.count_needed_segment_copies(&context);
         let may_have_role = is_storage || context.directory.controllers().contains(&context.local.index);
         if remaining_shard_count == 0 && (self.evacuation.is_finished || !may_have_role) {
             return None;
         }
         let mut shortage = self.evacuation.get_shortage();
-        if remaining_shard_count > 0 && available_host_count < required_copy_count {
+        if remaining_shard_count + remaining_copy_count > 0 && available_host_count < required_copy_count {
             let (required_count, available_count) = (required_copy_count, available_host_count);
             shortage =
                 Some(QueryError::Refused(CommandError::TooFewRemainingHosts { required_count, available_count }));
@@ -117,11 +128,15 @@ impl Peer {
                      (each copy needs a disk with enough free space)"
                 )
             }
+            _ if shortage.is_none() && remaining_copy_count > 0 => format!(
+                "sealed segments with too few copies elsewhere: {remaining_copy_count} (each copy needs a disk with \
+                 enough free space, and an available shard)"
+            ),
             None | Some(QueryError::Refused(CommandError::Conflict)) => {
                 "the controllers have yet to record the drain".into()
             }
             Some(error) => error.to_string(),
         };
-        Some(DrainProgress { remaining_shard_count, is_blocked: shortage.is_some(), reason })
+        Some(DrainProgress { remaining_shard_count, remaining_copy_count, is_blocked: shortage.is_some(), reason })
     }
 }

@@ -3,14 +3,15 @@
 use super::Peer;
 use crate::SegmentList;
 use crate::message::Message;
-use listcast_directory::ShardId;
+use listcast_directory::{Context, ShardId};
 use listcast_holder::{Holder, Output, Role, SegmentMessage, SegmentStore};
 use listcast_wire::{Endpoint, Time};
 
 impl Peer {
     /// Lets this peer hold copies of sealed segments in `store`. It must precede the first flush.
     pub fn set_segment_store(&mut self, store: Box<dyn SegmentStore>) {
-        self.holder = Some(Holder::open(store).into());
+        let holder = self.holder.insert(Holder::open(store).into());
+        self.shards.set_external_bytes(holder.statistics().stored_bytes);
     }
 
     /// Returns the sealed segments of each shard that this peer leads.
@@ -24,6 +25,13 @@ impl Peer {
         self.shards.check_segment_invariants();
     }
 
+    /// Returns the number of copies that a drain waits for. Before protocol version 5, the replicas have all their messages.
+    pub(super) fn count_needed_segment_copies(&self, context: &Context) -> usize {
+        let is_storage = context.directory.get_peer(context.local.index).is_some_and(|record| record.is_storage);
+        let holder = self.holder.as_ref().filter(|_| is_storage && context.directory.is_version_5_active());
+        holder.map_or(0, |holder| holder.count_unreleased_copies())
+    }
+
     pub(super) fn dispatch_segment_message(&mut self, now: Time, from: Endpoint, message: SegmentMessage) {
         let Some(context) = self.cluster.get_context(now) else { return };
         if message.receiver != Role::Holder {
@@ -31,6 +39,7 @@ impl Peer {
             self.unflushed.shards = true;
         } else if let Some(holder) = &mut self.holder {
             holder.handle_message(&context, from, message);
+            self.shards.set_external_bytes(holder.statistics().stored_bytes);
             self.unflushed.holder = true;
         }
     }
@@ -40,6 +49,7 @@ impl Peer {
         let Some(context) = self.cluster.get_context(now) else { return };
         let Some(holder) = &mut self.holder else { return self.is_holder_idle = true };
         holder.flush(&context, self.shards.get_space());
+        self.shards.set_external_bytes(holder.statistics().stored_bytes);
         while let Some(Output { to, lane, message }) = holder.poll_output() {
             self.network.send_to_endpoint(&context, to, lane, Message::Segment(message));
         }

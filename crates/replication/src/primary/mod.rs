@@ -178,8 +178,10 @@ impl Primary {
             (self.next_report_time, self.phase_start) = (environment.context.now, environment.context.now);
             environment.host.statistics.activation_count += 1;
         }
-        if assignment.is_loss_accepted() && !self.assignment.is_loss_accepted() && self.loss_acceptance_time.is_none() {
-            (self.loss_acceptance_time, self.loss_index) = (Some(environment.context.now), None);
+        if assignment.is_loss_accepted() && !self.assignment.is_loss_accepted() {
+            if self.loss_acceptance_time.is_none() {
+                (self.loss_acceptance_time, self.loss_index) = (Some(environment.context.now), None);
+            }
             environment.host.events.push_back(crate::Event::LossAccepted(assignment.shard));
         }
         tracing::debug!(?assignment, "received an assignment");

@@ -237,11 +237,7 @@ impl Primary {
         let start = LogPosition { epoch: self.assignment.epoch, index: start_index.unwrap_or(0) };
         let mut configuration = Configuration { members, start, incomplete_members, ..Configuration::default() };
         let active = self.assignment.active.as_ref();
-        let settings = context.directory.settings();
-        let needs_extra_replica = copy.state.needs_extra_replica(settings, self.assignment.has_extra_replica(settings));
-        active
-            .iter()
-            .for_each(|active| configuration.inherit_former_members(active, context.directory, needs_extra_replica));
+        active.iter().for_each(|active| configuration.inherit_former_members(active, context.directory));
         // An activation clears an accepted loss, so that a later loss needs the operator's consent again.
         if self.is_activated()
             && !self.assignment.is_loss_accepted()

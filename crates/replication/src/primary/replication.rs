@@ -19,10 +19,6 @@ const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(500);
 const SCARCE_COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(20);
 /// A replica that is absent or stalled can catch up from the log while it lacks this fraction of a full tail.
 const ABSENT_TAIL_DIVISOR: u64 = 8;
-/// While this many complete copies remain, a new copy of this size waits this long for an absent holder to return.
-const DEFERRAL_COPY_COUNT: usize = 4;
-const DEFERRAL_BYTES: u64 = 1 << 30;
-const DEFERRAL_DURATION: Duration = Duration::from_secs(300);
 
 impl Primary {
     pub(super) fn replicate_entries<M: StateMachine>(
@@ -111,16 +107,7 @@ impl Primary {
         self.followers.iter().find(|follower| follower.is_empty())?;
         let stored_bytes = *self.stored_bytes.get_or_insert_with(|| copy.state.estimate_stored_bytes());
         let Some(active) = &self.assignment.active else { return Some(RequiredSpace::default()) };
-        let (directory, deadline) = (context.directory, self.phase_start + DEFERRAL_DURATION);
-        let is_absent = |holder: &Endpoint| directory.get_peer(holder.index).is_some_and(|record| !record.is_live());
-        if stored_bytes > DEFERRAL_BYTES
-            && context.now < deadline
-            && self.assignment.iter_complete_replicas(directory).count() >= DEFERRAL_COPY_COUNT
-            && active.members.iter().chain(&active.former_members).any(is_absent)
-        {
-            self.schedule_review(deadline);
-            return None;
-        }
+        let directory = context.directory;
         // Below the floor nothing commits, so nothing could free space either. Filling holes stops at a full disk.
         let copy_count = 1 + self.followers.iter().filter(|next| !next.is_empty() && !next.is_stalled).count();
         let bytes = if copy_count < directory.get_replica_floor() { 0 } else { stored_bytes };

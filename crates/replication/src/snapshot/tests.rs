@@ -92,10 +92,6 @@ impl StateMachine for KeyValueState {
         0
     }
 
-    fn needs_extra_replica(&self, _: &ClusterSettings, _: bool) -> bool {
-        false
-    }
-
     fn is_row_live(&self, _: &[u8], _: u64) -> bool {
         true
     }

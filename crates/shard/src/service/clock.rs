@@ -144,7 +144,6 @@ impl Server<'_> {
         if self.service.reviews.get_next_clock().is_none()
             && !self.state.header.generations.has_expiring_rows()
             && self.state.sizes.key_bytes == 0
-            && !self.has_extra_replica()
         {
             self.service.clock.deadline = None;
             return;

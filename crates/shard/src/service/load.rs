@@ -1,4 +1,4 @@
-//! Asks the controllers to split a shard that has grown too large or too busy, and for an extra replica.
+//! Asks the controllers to split a shard that is too busy, or has too much that cannot be sealed.
 
 use super::Server;
 use super::scans::Scan;
@@ -7,7 +7,6 @@ use crate::state::group::Sizes;
 use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use listcast_directory::ShardReport;
 use listcast_group::GroupName;
-use listcast_replication::StateMachine;
 use listcast_wire::Time;
 use std::ops::Range;
 use std::time::Duration;
@@ -18,8 +17,8 @@ const SCAN_INTERVAL_PER_GROUP: Duration = Duration::from_micros(100);
 /// A state of this size is copied in about 5 s at 100 Mbit/s. Smaller shards would batch less: see
 /// journal/many-groups.md.
 const MAX_STATE_BYTES: u64 = 64 << 20;
-/// A backlog of this many messages of the usual size is copied within tens of seconds.
-const MAX_BACKLOG_COUNT: u64 = 500_000;
+/// The values of compact groups stay in rows, so they may have the size of the messages that wait to be sealed.
+const MAX_COMPACT_BYTES: u64 = 512 << 20;
 /// A shard splits when each half would get this many calls per window.
 const BUSY_HALF_CALL_COUNT: u32 = 16_000;
 /// The same while most peers hold no replica. The shard then fills a third of a 100 Mbit/s uplink at the usual size.
@@ -68,41 +67,28 @@ impl Server<'_> {
         }
     }
 
-    pub(super) fn has_extra_replica(&self) -> bool {
-        self.log.get_assignment().has_extra_replica(self.context.directory.settings())
-    }
-
-    /// Asks for an extra replica while the backlog is large.
-    fn review_replica_count(&mut self) {
-        let needs_extra_replica =
-            self.state.needs_extra_replica(self.context.directory.settings(), self.has_extra_replica());
-        if needs_extra_replica != self.has_extra_replica() {
-            let (shard, epoch) = (self.state.shard, self.log.get_assignment().epoch);
-            self.environment.send_report(ShardReport::Backlog { shard, epoch, needs_extra_replica });
-        }
-    }
-
-    /// Asks for a split if the state or the backlog is large without its largest group, which no split could divide.
+    /// Asks for a split if the state or the compact values are large without its largest group, which no split could divide.
     pub(super) fn measure_size(&mut self) {
         if self.is_oversized_without(Sizes::default()) && self.service.load.next_scan_time <= self.context.now {
             self.service.load.next_scan_time =
                 self.context.now + WINDOW.max(SCAN_INTERVAL_PER_GROUP * self.state.groups.len() as u32);
             self.request_scan(Scan::FindLargestGroup(Sizes::default()));
         }
-        self.review_replica_count();
     }
 
     fn is_oversized_without(&self, group_sizes: Sizes) -> bool {
         let state_bytes = self.state.sizes.estimate_record_bytes(self.state.groups.len())
+            + self.state.sizes.list_bytes
             + (size_of::<Locator>() * self.state.archive.len()) as u64;
-        state_bytes > MAX_STATE_BYTES + group_sizes.estimate_record_bytes(1)
-            || self.state.sizes.message_count > MAX_BACKLOG_COUNT + group_sizes.message_count
+        state_bytes > MAX_STATE_BYTES + group_sizes.estimate_record_bytes(1) + group_sizes.list_bytes
+            || self.state.sizes.compact_bytes > MAX_COMPACT_BYTES + group_sizes.compact_bytes
     }
 
     pub(super) fn find_largest_group(&mut self, range: Range<HashPrefix>, largest: &mut Sizes) {
         for sizes in self.state.groups.iter_range(range.clone()).map(|(_, group)| group.get_sizes()) {
             largest.recipient_count = largest.recipient_count.max(sizes.recipient_count);
-            largest.message_count = largest.message_count.max(sizes.message_count);
+            largest.list_bytes = largest.list_bytes.max(sizes.list_bytes);
+            largest.compact_bytes = largest.compact_bytes.max(sizes.compact_bytes);
         }
         if range.end == END_PREFIX && self.is_oversized_without(*largest) {
             self.report_oversized();

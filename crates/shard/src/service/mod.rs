@@ -86,7 +86,7 @@ impl Server<'_> {
     /// Moves the last sequences of the deleted names out of their rows, which are about to be given up.
     pub fn handle_accepted_loss(&mut self) {
         self.append_entry(Entry::FoldNames);
-        self.give_up_unreachable_segments();
+        self.give_up_missing_segments();
     }
 
     pub fn handle_activation(&mut self) {

@@ -15,7 +15,7 @@ use std::ops::Range;
 /// An extent ends with the message that reaches this size, because a read transfers all of it.
 const MAX_EXTENT_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Segment, 32 << 10, 512);
 /// A segment ends once its list has about this size, because one entry replicates that ahead of the later sends.
-const MAX_LIST_BYTES: usize = 64 << 10;
+pub(crate) const MAX_LIST_BYTES: usize = 64 << 10;
 /// The size of an element of the list without its group's name.
 const LISTED_EXTENT_BYTES: usize = 16;
 

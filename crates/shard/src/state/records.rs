@@ -7,7 +7,7 @@ use super::hash_ordered_map::{END_PREFIX, HashPrefix, get_hash_prefix};
 use super::rows::{self, kind};
 use super::{Header, RecordKey, ShardState, legacy};
 use bytes::Bytes;
-use listcast_directory::{ClusterSettings, ShardId};
+use listcast_directory::ShardId;
 use listcast_group::GroupName;
 use listcast_replication::{SkipCause, StateMachine};
 use listcast_storage::{Storage, StorageError};
@@ -19,10 +19,6 @@ const RECIPIENT_BYTES: u64 = 30;
 const CALLER_BYTES: u64 = 96;
 const ARCHIVED_BYTES: u64 = 64;
 const NOTICE_BYTES: u64 = 40;
-
-/// A backlog gets an extra replica once its messages could have this size, which takes minutes to copy. It loses the
-/// replica below half of that. See journal/extra-replica.md.
-const EXTRA_REPLICA_BACKLOG_BYTES: u64 = 4 << 30;
 
 /// The cursors of [`StateMachine::list_record_keys`] at which the callers, the locators and the notices start.
 const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
@@ -257,6 +253,7 @@ impl StateMachine for ShardState {
             .or_else(|| self.segments.dirty_keys.pop_first().map(RecordKey::Segment))
             .or_else(|| self.notices.dirty_keys.pop_first().map(RecordKey::Notice))?;
         if self.dirty_keys.is_empty() {
+            self.segments.has_unstaged_drop = false;
             self.dirty_keys.shrink_to(1024);
         }
         for (_, name, stored) in self.trimmed_messages.drain(..) {
@@ -297,23 +294,22 @@ impl StateMachine for ShardState {
         self.sizes.unstored_bytes
     }
 
+    fn has_dead_unstaged_rows(&self) -> bool {
+        self.segments.has_unstaged_drop && self.sizes.unstored_bytes > 0
+    }
+
     fn estimate_stored_bytes(&self) -> u64 {
-        self.sizes.get_stored_bytes().saturating_add(
+        (self.sizes.get_stored_bytes() - self.estimate_dropped_bytes()).saturating_add(
             self.sizes.estimate_record_bytes(self.groups.len())
                 + self.groups.get_key_bytes() as u64
                 + self.sizes.list_bytes
+                + self.segments.estimate_location_bytes()
                 + CALLER_BYTES * self.history.callers.len() as u64
                 + NOTICE_BYTES * self.notices.len() as u64
                 + ARCHIVED_BYTES * self.archive.len() as u64
                 + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),
         )
-    }
-
-    /// A cluster without replication gets none.
-    fn needs_extra_replica(&self, settings: &ClusterSettings, has_extra_replica: bool) -> bool {
-        let max_backlog_bytes = self.sizes.message_count.saturating_mul(settings.max_payload_bytes.into());
-        settings.replica_count > 1 && max_backlog_bytes >= EXTRA_REPLICA_BACKLOG_BYTES >> u32::from(has_extra_replica)
     }
 
     fn is_row_live(&self, key: &[u8], index: u64) -> bool {

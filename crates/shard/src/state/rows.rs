@@ -215,9 +215,14 @@ impl ShardState {
 
     /// Returns whether the row with `key`, which the entry at `index` put, can still be needed.
     pub fn is_row_live(&self, key: &[u8], index: u64) -> bool {
-        let is_retained = |(name, sequence)| self.groups.get(&name).is_some_and(|group| group.is_retained(sequence));
+        let is_needed = |(name, sequence)| {
+            self.groups.get(&name).is_some_and(|group| match group.is_sealable(sequence) {
+                true => !self.header.sealing.is_dropped(key, index),
+                false => group.is_retained(sequence),
+            })
+        };
         parse_key(key).is_some_and(|(hash, kind, suffix)| match kind {
-            kind::MESSAGE => parse_message_key(key).is_some_and(is_retained),
+            kind::MESSAGE => parse_message_key(key).is_some_and(is_needed),
             kind::LOCATION => self.segments.get_segment(index).is_some(),
             kind::IDEMPOTENCY_KEY => self.is_key_row_live(hash, index),
             kind::DELETED_NAME => index >= self.header.generations.first_name_index,

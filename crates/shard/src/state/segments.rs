@@ -3,14 +3,16 @@
 //!
 //! A *run* seals the retained messages whose rows have a range of log indexes, in key order. A segment has those of one
 //! [`Region`], and each of its extents has a *location row* with the index of the entry that added the segment.
+//! Once the rows are *dropped*, the segments have the only copies of their messages.
 
 use super::ShardState;
 use super::extents::{self, Extent};
 use super::group::{Group, get_retained_size};
+use super::rows;
 use bytes::Bytes;
 use itertools::Itertools;
 use listcast_directory::ShardId;
-use listcast_group::Sequence;
+use listcast_group::{GroupName, Sequence};
 use listcast_holder::{CopyId, SegmentId, UniqueId};
 use listcast_storage::{KeyRange, Region, Storage};
 use listcast_wire::{PeerId, as_positional};
@@ -31,9 +33,24 @@ pub(crate) struct Sealing {
     /// The size of the messages that were saved since the last run started. It differs among the replicas after a split.
     #[n(2)]
     pub saved_bytes: u64,
-    /// Rows were last given up after this entry. An earlier segment may have messages that no replica has.
+    /// Rows were last given up after this entry. An earlier segment may have messages that no replica has, and may lack
+    /// location rows.
     #[n(3)]
     pub loss_index: u64,
+    #[n(4)]
+    dropped: Option<Dropped>,
+}
+
+/// The progress of sealing at the last [`SegmentEntry::DropRows`].
+#[derive(Clone, Encode, Decode)]
+struct Dropped {
+    #[n(0)]
+    sealed_index: u64,
+    #[n(1)]
+    run: Option<Run>,
+    /// An estimate of the size of the messages that runs have started with, and that are still in rows.
+    #[n(2)]
+    run_bytes: u64,
 }
 
 #[derive(Clone, Encode, Decode)]
@@ -99,12 +116,15 @@ pub(crate) enum SegmentEntry {
         #[n(1)]
         placements: Vec<Placement>,
     },
-    /// Removes a segment that has no retained message of this shard.
+    /// Removes a segment that has no retained message of this shard, or that an operator has given up.
     #[n(4)]
     RemoveSegment(#[n(0)] SegmentIndex),
     /// Sets [`Sealing::loss_index`].
     #[n(5)]
     RecordLoss,
+    /// Makes the sealed rows dead. It needs protocol version 5.
+    #[n(6)]
+    DropRows,
 }
 
 /// The hash and the index in the key of a segment's record.
@@ -116,6 +136,10 @@ pub(crate) struct SegmentTable {
     indexes: BTreeMap<SegmentId, SegmentIndex>,
     /// The segments that were added or removed in this run of the process.
     pub change_count: u64,
+    /// Whether rows were dropped while messages were in memory that have yet to be staged.
+    pub(super) has_unstaged_drop: bool,
+    /// The size of the segments' lists of extents.
+    list_bytes: u64,
     pub(super) dirty_keys: BTreeSet<SegmentKey>,
 }
 
@@ -127,6 +151,23 @@ impl Sealing {
     /// Returns whether a run has ever started. Until then every retained message is unsealed, and none is counted.
     fn has_started(&self) -> bool {
         self.sealed_index > 0 || self.run.is_some()
+    }
+
+    /// Returns whether the row with `key` and `index` is dead if it is that of a message without a compact key.
+    pub fn is_dropped(&self, key: &[u8], index: u64) -> bool {
+        self.dropped.as_ref().is_some_and(|Dropped { sealed_index, run, .. }| {
+            index <= *sealed_index || run.as_ref().is_some_and(|run| index <= run.last_index && key < run.next_key)
+        })
+    }
+
+    /// Returns whether no replica needs to have the messages of `segment`.
+    pub fn has_dropped_rows_of(&self, segment: &Segment) -> bool {
+        self.is_dropped(&segment.region.keys.start, *segment.region.indexes.end())
+    }
+
+    /// Returns whether a run has ended whose rows are not all dropped.
+    pub fn has_undropped_run(&self) -> bool {
+        self.sealed_index > self.dropped.as_ref().map_or(0, |dropped| dropped.sealed_index)
     }
 
     /// Counts a saved message without a compact key.
@@ -160,6 +201,10 @@ impl Segment {
         first_hash.max(*shard.get_hash_range().start())
     }
 
+    fn get_list_bytes(&self) -> u64 {
+        self.id.data_bytes.saturating_sub(self.list_offset).into()
+    }
+
     fn overlaps_shard(&self, shard: ShardId) -> bool {
         self.region.keys.overlaps(&get_shard_keys(shard))
     }
@@ -183,6 +228,18 @@ impl SegmentTable {
         self.segments.iter().map(|(index, segment)| (*index, segment))
     }
 
+    /// Returns the segments that may have messages of `name`, in the order in which they were added.
+    pub fn iter_group_segments(&self, name: &GroupName) -> impl Iterator<Item = SegmentIndex> + use<'_> {
+        let keys =
+            KeyRange::from_inclusive(&rows::get_message_key(name, 0), &rows::get_message_key(name, Sequence::MAX));
+        self.iter_segments().filter(move |(_, segment)| segment.region.keys.overlaps(&keys)).map(|(index, _)| index)
+    }
+
+    /// Estimates the size of the location rows, each of which has about twice the bytes of its element of a list.
+    pub(super) fn estimate_location_bytes(&self) -> u64 {
+        2 * self.list_bytes
+    }
+
     pub(super) fn iter_keys(&self, shard: ShardId) -> impl Iterator<Item = SegmentKey> {
         self.iter_segments().map(move |(index, segment)| (segment.get_record_hash(shard), index))
     }
@@ -190,6 +247,8 @@ impl SegmentTable {
     /// Inserts, replaces or removes a segment, and returns the previous one.
     pub(super) fn replace_segment(&mut self, index: SegmentIndex, segment: Option<Segment>) -> Option<Segment> {
         let previous = self.segments.remove(&index).inspect(|previous| _ = self.indexes.remove(&previous.id));
+        self.list_bytes += segment.as_ref().map_or(0, Segment::get_list_bytes);
+        self.list_bytes -= previous.as_ref().map_or(0, Segment::get_list_bytes);
         self.indexes.extend(segment.as_ref().map(|segment| (segment.id, index)));
         self.segments.extend(segment.map(|segment| (index, segment)));
         self.change_count += 1;
@@ -203,6 +262,7 @@ impl SegmentTable {
 
     pub fn check_invariants(&self, shard: ShardId) {
         assert_eq!(self.indexes.len(), self.segments.len(), "two segments of shard {shard} have one ID");
+        assert_eq!(self.list_bytes, self.segments.values().map(Segment::get_list_bytes).sum::<u64>());
         for (index, segment) in self.iter_segments() {
             assert!(segment.overlaps_shard(shard), "segment {index} has no key of shard {shard}");
             assert!(*segment.region.indexes.end() < index && segment.list_offset < segment.id.data_bytes);
@@ -219,6 +279,7 @@ impl SegmentTable {
     pub(super) fn split_off(&mut self, [low, high]: [ShardId; 2]) -> Self {
         let dirty_keys = self.dirty_keys.split_off(&(*high.get_hash_range().start(), 0));
         let mut other = Self { dirty_keys, ..Self::default() };
+        self.list_bytes = 0;
         for (index, segment) in std::mem::take(&mut self.segments) {
             if segment.overlaps_shard(high) {
                 other.dirty_keys.insert((segment.get_record_hash(high), index));
@@ -243,15 +304,34 @@ impl ShardState {
     /// Estimates the size of the retained messages that no run has started with.
     pub fn estimate_unsealed_bytes(&self) -> u64 {
         let sealing = &self.header.sealing;
-        self.sizes.retained_bytes.min(if sealing.has_started() { sealing.saved_bytes } else { u64::MAX })
+        self.get_sealable_bytes().min(if sealing.has_started() { sealing.saved_bytes } else { u64::MAX })
+    }
+
+    fn get_sealable_bytes(&self) -> u64 {
+        self.sizes.retained_bytes - self.sizes.compact_bytes
+    }
+
+    /// Estimates the size of the retained messages without a compact key whose rows are not dropped. Those that were
+    /// acknowledged since the last run may still count.
+    pub fn estimate_sealable_row_bytes(&self) -> u64 {
+        let Sealing { saved_bytes, dropped, .. } = &self.header.sealing;
+        self.get_sealable_bytes()
+            .min(dropped.as_ref().map_or(u64::MAX, |next| next.run_bytes.saturating_add(*saved_bytes)))
+    }
+
+    /// Estimates the size of the retained messages that only segments have.
+    pub fn estimate_dropped_bytes(&self) -> u64 {
+        self.get_sealable_bytes() - self.estimate_sealable_row_bytes()
     }
 
     pub(super) fn apply_segment_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: SegmentEntry) {
+        let row_bytes = self.estimate_sealable_row_bytes();
         let (sealing, table, shard) = (&mut self.header.sealing, &mut self.segments, self.shard);
         match entry {
             SegmentEntry::StartRun => {
                 sealing.run.get_or_insert(Run { last_index: index, next_key: Bytes::new() });
                 sealing.saved_bytes = 0;
+                sealing.dropped.iter_mut().for_each(|dropped| dropped.run_bytes = row_bytes);
             }
             SegmentEntry::AddSegment { segment, extents, replaced } => {
                 if let Some(run) = sealing.run.as_mut().filter(|_| replaced.is_empty()) {
@@ -275,6 +355,15 @@ impl ShardState {
             }
             SegmentEntry::RemoveSegment(index) => table.remove_segment(shard, index),
             SegmentEntry::RecordLoss => sealing.loss_index = index,
+            SegmentEntry::DropRows => {
+                let segments = table.segments.values().filter(|segment| !sealing.has_dropped_rows_of(segment));
+                let freed_bytes: u64 = segments.map(|segment| u64::from(segment.id.data_bytes)).sum();
+                let run_bytes = sealing.run.as_ref().map_or(0, |_| row_bytes.saturating_sub(sealing.saved_bytes));
+                let (sealed_index, run, run_bytes) =
+                    (sealing.sealed_index, sealing.run.clone(), run_bytes.saturating_sub(freed_bytes));
+                table.has_unstaged_drop = self.sizes.unstored_bytes > 0;
+                sealing.dropped = Some(Dropped { sealed_index, run, run_bytes });
+            }
         }
     }
 }

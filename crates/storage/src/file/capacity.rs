@@ -118,14 +118,14 @@ impl Capacity {
     }
 
     /// Returns the size that `used_bytes` may reach now.
-    pub(super) fn get_bytes(&self, shared: &Shared, now: Instant, used_bytes: u64) -> u64 {
+    pub(super) fn get_bytes(&self, shared: &Shared, now: Instant, used_bytes: u64, external_bytes: u64) -> u64 {
         let segment_bytes = shared.observed.row_bytes.load(Ordering::Relaxed);
         let reading = self.last_reading.get().filter(|reading| now < reading.time + SPACE_CHECK_INTERVAL);
         let reading = reading.unwrap_or_else(|| self.read_space(shared, now, segment_bytes));
         self.last_reading.set(Some(reading));
         let is_retrying = shared.retrying_thread_count.load(Ordering::Relaxed) > 0;
         let capacity_bytes = if is_retrying { segment_bytes.min(used_bytes) } else { reading.capacity_bytes };
-        capacity_bytes.min(self.quota_bytes)
+        capacity_bytes.min(self.quota_bytes.saturating_sub(external_bytes))
     }
 
     fn read_space(&self, shared: &Shared, time: Instant, segment_bytes: u64) -> Reading {
@@ -133,9 +133,7 @@ impl Capacity {
             return Reading { time, capacity_bytes: u64::MAX };
         };
         let log_bytes: u64 = LOG_NAMES.iter().map(|name| get_file_bytes(&shared.directory, name)).sum();
-        let yielding_bytes = get_reserve_file_bytes(&shared.directory)
-            + shared.damaged_bytes.load(Ordering::Relaxed)
-            + shared.evictable_bytes.load(Ordering::Relaxed);
+        let yielding_bytes = get_reserve_file_bytes(&shared.directory) + shared.damaged_bytes.load(Ordering::Relaxed);
         let left_bytes = space.available_bytes.saturating_add(segment_bytes + log_bytes + yielding_bytes);
         // Acks and purges can change every record, and a checkpoint then writes the whole state again.
         let replaced_bytes = shared.replaced_state_bytes.load(Ordering::Relaxed);

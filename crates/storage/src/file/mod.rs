@@ -31,7 +31,7 @@ use open::Opened;
 use shared::Shared;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
@@ -87,12 +87,6 @@ impl FileStorage {
     /// Returns a handle that observes this storage after it has been passed to a state machine.
     pub fn create_monitor(&self) -> StorageMonitor {
         self.backend.shared.create_monitor()
-    }
-
-    /// Returns the size of other files on this file system that their owner deletes before the space becomes scarce. The
-    /// owner sets it, and the capacity includes it.
-    pub fn share_evictable_bytes(&self) -> Arc<AtomicU64> {
-        self.backend.shared.evictable_bytes.clone()
     }
 
     /// Returns the number of frames that the log has ever had. The storage must be unused since it was opened.
@@ -237,8 +231,8 @@ impl Backend for FileBackend {
         }
     }
 
-    fn get_capacity_bytes(&self, used_bytes: u64) -> u64 {
-        self.capacity.get_bytes(&self.shared, std::time::Instant::now(), used_bytes)
+    fn get_capacity_bytes(&self, used_bytes: u64, external_bytes: u64) -> u64 {
+        self.capacity.get_bytes(&self.shared, std::time::Instant::now(), used_bytes, external_bytes)
     }
 
     fn are_writes_failing(&self) -> bool {

@@ -122,8 +122,6 @@ pub(super) struct Shared {
     pub(super) replaced_state_bytes: AtomicU64,
     /// The size of the segments of the storage that was set aside as damaged.
     pub(super) damaged_bytes: AtomicU64,
-    /// See [`super::FileStorage::share_evictable_bytes`].
-    pub(super) evictable_bytes: Arc<AtomicU64>,
     pub(super) is_closing: AtomicBool,
     pub(super) observed: Arc<Observed>,
 }
@@ -144,7 +142,6 @@ impl Shared {
             state_bytes: AtomicU64::default(),
             replaced_state_bytes: AtomicU64::default(),
             damaged_bytes: AtomicU64::default(),
-            evictable_bytes: Arc::default(),
             is_closing: AtomicBool::default(),
             observed: Arc::default(),
         }

@@ -44,7 +44,8 @@ pub struct ClusterOptions {
     pub secret_file: PathBuf,
     pub addresses: AddressPlan,
     pub external_seeds: Vec<String>,
-    pub host: Option<String>,
+    /// The nodes get these host names in turn. Without any, each node is a host of its own.
+    pub hosts: Vec<String>,
     pub sites: Vec<String>,
     pub recovery_timeout: Duration,
     pub workload: WorkloadOptions,
@@ -128,8 +129,9 @@ impl Cluster {
     }
 
     /// Returns a process with a new address, which is not started yet.
-    pub fn create_process(&self, name: &str, site: &str) -> NodeProcess {
-        let (options, host) = (&self.options, self.options.host.as_deref().unwrap_or(name));
+    pub fn create_process(&self, name: &str, host_index: usize, site: &str) -> NodeProcess {
+        let (options, host) =
+            (&self.options, self.options.hosts.iter().cycle().nth(host_index).map_or(name, String::as_str));
         let arguments =
             ["--secret-file", &options.secret_file.to_string_lossy(), "--host", host, "--site", site].map(String::from);
         NodeProcess {
@@ -150,7 +152,7 @@ impl Cluster {
     pub async fn add_node(&self) -> Result<()> {
         let index = self.node_count.fetch_add(1, Ordering::Relaxed) as usize;
         let name = format!("{}-{index}", self.options.name);
-        let mut process = self.create_process(&name, &self.options.sites[index % self.options.sites.len()]);
+        let mut process = self.create_process(&name, index, &self.options.sites[index % self.options.sites.len()]);
         process.start()?;
         self.start_client(name, process.data_directory.clone(), Some(process)).await
     }

@@ -99,7 +99,9 @@ impl Injector<'_> {
     /// Passes a random non-zero byte of each file and its offset to `create_write`, which returns what to write where.
     /// The node runs, so a file may vanish meanwhile.
     fn overwrite_storage_files(&mut self, directory: &Path, create_write: fn(usize, u8) -> (usize, Vec<u8>)) {
-        for path in ["shards", "controller"].iter().flat_map(|name| list_data_files(&directory.join(name))).flatten() {
+        for path in
+            ["shards", "controller", "sealed"].iter().flat_map(|name| list_data_files(&directory.join(name))).flatten()
+        {
             if let (Ok(content), Ok(file)) = (fs::read(&path), OpenOptions::new().write(true).open(&path))
                 && let Some(offset) = (0..content.len()).filter(|offset| content[*offset] != 0).choose(&mut self.random)
             {

@@ -21,7 +21,7 @@ impl Injector<'_> {
             return Ok(());
         }
         let (observer, name) = (self.choose_node(), format!("leased-{:08x}", self.random.random::<u32>()));
-        let mut process = self.cluster.create_process(&name, "default");
+        let mut process = self.cluster.create_process(&name, 0, "default");
         process.arguments.extend(["--no-storage".into(), format!("--lease={}s", LEASE.as_secs())]);
         process.start()?;
         let admin = observer.client.api.get_json("/v1/status").await?;

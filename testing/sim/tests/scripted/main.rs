@@ -5,7 +5,7 @@ mod backlog_copies;
 mod catch_up;
 mod disks;
 mod drains;
-mod extra_replica;
+mod dropped_rows;
 mod failover;
 mod histories;
 mod leases;

@@ -11,19 +11,19 @@ use listcast_storage::FileFault;
 
 use crate::support::*;
 
-const PAYLOAD_BYTES: usize = 1000;
+pub const PAYLOAD_BYTES: usize = 1000;
 /// The ninth byte of the key of a message's row, and of a location row.
-const MESSAGE_KIND: u8 = b'm';
-const LOCATION_KIND: u8 = b'x';
+pub const MESSAGE_KIND: u8 = b'm';
+pub const LOCATION_KIND: u8 = b'x';
 /// The peers beyond the replicas and the members, which [`start_with_spare_hosts`] adds.
 const SPARE_PEERS: std::ops::Range<PeerNumber> = 7..12;
 
 /// Every message starts a run, and has a segment of its own.
-fn seal_every_message(configuration: &mut RunConfiguration) {
+pub fn seal_every_message(configuration: &mut RunConfiguration) {
     configuration.enable_sealing(PAYLOAD_BYTES as u64);
 }
 
-fn save_messages(simulation: &mut Simulation, message_count: usize) -> TestResult {
+pub fn save_messages(simulation: &mut Simulation, message_count: usize) -> TestResult {
     (0..message_count).try_for_each(|_| {
         let send = simulation.create_send(SENDER, PAYLOAD_BYTES, false);
         acknowledge_call(simulation, SENDER, send)
@@ -31,48 +31,67 @@ fn save_messages(simulation: &mut Simulation, message_count: usize) -> TestResul
 }
 
 #[track_caller]
-fn wait_for_segments(simulation: &mut Simulation, segment_count: usize) -> TestResult {
+pub fn wait_for_segments(simulation: &mut Simulation, segment_count: usize) -> TestResult {
     let is_sealed = |simulation: &Simulation| simulation.list_sealed_segments().len() == segment_count;
     assert!(simulation.wait_until(SECOND * 30, is_sealed)?, "{:?}", simulation.list_sealed_segments());
     simulation.wait_until_segments_settle()
 }
 
 /// Starts a cluster whose `RECEIVER` is offline and owed `message_count` sealed messages.
-fn start_with_segments(message_count: usize) -> Result<Simulation, Violation> {
+pub fn start_with_segments(message_count: usize) -> Result<Simulation, Violation> {
     let mut simulation = start_cluster(1, 2, seal_every_message)?;
     simulation.apply_fault(Fault::Kill(RECEIVER))?;
     save_messages(&mut simulation, message_count)?;
     wait_for_segments(&mut simulation, message_count).map(|()| simulation)
 }
 
-/// Starts a cluster with three replicas, `SPARE_PEERS` and two copies of each segment, which no replica then holds.
-fn start_with_spare_hosts(message_count: usize) -> Result<Simulation, Violation> {
-    let mut simulation = start_cluster(1, 2, |configuration| {
-        seal_every_message(configuration);
-        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2);
-        configuration.settings.segment_copy_count = Some(2);
-        configuration.storage_size_shift = 14;
-    })?;
+/// Starts a cluster with three replicas, `SPARE_PEERS` and two copies of each segment, which no replica then holds. Its
+/// `RECEIVER` is offline.
+pub fn start_sealing_cluster(seal_bytes: usize) -> Result<Simulation, Violation> {
+    let mut configuration = RunConfiguration::new(1, STORAGE_PEERS.len(), 2);
+    configuration.enable_sealing(seal_bytes as u64);
+    let settings = &mut configuration.settings;
+    (settings.initial_shard_count, settings.replica_count, settings.write_quorum) = (1, 3, 2);
+    (settings.segment_copy_count, configuration.storage_size_shift) = (Some(2), 14);
+    let mut simulation = Simulation::start(configuration)?;
+    simulation.wait_until_healthy()?;
+    acknowledge_call(&mut simulation, SENDER, Action::Create { members: vec![SENDER, RECEIVER], is_open: true })?;
     SPARE_PEERS.into_iter().try_for_each(|_| simulation.add_peer(true).map(drop))?;
     simulation.wait_until_healthy()?;
-    simulation.apply_fault(Fault::Kill(RECEIVER))?;
-    save_messages(&mut simulation, message_count)?;
-    wait_for_segments(&mut simulation, message_count).map(|()| simulation)
+    simulation.apply_fault(Fault::Kill(RECEIVER)).map(|()| simulation)
 }
 
-fn iter_storage_peers() -> impl Iterator<Item = PeerNumber> {
+/// Like [`start_sealing_cluster`], with `message_count` segments whose rows are dropped.
+pub fn start_with_spare_hosts(message_count: usize) -> Result<Simulation, Violation> {
+    let mut simulation = start_sealing_cluster(PAYLOAD_BYTES)?;
+    save_messages(&mut simulation, message_count)?;
+    wait_for_segments(&mut simulation, message_count)?;
+    simulation.advance_time(SECOND * 2).map(|()| simulation)
+}
+
+/// Starts a run of 16 segments, and returns once the first is listed. The run needs over a second for the others.
+pub fn start_slow_run() -> Result<Simulation, Violation> {
+    let mut simulation = start_sealing_cluster(16 * PAYLOAD_BYTES)?;
+    let condition = DiskCondition::Delayed(MILLISECOND * 30);
+    apply_faults(&mut simulation, iter_storage_peers().map(|peer| Fault::SetDiskCondition(peer, condition)))?;
+    save_messages(&mut simulation, 16)?;
+    assert!(simulation.wait_until(SECOND * 30, |simulation| !simulation.list_sealed_segments().is_empty())?);
+    Ok(simulation)
+}
+
+pub fn iter_storage_peers() -> impl Iterator<Item = PeerNumber> {
     STORAGE_PEERS.chain(SPARE_PEERS)
 }
 
-fn list_replica_peers(simulation: &Simulation) -> Vec<PeerNumber> {
+pub fn list_replica_peers(simulation: &Simulation) -> Vec<PeerNumber> {
     iter_storage_peers().filter(|&peer| simulation.get_counter(peer, "shard_groups") > 0).collect()
 }
 
-fn list_first_holders(simulation: &Simulation) -> BTreeSet<PeerNumber> {
+pub fn list_first_holders(simulation: &Simulation) -> BTreeSet<PeerNumber> {
     simulation.list_sealed_segments().pop_first().unwrap().1
 }
 
-fn count_gaps(simulation: &Simulation, expected_reason: GapReason) -> usize {
+pub fn count_gaps(simulation: &Simulation, expected_reason: GapReason) -> usize {
     let is_gap = |observation: &Observation| matches!(observation, Observation::Gap { reason, .. } if *reason == expected_reason);
     simulation
         .get_history()
@@ -83,7 +102,7 @@ fn count_gaps(simulation: &Simulation, expected_reason: GapReason) -> usize {
 }
 
 /// Makes every replica lose the blocks with the rows of `GROUP` and `kind`.
-fn lose_rows(simulation: &mut Simulation, kind: u8) -> TestResult {
+pub fn lose_rows(simulation: &mut Simulation, kind: u8) -> TestResult {
     // The backups turn their last messages into rows at a deferred checkpoint.
     simulation.advance_time(SECOND * 20)?;
     let replicas = list_replica_peers(simulation);
@@ -93,7 +112,7 @@ fn lose_rows(simulation: &mut Simulation, kind: u8) -> TestResult {
 }
 
 /// Runs `listcast shard recover`, which gives up the rows that no replica has.
-fn accept_row_loss(simulation: &mut Simulation) -> TestResult {
+pub fn accept_row_loss(simulation: &mut Simulation) -> TestResult {
     let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
     let (epoch, wall_time) = (outage.recoverable_epoch.unwrap(), simulation.get_wall_time());
     simulation.submit_command(SENDER, OperatorCommand::RecoverShard { shard: outage.shard, epoch, wall_time });
@@ -120,19 +139,6 @@ fn backlog_is_sealed_and_collected_on_two_three_and_many_hosts() -> TestResult {
         simulation.check_convergence()?;
         assert!((0..host_count).all(|peer| simulation.list_stored_copies(peer).is_empty()));
     }
-    Ok(())
-}
-
-#[test]
-fn only_a_cluster_with_a_host_beyond_the_replicas_seals() -> TestResult {
-    let mut simulation = start_cluster(1, 2, |configuration| configuration.settings.seal_bytes = Some(16_000))?;
-    simulation.apply_fault(Fault::Kill(RECEIVER))?;
-    save_messages(&mut simulation, 20)?;
-    simulation.advance_time(SECOND * 20)?;
-    assert!(simulation.list_sealed_segments().is_empty());
-    simulation.add_peer(true)?;
-    simulation.advance_time(SECOND * 40)?;
-    assert!(!simulation.list_sealed_segments().is_empty());
     Ok(())
 }
 
@@ -214,14 +220,14 @@ fn returning_holder_counts_again_without_a_transfer() -> TestResult {
 }
 
 #[test]
-fn segment_without_a_live_holder_is_built_again_from_the_rows() -> TestResult {
-    let mut simulation = start_with_spare_hosts(1)?;
+fn segment_without_a_live_holder_is_built_again_from_rows_that_are_not_dropped() -> TestResult {
+    let mut simulation = start_slow_run()?;
     let (old_id, holders) = simulation.list_sealed_segments().pop_first().unwrap();
     apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill))?;
-    let is_replaced = |simulation: &Simulation| simulation.list_sealed_segments().keys().any(|id| *id != old_id);
+    let is_replaced = |simulation: &Simulation| !simulation.list_sealed_segments().contains_key(&old_id);
     assert!(simulation.wait_until(SECOND * 30, is_replaced)?);
-    simulation.heal_faults()?;
-    wait_for_segments(&mut simulation, 1)?;
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    assert!(simulation.wait_until(SECOND * 30, |simulation| count_messages(simulation, RECEIVER) == 16)?);
     simulation.check_convergence()
 }
 
@@ -262,8 +268,6 @@ fn member_gets_the_messages_that_only_segments_have() -> TestResult {
 #[test]
 fn unreachable_segment_delays_its_reader_and_gives_no_gap() -> TestResult {
     let mut simulation = start_with_spare_hosts(3)?;
-    lose_rows(&mut simulation, MESSAGE_KIND)?;
-    accept_row_loss(&mut simulation)?;
     let holders = list_first_holders(&simulation);
     apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill).chain([Fault::Start(RECEIVER)]))?;
     simulation.advance_time(SECOND * 60)?;
@@ -276,26 +280,42 @@ fn unreachable_segment_delays_its_reader_and_gives_no_gap() -> TestResult {
 #[test]
 fn hole_among_the_locations_gives_no_gap() -> TestResult {
     let mut simulation = start_with_spare_hosts(3)?;
-    lose_rows(&mut simulation, MESSAGE_KIND)?;
-    accept_row_loss(&mut simulation)?;
     lose_rows(&mut simulation, LOCATION_KIND)?;
     simulation.apply_fault(Fault::Start(RECEIVER))?;
     simulation.advance_time(SECOND * 30)?;
     assert_eq!((count_messages(&simulation, RECEIVER), count_gaps(&simulation, GapReason::Lost)), (0, 0));
+    // These holders cannot supply the lists of extents before the rows are given up.
+    let holders = list_first_holders(&simulation);
+    apply_faults(&mut simulation, holders.iter().copied().map(Fault::Kill))?;
     accept_row_loss(&mut simulation)?;
-    assert!(simulation.wait_until(SECOND * 20, |simulation| count_gaps(simulation, GapReason::Lost) > 0)?);
+    simulation.advance_time(SECOND * 20)?;
+    assert_eq!((count_messages(&simulation, RECEIVER), count_gaps(&simulation, GapReason::Lost)), (0, 0));
+    apply_faults(&mut simulation, holders.into_iter().map(Fault::Start))?;
+    assert!(simulation.wait_until(SECOND * 30, |simulation| count_messages(simulation, RECEIVER) == 3)?);
+    assert_eq!(count_gaps(&simulation, GapReason::Lost), 0);
     Ok(())
 }
 
 #[test]
-fn rows_with_a_hole_replace_no_segment() -> TestResult {
-    let mut simulation = start_with_spare_hosts(3)?;
-    lose_rows(&mut simulation, MESSAGE_KIND)?;
-    let holders = list_first_holders(&simulation);
-    apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill))?;
-    simulation.advance_time(SECOND * 30)?;
+fn rows_with_a_hole_are_neither_sealed_nor_dropped() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        configuration.enable_sealing(8 * PAYLOAD_BYTES as u64);
+        configuration.storage_size_shift = 14;
+    })?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    save_messages(&mut simulation, 5)?;
+    simulation.advance_time(SECOND * 20)?;
+    let mut replicas = list_replicas(&simulation);
+    simulation.apply_fault(Fault::Pause(replicas.pop().unwrap()))?;
+    replicas.iter().for_each(|&peer| simulation.lose_rows(peer, GROUP, MESSAGE_KIND));
+    apply_faults(&mut simulation, replicas.into_iter().map(Fault::Start))?;
+    simulation.advance_time(SECOND * 20)?;
+    let outage = simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shards.remove(0);
+    assert!(outage.reason.contains("backlog"), "{outage:?}");
+    save_messages(&mut simulation, 5)?;
+    simulation.advance_time(SECOND * 20)?;
     simulation.heal_faults()?;
-    assert!(simulation.wait_until(SECOND * 30, |simulation| count_messages(simulation, RECEIVER) == 3)?);
+    assert!(simulation.wait_until(SECOND * 30, |simulation| count_messages(simulation, RECEIVER) == 10)?);
     Ok(())
 }
 
@@ -303,7 +323,6 @@ fn rows_with_a_hole_replace_no_segment() -> TestResult {
 #[test]
 fn repair_without_an_intact_source_is_not_tried_on_every_holder() -> TestResult {
     let mut simulation = start_with_spare_hosts(1)?;
-    lose_rows(&mut simulation, MESSAGE_KIND)?;
     for holder in list_first_holders(&simulation) {
         apply_faults(&mut simulation, (0..32).map(|_| Fault::DamageFiles(holder, FileFault::LostWrite)))?;
     }
@@ -319,17 +338,14 @@ fn unlisted_copy_of_a_segment_that_lacks_copies_is_readmitted_without_a_transfer
     let mut simulation = start_with_segments(3)?;
     let holder = list_replicas(&simulation)[1];
     let old_copies = simulation.list_stored_copies(holder);
-    // The empty disk denies the copies, and takes no new ones.
-    let faults = [
-        Fault::BackUpDisk(holder),
-        Fault::DamageDisk(holder, DiskDamage::Erase),
-        Fault::SetDiskCondition(holder, DiskCondition::FailingWrites),
-        Fault::Start(holder),
-    ];
+    // The empty disk gets copies with new IDs, and is then replaced by the old one.
+    let faults = [Fault::BackUpDisk(holder), Fault::DamageDisk(holder, DiskDamage::Erase), Fault::Start(holder)];
     apply_faults(&mut simulation, faults)?;
-    assert!(simulation.wait_until(SECOND * 20, |simulation| !list_first_holders(simulation).contains(&holder))?);
-    apply_faults(&mut simulation, [Fault::DamageDisk(holder, DiskDamage::RollBack)])?;
-    apply_faults(&mut simulation, [Fault::SetDiskCondition(holder, DiskCondition::Healthy), Fault::Start(holder)])?;
+    simulation.wait_until_segments_settle()?;
+    apply_faults(&mut simulation, [Fault::DamageDisk(holder, DiskDamage::RollBack), Fault::Start(holder)])?;
+    apply_faults(&mut simulation, [Fault::SetDiskCondition(holder, DiskCondition::FailingWrites)])?;
+    simulation.advance_time(SECOND * 10)?;
+    apply_faults(&mut simulation, [Fault::SetDiskCondition(holder, DiskCondition::Healthy)])?;
     simulation.advance_time(SECOND * 30)?;
     let copies = simulation.list_stored_copies(holder);
     assert!(copies.len() == 3 && copies.iter().all(|copy| !old_copies.contains(copy)), "{copies:?}");
@@ -340,13 +356,15 @@ fn unlisted_copy_of_a_segment_that_lacks_copies_is_readmitted_without_a_transfer
 #[test]
 fn forced_recovery_gives_up_a_segment_without_a_live_holder() -> TestResult {
     let mut simulation = start_with_spare_hosts(1)?;
-    lose_rows(&mut simulation, MESSAGE_KIND)?;
     let holders = list_first_holders(&simulation);
-    apply_faults(&mut simulation, holders.into_iter().map(Fault::Kill).chain([Fault::Start(RECEIVER)]))?;
+    apply_faults(&mut simulation, holders.iter().copied().map(Fault::Kill).chain([Fault::Start(RECEIVER)]))?;
     simulation.advance_time(SECOND * 30)?;
     assert_eq!(count_gaps(&simulation, GapReason::Lost), 0);
     accept_row_loss(&mut simulation)?;
     assert!(simulation.wait_until(SECOND * 20, |simulation| count_gaps(simulation, GapReason::Lost) == 1)?);
+    apply_faults(&mut simulation, holders.iter().copied().map(Fault::Start))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert!(holders.iter().all(|&holder| simulation.list_stored_copies(holder).len() == 1), "expected a quarantine");
     Ok(())
 }
 
@@ -385,8 +403,10 @@ fn both_halves_of_a_split_keep_a_segment_until_neither_needs_it() -> TestResult 
     simulation.advance_time(SECOND * 20)?;
     let segment_ids = Vec::from_iter(simulation.list_sealed_segments().into_keys());
     (0..15).try_for_each(|_| simulation.add_peer(true).map(drop))?;
-    simulation.advance_time(SECOND * 30)?;
-    assert!(simulation.find_newest_directory().unwrap().shard_count() > shard_count);
+    let is_split = |simulation: &Simulation| simulation.find_newest_directory().unwrap().shard_count() > shard_count;
+    assert!(simulation.wait_until(SECOND * 30, is_split)?);
+    // Later, each half rewrites its part of a shared segment.
+    simulation.advance_time(SECOND * 2)?;
     assert!(segment_ids.iter().all(|id| simulation.list_sealed_segments().contains_key(id)));
     for group in 1..=GROUP_COUNT {
         simulation.complete_call(SENDER, group, Action::Purge { is_operator: false })?;
@@ -429,16 +449,16 @@ fn segments_make_a_full_cluster_refuse_no_send_earlier() -> TestResult {
         for saved_count in 0.. {
             let send = simulation.create_send(SENDER, 4000, false);
             if !matches!(simulation.complete_call(SENDER, GROUP, send)?, CallResult::Acknowledged(_)) {
-                let eviction_count = simulation.get_counter(0, "holder_eviction_count");
-                assert_eq!(simulation.get_counter(0, "holder_stored_bytes"), 0);
-                return Ok((saved_count, eviction_count));
+                let used_bytes = simulation.get_counter(0, "holder_stored_bytes");
+                return Ok((saved_count, used_bytes));
             }
             simulation.advance_time(MILLISECOND * 100)?;
         }
         unreachable!("the quota ends the loop")
     };
     let (unsealed_count, _) = count_saved_messages(|_| {})?;
-    let (sealed_count, eviction_count) = count_saved_messages(|configuration| configuration.enable_sealing(64 << 10))?;
-    assert!(sealed_count * 100 >= unsealed_count * 99 && eviction_count > 0, "{sealed_count} of {unsealed_count}");
+    let (sealed_count, held_bytes) = count_saved_messages(|configuration| configuration.enable_sealing(64 << 10))?;
+    assert!(sealed_count * 100 >= unsealed_count * 99, "{sealed_count} of {unsealed_count}");
+    assert!(held_bytes > 512 << 10 && sealed_count * 4000 < 1 << 20, "{held_bytes} bytes are sealed");
     Ok(())
 }

@@ -56,6 +56,9 @@ impl Server<'_> {
                 let has_data = purges_keys || (is_purge && group.get_sizes().message_count > 0);
                 require(group.lifecycle == Lifecycle::Live || has_data, GroupNotFound)?;
                 let decision = self.decide_change(caller, call, group)?;
+                if is_purge {
+                    self.review_purged_segments(name);
+                }
                 if purges_keys {
                     self.append_lazy_entry(Entry::PurgeKeys(name.clone()));
                 }

@@ -50,6 +50,17 @@ impl Server<'_> {
         self.get_space().get_free_bytes()
     }
 
+    /// Returns the size that `group` may reach: its share of the disk, and what it cannot have in rows because the whole
+    /// shard has less there.
+    fn get_share(&self, group: &Group) -> u64 {
+        let row_bytes = match self.state.estimate_dropped_bytes() {
+            0 => u64::MAX,
+            _ => self.state.estimate_sealable_row_bytes().min(self.get_space().used_bytes),
+        };
+        let sealed_bytes = group.backlog.byte_count.saturating_sub(row_bytes);
+        self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE).saturating_add(sealed_bytes)
+    }
+
     /// Returns true only if [`Self::make_room`] would accept `send` and do nothing.
     pub(super) fn has_ample_room(&self, group: &Group, send: SendRef) -> bool {
         let space = self.get_space();
@@ -63,8 +74,8 @@ impl Server<'_> {
     /// Refuses `send` if the live group `name` has no space for it. Only the group's own limits drop its oldest history.
     pub(super) fn make_room(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
         require(self.get_free_bytes() > 0, DiskFull)?;
-        let share = self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE);
         let group = &self.state.groups[name];
+        let share = self.get_share(group);
         let (mut added_bytes, mut replaced_sequence) = (get_retained_size(send.key, send.payload), None);
         let key_bytes = if send.idempotency_key.is_some() { KEY_ROW_BYTES } else { 0 };
         if let Some((compaction, key)) = group.get_compaction().zip(send.key) {

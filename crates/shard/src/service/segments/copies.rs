@@ -3,7 +3,7 @@
 //! A copy counts only once its holder's current process has confirmed it, because a disk may be old or empty. The copy of
 //! a holder that is down stays listed for some further repairs, so that it counts again if the holder returns.
 
-use super::orders::REFUSAL_DURATION;
+use super::orders::{FillLimit, REFUSAL_DURATION};
 use super::placement::Holder;
 use crate::service::Server;
 use crate::state::segments::{Placement, Segment, SegmentEntry, SegmentIndex};
@@ -17,7 +17,7 @@ use std::time::Duration;
 const EXTRA_PLACEMENT_COUNT: usize = 3;
 /// A copy whose holder has not answered within this time needs a repair. The query is then repeated.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
-/// A holder reports damage and evictions only once, so each copy is queried again at this interval.
+/// A holder reports damage only once, so each copy is queried again at this interval.
 const QUERY_INTERVAL: Threshold<Duration> =
     Threshold::new(ThresholdKind::Segment, Duration::from_secs(3600), Duration::from_secs(10));
 /// The copies that one review queries. Each holder may need a key agreement.
@@ -40,7 +40,7 @@ struct Confirmation {
 
 /// What is known of a listed copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Status {
+pub(super) enum Status {
     Intact,
     /// The holder is live, and has yet to answer.
     Expected,
@@ -53,10 +53,10 @@ enum Status {
 
 /// A listed copy, and its holder if that is live.
 #[derive(Clone, Copy)]
-struct ListedCopy {
-    placement: Placement,
+pub(super) struct ListedCopy {
+    pub placement: Placement,
     holder: Option<Holder>,
-    status: Status,
+    pub status: Status,
 }
 
 #[derive(Default)]
@@ -71,7 +71,7 @@ pub(super) struct Copies {
 }
 
 /// Returns one holder for each host that has a copy with one of `statuses` and is not draining.
-fn list_counted_holders(copies: &[ListedCopy], statuses: &[Status]) -> Vec<Holder> {
+pub(super) fn list_counted_holders(copies: &[ListedCopy], statuses: &[Status]) -> Vec<Holder> {
     let holders = copies.iter().filter(|copy| statuses.contains(&copy.status)).filter_map(|copy| copy.holder);
     holders.filter(|holder| !holder.is_draining).fold(Vec::new(), |mut counted, holder| {
         counted.extend(counted.iter().all(|other: &Holder| other.host != holder.host).then_some(holder));
@@ -79,12 +79,12 @@ fn list_counted_holders(copies: &[ListedCopy], statuses: &[Status]) -> Vec<Holde
     })
 }
 
-fn has_usable_copy(copies: &[ListedCopy]) -> bool {
+pub(super) fn has_usable_copy(copies: &[ListedCopy]) -> bool {
     copies.iter().any(|copy| matches!(copy.status, Status::Intact | Status::Expected))
 }
 
 impl Server<'_> {
-    fn list_copies(&self, segment: &Segment) -> Vec<ListedCopy> {
+    pub(super) fn list_copies(&self, segment: &Segment) -> Vec<ListedCopy> {
         let (directory, confirmations) = (self.context.directory, &self.service.segments.copies.confirmations);
         let describe_copy = |&placement: &Placement| {
             let holder = Holder::find_by_peer(directory, placement.peer);
@@ -104,6 +104,17 @@ impl Server<'_> {
             ListedCopy { placement, holder, status }
         };
         segment.placements.iter().map(describe_copy).collect()
+    }
+
+    /// Returns the number of hosts that are not draining and have confirmed an intact copy of `segment`.
+    pub(super) fn count_confirmed_copies(&self, segment: &Segment) -> usize {
+        list_counted_holders(&self.list_copies(segment), &[Status::Intact]).len()
+    }
+
+    /// Returns whether a holder has an unlisted copy of the segment `id`, and no repair of that has failed.
+    pub(super) fn has_untried_spare(&self, id: SegmentId) -> bool {
+        let Copies { spare_holders, failed_repairs, .. } = &self.service.segments.copies;
+        spare_holders.contains_key(&id) && !failed_repairs.contains_key(&id)
     }
 
     /// Returns the live holders that may have blocks of `segment`: the confirmed ones first, and then the nearest.
@@ -150,7 +161,7 @@ impl Server<'_> {
         true
     }
 
-    /// Queries, unlists and repairs copies. Returns a segment that only its rows can replace.
+    /// Queries, unlists and repairs copies. Returns a segment that its rows should replace.
     pub(super) fn review_copies(&mut self) -> Option<SegmentIndex> {
         let (directory, target) = (self.context.directory, self.get_copy_target());
         self.service.segments.copies.spare_holders.retain(|_, holders| {
@@ -158,12 +169,14 @@ impl Server<'_> {
             !holders.is_empty()
         });
         let (mut queries, mut repairs, mut lost_index) = (Vec::new(), Vec::new(), None);
-        for (index, id) in self.state.segments.iter_segments().map(|(index, next)| (index, next.id)).collect_vec() {
-            let copies = self.list_copies(self.state.segments.get_segment(index)?);
+        let segments = self.state.segments.iter_segments();
+        let all_copies = segments.map(|(index, segment)| (index, segment.id, self.list_copies(segment))).collect_vec();
+        self.review_health(&all_copies);
+        for (index, id, copies) in all_copies {
             self.collect_queries(id, &copies, &mut queries);
             let is_complete = list_counted_holders(&copies, &[Status::Intact]).len() >= target;
-            let is_needless =
-                |copy: &ListedCopy| copy.status == Status::Gone || (is_complete && copy.status == Status::Damaged);
+            // Until then a denied copy may come back, as with a volume that was not mounted, and a damaged one has most blocks.
+            let is_needless = |copy: &ListedCopy| is_complete && matches!(copy.status, Status::Gone | Status::Damaged);
             if copies.iter().any(is_needless) {
                 self.set_holders(
                     index,
@@ -212,7 +225,7 @@ impl Server<'_> {
 
     /// Orders one further copy of each of the first segments, given the holders that count for it.
     fn start_repairs(&mut self, repairs: Vec<(SegmentIndex, Vec<Holder>)>) {
-        let mut candidates = None;
+        let (mut candidates, min_count) = (BTreeMap::new(), self.get_min_copy_count());
         for (index, holders) in repairs {
             let Some(segment) = self.state.segments.get_segment(index) else { continue };
             let (id, segments) = (segment.id, &self.service.segments);
@@ -226,8 +239,11 @@ impl Server<'_> {
                 return;
             }
             let spares = segments.copies.spare_holders.get(&id).into_iter().flatten().copied();
-            let spares = spares.filter(|holder| self.can_order_from(holder)).collect_vec();
-            let candidates = candidates.get_or_insert_with(|| self.list_candidates());
+            let is_drained = |copy: &ListedCopy| copy.holder.is_some_and(|holder| holder.is_draining);
+            let is_waited_for = holders.len() < min_count || self.list_copies(segment).iter().any(is_drained);
+            let limit = if is_waited_for { FillLimit::UrgentRepair } else { FillLimit::Repair };
+            let spares = spares.filter(|holder| self.can_order_from(holder, limit)).collect_vec();
+            let candidates = candidates.entry(limit).or_insert_with(|| self.list_candidates(limit));
             let holder = self.choose_holder(&spares, &holders).or_else(|| self.choose_holder(candidates, &holders));
             let Some(holder) = holder.filter(|_| !repaired_ids.contains(&id)) else { continue };
             let sources = self.list_sources(segment);
@@ -240,6 +256,7 @@ impl Server<'_> {
                     id,
                     sources,
                     if is_urgent { URGENT_BYTES_PER_SECOND } else { REPAIR_BYTES_PER_SECOND },
+                    limit,
                 );
             }
         }
@@ -274,7 +291,7 @@ impl Server<'_> {
     }
 
     /// Logs the copies of the segment at `index`, and releases its other ones.
-    fn set_holders(&mut self, index: SegmentIndex, placements: Vec<Placement>) {
+    pub(super) fn set_holders(&mut self, index: SegmentIndex, placements: Vec<Placement>) {
         let Some(segment) = self.state.segments.get_segment(index) else { return };
         let (id, removed) =
             (segment.id, segment.placements.iter().filter(|old| !placements.contains(old)).copied().collect_vec());
@@ -296,27 +313,5 @@ impl Server<'_> {
         segments.copies.spare_holders.remove(&segment.id);
         segments.copies.failed_repairs.remove(&segment.id);
         self.release_unlisted_placements(segment.id, &segment.placements);
-    }
-
-    /// Returns whether the segment at `index` has no usable copy, and its rows may replace it. If rows have been given up,
-    /// a silent or absent holder may have the only copy of some messages, so their readers wait for it.
-    pub(super) fn is_replaceable(&self, index: SegmentIndex) -> bool {
-        let Some(segment) = self.state.segments.get_segment(index) else { return false };
-        let (copies, known) = (self.list_copies(segment), &self.service.segments.copies);
-        let is_beyond_repair = copies.iter().all(|copy| matches!(copy.status, Status::Damaged | Status::Gone))
-            && (known.failed_repairs.contains_key(&segment.id) || self.list_sources(segment).is_empty());
-        !has_usable_copy(&copies) && (self.state.header.sealing.loss_index < index || is_beyond_repair)
-    }
-
-    /// Gives up the segments without a live holder, together with the rows that no live replica has.
-    pub(in crate::service) fn give_up_unreachable_segments(&mut self) {
-        let is_unreachable = |segment: &Segment| self.list_copies(segment).iter().all(|copy| copy.holder.is_none());
-        let segments = self.state.segments.iter_segments().filter(|(_, segment)| is_unreachable(segment));
-        for index in segments.map(|(index, _)| index).collect_vec() {
-            self.set_holders(index, Vec::new());
-        }
-        if self.state.segments.len() > 0 {
-            self.append_segment_entry(SegmentEntry::RecordLoss);
-        }
     }
 }

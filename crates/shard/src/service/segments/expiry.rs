@@ -1,21 +1,46 @@
-//! Removes the segments that have no retained message.
+//! Measures how much of each segment is retained, and removes those that have nothing.
 //!
-//! The primary remembers one retained message of each segment, and reads the segment's list of extents only once that is
-//! dropped. A random choice makes that about log n reads for n extents.
+//! The primary reads a segment's list of extents at an interval, after a purge, and once a randomly chosen message of it
+//! is dropped. The random choice makes that about log n reads while n extents expire.
 
 use super::ReadPurpose;
 use crate::service::Server;
-use crate::state::extents::{Extent, decode_extent_list};
-use crate::state::segments::{SegmentEntry, SegmentIndex};
+use crate::state::extents::{Extent, MAX_LIST_BYTES, decode_extent_list, iter_locations};
+use crate::state::segments::{Segment, SegmentEntry, SegmentIndex};
 use itertools::Itertools;
 use listcast_group::{GroupName, Sequence};
+use listcast_wire::{Threshold, ThresholdKind, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const MAX_LIST_READ_COUNT: usize = 4;
+/// Each list is read this many times per retention period, within these limits. The lower one applies on a scarce disk.
+const READS_PER_PERIOD: u32 = 24;
+const MIN_READ_INTERVAL: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Segment, Duration::from_secs(10), Duration::from_secs(1));
+const MAX_READ_INTERVAL: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Segment, Duration::from_secs(3600), Duration::from_secs(4));
+/// A segment is sparse if less than this is retained. The second value applies after a purge and on a scarce disk.
+const MIN_LIVE_PERCENT: u64 = 50;
+const MIN_URGENT_LIVE_PERCENT: u64 = 90;
+
+/// What the last read of a segment's list has shown.
+pub(super) struct Usage {
+    sample: (GroupName, Sequence),
+    /// What a rewrite would have, in thousandths of a segment's limit on its data or on its list.
+    pub size_permille: u64,
+    /// From when a sparse segment is rewritten. A member that catches up may need no rewrite at all.
+    pub rewrite_time: Option<Time>,
+    read_time: Time,
+    /// The shard's retained messages at that time.
+    message_count: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Expiry {
-    retained_messages: BTreeMap<SegmentIndex, (GroupName, Sequence)>,
+    pub usages: BTreeMap<SegmentIndex, Usage>,
+    /// The segments that may have messages of a group that was purged since their last read.
+    purged_indexes: BTreeSet<SegmentIndex>,
     /// The segments whose lists are being read.
     reading_indexes: BTreeSet<SegmentIndex>,
     /// The segment whose list was requested last. The later ones go next, so an unreadable one blocks no other.
@@ -23,14 +48,34 @@ pub(super) struct Expiry {
 }
 
 impl Server<'_> {
+    pub(super) fn is_space_scarce(&self) -> bool {
+        self.log.get_quorum_space(&*self.environment.storage).is_scarce()
+    }
+
+    fn get_read_interval(&self) -> Duration {
+        let interval = self.context.directory.settings().retention / READS_PER_PERIOD;
+        interval.clamp(MIN_READ_INTERVAL.get(), MAX_READ_INTERVAL.get())
+    }
+
+    /// Schedules a review of the segments that may have messages of `name`.
+    pub(in crate::service) fn review_purged_segments(&mut self, name: &GroupName) {
+        self.service.segments.expiry.purged_indexes.extend(self.state.segments.iter_group_segments(name));
+    }
+
     pub(super) fn review_expiry(&mut self) {
-        let (state, expiry) = (&*self.state, &mut self.service.segments.expiry);
-        expiry.retained_messages.retain(|&index, (name, sequence)| {
-            state.segments.get_segment(index).is_some()
-                && state.groups.get(name).is_some_and(|group| group.is_sealable(*sequence))
-        });
+        let (now, interval, is_scarce) = (self.context.now, self.get_read_interval(), self.is_space_scarce());
+        let (loss_index, state, expiry) = (self.get_loss_index(), &*self.state, &mut self.service.segments.expiry);
+        expiry.usages.retain(|&index, _| state.segments.get_segment(index).is_some());
+        expiry.purged_indexes.retain(|&index| state.segments.get_segment(index).is_some());
+        let is_outdated = |Usage { sample: (name, sequence), read_time, message_count, .. }: &Usage| {
+            let may_free_space = is_scarce && *message_count != state.sizes.message_count;
+            now - *read_time >= if may_free_space { MIN_READ_INTERVAL.get() } else { interval }
+                || !state.groups.get(name).is_some_and(|group| group.is_sealable(*sequence))
+        };
         let due = state.segments.iter_segments().filter(|(index, _)| {
-            !expiry.retained_messages.contains_key(index) && !expiry.reading_indexes.contains(index)
+            let is_requested = *index <= loss_index || expiry.purged_indexes.contains(index);
+            (is_requested || expiry.usages.get(index).is_none_or(is_outdated))
+                && !expiry.reading_indexes.contains(index)
         });
         let due = due.map(|(index, segment)| (index, segment.list_offset..segment.id.data_bytes));
         let due = due.sorted_by_key(|(index, _)| *index <= expiry.cursor);
@@ -41,23 +86,59 @@ impl Server<'_> {
         }
     }
 
+    /// Returns the ranges of the messages of `extent` that this shard retains.
+    pub(super) fn iter_retained_ranges(&self, extent: &Extent) -> impl Iterator<Item = (Sequence, Sequence)> {
+        let (after, last) = (extent.first.saturating_sub(1), extent.get_last_sequence());
+        self.state.groups.get(&extent.group).into_iter().flat_map(move |group| group.iter_retained(after, last))
+    }
+
     /// Handles the `data` of the list of the segment at `index`. A list that cannot be read removes nothing.
     pub(super) fn handle_extent_list(&mut self, index: SegmentIndex, data: Option<Vec<u8>>) {
         self.service.segments.expiry.reading_indexes.remove(&index);
         let Some(extents) = data.and_then(|data| decode_extent_list(&data)) else { return };
-        let find_last_retained = |extent: &Extent| {
-            let group = self.state.groups.get(&extent.group)?;
-            let (_, last) = group.iter_retained(extent.first.saturating_sub(1), extent.get_last_sequence()).last()?;
-            Some((extent.group.clone(), last))
-        };
-        let (earlier, later) = extents.split_at(self.draw_number(index) as usize % extents.len().max(1));
-        match later.iter().chain(earlier).find_map(find_last_retained) {
-            Some(message) => _ = self.service.segments.expiry.retained_messages.insert(index, message),
+        let Some(segment) = self.state.segments.get_segment(index) else { return };
+        match self.measure_usage(index, segment, &extents) {
             None => self.remove_segment(index),
+            Some(_) if index <= self.get_loss_index() => {
+                // The same segment at a new index gets its location rows again, which the loss may have taken.
+                let segment = segment.clone().into();
+                self.append_segment_entry(SegmentEntry::AddSegment { segment, extents, replaced: vec![index] });
+                self.service.segments.review_time = Some(self.context.now);
+            }
+            Some(usage) => {
+                self.service.segments.expiry.purged_indexes.remove(&index);
+                self.service.segments.expiry.usages.insert(index, usage);
+            }
         }
     }
 
-    /// Removes the segment at `index`, which has no retained message.
+    /// Returns `None` if no message of `extents` is retained.
+    fn measure_usage(&self, index: SegmentIndex, segment: &Segment, extents: &[Extent]) -> Option<Usage> {
+        let (mut live_bytes, mut last_messages) = (0, Vec::new());
+        for (extent, location) in iter_locations(extents) {
+            let ranges = self.iter_retained_ranges(extent);
+            let (count, last) = ranges.fold((0, 0), |(count, _), (first, last)| (count + last - first + 1, last));
+            live_bytes += location.range.len() as u64 * count / (extent.get_last_sequence() - extent.first + 1);
+            last_messages.extend((count > 0).then_some((&extent.group, last)));
+        }
+        let &(name, sequence) = last_messages.get(self.draw_number(index) as usize % last_messages.len().max(1))?;
+        let list_bytes =
+            u64::from(segment.id.data_bytes - segment.list_offset) * last_messages.len() as u64 / extents.len() as u64;
+        let (now, expiry) = (self.context.now, &self.service.segments.expiry);
+        let is_below = |percent| live_bytes * 100 < u64::from(segment.list_offset) * percent;
+        let is_urgent = expiry.purged_indexes.contains(&index) || self.is_space_scarce();
+        let rewrite_time = match expiry.usages.get(&index).and_then(|usage| usage.rewrite_time) {
+            _ if is_urgent && is_below(MIN_URGENT_LIVE_PERCENT) => Some(now),
+            None => is_below(MIN_LIVE_PERCENT).then(|| now + self.get_read_interval()),
+            earlier_time => earlier_time,
+        };
+        let size_permille =
+            (1000 * live_bytes / self.get_max_data_bytes() as u64).max(1000 * list_bytes / MAX_LIST_BYTES as u64);
+        let (sample, message_count) = ((name.clone(), sequence), self.state.sizes.message_count);
+        Some(Usage { sample, size_permille, rewrite_time, read_time: now, message_count })
+    }
+
+    /// Removes the segment at `index`, which has no retained message or has been given up.
     pub(super) fn remove_segment(&mut self, index: SegmentIndex) {
         if let Some(segment) = self.state.segments.get_segment(index).cloned() {
             self.append_segment_entry(SegmentEntry::RemoveSegment(index));

@@ -1,15 +1,18 @@
-//! What a primary does for sealed segments: builds and places them, repairs their copies, reads them where rows are
-//! missing, and removes them once nothing in them is retained. See `journal/backlog-tier.md`.
+//! What a primary does for sealed segments: builds and places them, drops their rows, repairs their copies, reads and
+//! rewrites them, and removes them once nothing in them is retained. See `journal/backlog-tier.md`.
 //!
 //! Only the log changes the table, and a release waits for a commit like any other answer. So a deposed primary can leave
 //! orphans, and can do nothing else to the holders.
 
 mod copies;
+mod drafts;
 mod expiry;
+mod health;
 mod orders;
 mod orphans;
 mod placement;
 mod reads;
+mod rewrites;
 mod row_scan;
 mod sealing;
 
@@ -34,6 +37,7 @@ const REVIEW_INTERVAL: Threshold<Duration> =
 enum ReadPurpose {
     Extents(reads::ExtentRead),
     ExtentList(SegmentIndex),
+    Rewrite,
 }
 
 #[derive(Default)]
@@ -42,7 +46,9 @@ pub(super) struct Segments {
     /// The last entry at the activation. IDs are issued once it is committed.
     activation_index: u64,
     issued_id_count: u64,
-    sealer: sealing::Sealer,
+    is_sealing: bool,
+    drafts: drafts::Drafts,
+    health: health::Health,
     orders: orders::Orders,
     copies: copies::Copies,
     reads: reads::SealedReads,
@@ -54,11 +60,15 @@ pub(super) struct Segments {
 
 impl Segments {
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.review_time.into_iter().chain(self.reader.poll_timeout()).min()
+        [self.review_time, self.reader.poll_timeout(), self.drafts.poll_timeout()].into_iter().flatten().min()
     }
 }
 
 impl Service {
+    pub fn is_sealing(&self) -> bool {
+        self.segments.is_sealing
+    }
+
     pub fn count_under_replicated_segments(&self) -> u64 {
         self.segments.copies.under_replicated_count as u64
     }
@@ -74,13 +84,18 @@ impl Server<'_> {
         let (now, segments) = (self.context.now, &mut self.service.segments);
         segments.reader.run_timers(self.context);
         segments.review_time.take_if(|time| *time <= now);
-        let has_work = self.state.segments.len() > 0 || segments.copies.under_replicated_count > 0;
-        if self.service.segments.review_time.is_none() && (has_work || self.is_sealing_due()) {
+        let has_work = self.state.segments.len() > 0
+            || segments.copies.under_replicated_count > 0
+            || segments.drafts.current.is_some()
+            || self.log.get_assignment().sealed_since.is_some();
+        self.service.segments.is_sealing = self.is_sealing_due();
+        if self.service.segments.review_time.is_none() && (has_work || self.service.segments.is_sealing) {
             self.service.segments.review_time = Some(now + REVIEW_INTERVAL.get());
             if self.service.segments.activation_index <= self.log.get_commit_index() {
                 self.review_segments();
             }
         }
+        self.continue_rewrite();
         self.poll_range_reads();
     }
 
@@ -89,7 +104,8 @@ impl Server<'_> {
         if !self.is_backlogged() {
             let lost_index = self.review_copies();
             self.review_expiry();
-            self.review_sealing(lost_index);
+            self.review_drop();
+            self.review_drafts(lost_index);
         }
     }
 
@@ -105,7 +121,16 @@ impl Server<'_> {
                 self.service.segments.reader.handle_data(self.context, from, (segment, range), unverified);
             }
             Body::Report(states) => self.handle_copy_report(from.endpoint, states),
-            Body::ReadData { .. } | Body::Place(_) | Body::Query(_) | Body::Release { .. } => {}
+            Body::Shed(copies) => {
+                if let Some(holder) = placement::Holder::find_live(self.context.directory, from.endpoint) {
+                    self.shed_copies(&holder, copies);
+                }
+            }
+            Body::ReadData { .. }
+            | Body::Place(_)
+            | Body::PlaceWithin { .. }
+            | Body::Query(_)
+            | Body::Release { .. } => {}
         }
     }
 
@@ -142,6 +167,7 @@ impl Server<'_> {
             match purpose {
                 ReadPurpose::Extents(read) => self.handle_extents(read, data, unverified),
                 ReadPurpose::ExtentList(index) => self.handle_extent_list(index, data),
+                ReadPurpose::Rewrite => self.handle_rewrite_read(data),
             }
         }
         while let Some((to, body)) = self.service.segments.reader.poll_request() {

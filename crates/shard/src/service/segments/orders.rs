@@ -12,17 +12,31 @@ use std::time::Duration;
 pub(super) const REFUSAL_DURATION: Threshold<Duration> =
     Threshold::new(ThresholdKind::Segment, Duration::from_secs(30), Duration::from_secs(3));
 
+/// How full the holder's disk may be with the ordered copy.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum FillLimit {
+    /// Three quarters. The rest is for rows, and for the copies of a host that fails.
+    NewData,
+    /// All but a sixteenth, which is left to new messages.
+    Repair,
+    /// All of it, because the segment has fewer copies than a write needs, or a drain waits.
+    UrgentRepair,
+    /// A little more, because the segment frees space, or has no other copy.
+    Replacement,
+}
+
 struct RunningOrder {
     holder: Holder,
     order: Order,
+    limit: FillLimit,
     answer_time: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Orders {
     running: Vec<RunningOrder>,
-    /// Until when each of these processes gets no order.
-    refusals: BTreeMap<Endpoint, Time>,
+    /// Until when each of these processes gets no order with the limit of the one that has failed, or a lower one.
+    refusals: BTreeMap<Endpoint, (Time, FillLimit)>,
 }
 
 impl Orders {
@@ -41,9 +55,10 @@ impl Orders {
 }
 
 impl Server<'_> {
-    pub(super) fn can_order_from(&self, holder: &Holder) -> bool {
-        let refusal_end = self.service.segments.orders.refusals.get(&holder.endpoint);
-        !holder.is_draining && refusal_end.is_none_or(|&time| time <= self.context.now)
+    pub(super) fn can_order_from(&self, holder: &Holder, limit: FillLimit) -> bool {
+        let refusal = self.service.segments.orders.refusals.get(&holder.endpoint);
+        !holder.is_draining
+            && refusal.is_none_or(|&(time, refused_limit)| time <= self.context.now || refused_limit < limit)
     }
 
     pub(super) fn start_order(
@@ -52,25 +67,35 @@ impl Server<'_> {
         segment: SegmentId,
         sources: Vec<Address>,
         bytes_per_second: u64,
+        limit: FillLimit,
     ) {
-        // The replicas keep their rows, so no copy may cost a send.
-        let copy = CopyId { segment, placement: self.issue_id(), is_evictable: true };
+        let copy = CopyId { segment, placement: self.issue_id(), is_evictable: false };
         let order = Order { copy, sources, bytes_per_second };
-        self.send_segment_message(Address::for_holder(holder.endpoint), Body::Place(order.clone().into()));
-        self.service.segments.orders.running.push(RunningOrder { holder, order, answer_time: self.context.now });
+        self.send_order(holder.endpoint, order.clone(), limit);
+        self.service.segments.orders.running.push(RunningOrder { holder, order, limit, answer_time: self.context.now });
+    }
+
+    fn send_order(&mut self, holder: Endpoint, order: Order, limit: FillLimit) {
+        let body = match limit {
+            _ if !self.context.directory.is_version_5_active() => Body::Place(order.into()),
+            FillLimit::NewData => Body::Place(order.into()),
+            FillLimit::Repair => Body::PlaceWithin { order: order.into(), max_percent: 94 },
+            FillLimit::UrgentRepair => Body::PlaceWithin { order: order.into(), max_percent: 100 },
+            FillLimit::Replacement => Body::PlaceWithin { order: order.into(), max_percent: 105 },
+        };
+        self.send_segment_message(Address::for_holder(holder), body);
     }
 
     pub(super) fn repeat_orders(&mut self) {
         let (context, orders) = (self.context, &mut self.service.segments.orders);
-        orders.refusals.retain(|_, time| context.now < *time);
+        orders.refusals.retain(|_, (time, _)| context.now < *time);
         let has_failed = |running: &mut RunningOrder| {
             context.now - running.answer_time >= ORDER_LIFETIME || !context.directory.is_live(running.holder.endpoint)
         };
         let failed: Vec<_> = orders.running.extract_if(.., has_failed).collect();
-        let repeated: Vec<_> = orders.running.iter().map(|next| (next.holder.endpoint, next.order.clone())).collect();
-        for (endpoint, order) in repeated {
-            self.send_segment_message(Address::for_holder(endpoint), Body::Place(order.into()));
-        }
+        let repeated =
+            Vec::from_iter(orders.running.iter().map(|next| (next.holder.endpoint, next.order.clone(), next.limit)));
+        repeated.into_iter().for_each(|(endpoint, order, limit)| self.send_order(endpoint, order, limit));
         failed.into_iter().for_each(|running| self.end_order(running, false));
     }
 
@@ -88,11 +113,15 @@ impl Server<'_> {
         true
     }
 
-    fn end_order(&mut self, RunningOrder { holder, order, .. }: RunningOrder, is_placed: bool) {
+    fn end_order(&mut self, RunningOrder { holder, order, limit, .. }: RunningOrder, is_placed: bool) {
         let CopyId { segment, placement: id, is_evictable } = order.copy;
         let placement = is_placed.then_some(Placement { peer: holder.peer, id, is_evictable });
         if !is_placed && !self.postpone_sourceless_repair(segment) {
-            self.service.segments.orders.refusals.insert(holder.endpoint, self.context.now + REFUSAL_DURATION.get());
+            self.service
+                .segments
+                .orders
+                .refusals
+                .insert(holder.endpoint, (self.context.now + REFUSAL_DURATION.get(), limit));
         }
         match self.state.segments.find_segment(segment) {
             Some((index, _)) => placement.into_iter().for_each(|next| self.finish_repair(index, holder, next)),

@@ -1,6 +1,7 @@
 //! Releases the copies that the shard does not list. Every release waits for the commit of an entry of this epoch, after
 //! which no other primary of this history can list them.
 
+use super::copies::{Status, list_counted_holders};
 use super::placement::Holder;
 use crate::service::Server;
 use crate::state::segments::Placement;
@@ -9,7 +10,7 @@ use listcast_holder::{Address, Body, CopyId, CopyState, SegmentId};
 use listcast_wire::Endpoint;
 use std::time::Duration;
 
-/// A copy that another history may list is kept for this many retention periods.
+/// A copy that another history may list, or that may be of a segment that was given up, is kept for this many retention periods.
 const QUARANTINE_PERIOD_COUNT: u32 = 7;
 
 impl Server<'_> {
@@ -18,12 +19,50 @@ impl Server<'_> {
         let stored = states.into_iter().filter(|(_, state)| matches!(state, CopyState::Intact | CopyState::Damaged));
         let orphans: Vec<_> =
             stored.map(|(id, _)| id).filter(|id| !self.record_spare_copy(holder, id.segment)).collect();
+        self.release_orphans(holder, orphans);
+    }
+
+    /// Releases those `copies` of `holder` whose segments have enough others. A drain needs no more of them than the
+    /// remaining hosts can hold.
+    pub(super) fn shed_copies(&mut self, holder: &Holder, copies: Vec<CopyId>) {
+        if self.is_backlogged() {
+            return;
+        }
+        let required_count = if holder.is_draining { self.get_drain_copy_count() } else { self.get_copy_target() };
+        let mut orphans = Vec::new();
+        for id in copies {
+            let segments = &mut self.service.segments;
+            if segments.drafts.is_placing(id.segment) || segments.orders.iter_segments().any(|next| next == id.segment)
+            {
+                continue;
+            }
+            let Some((index, segment)) = self.state.segments.find_segment(id.segment) else {
+                orphans.push(id);
+                continue;
+            };
+            let (own, others): (Vec<_>, Vec<_>) =
+                self.list_copies(segment).into_iter().partition(|copy| copy.placement.peer == holder.peer);
+            if list_counted_holders(&others, &[Status::Intact]).len() < required_count.max(1) {
+                continue;
+            } else if own.iter().any(|copy| copy.placement.get_copy_id(id.segment) == id) {
+                self.set_holders(index, others.iter().map(|copy| copy.placement).collect());
+            } else {
+                orphans.push(id);
+            }
+        }
+        self.release_orphans(holder, orphans);
+    }
+
+    fn release_orphans(&mut self, holder: &Holder, orphans: Vec<CopyId>) {
         if self.is_backlogged() {
             return;
         }
         let epoch = self.log.get_assignment().epoch;
         let (own_ids, foreign_ids) = orphans.into_iter().partition(|id: &CopyId| {
-            self.log.descends_from(id.placement.position) && !is_loss_between(id.placement.position.epoch, epoch)
+            let position = id.placement.position;
+            self.log.descends_from(position)
+                && !is_loss_between(position.epoch, epoch)
+                && self.state.header.sealing.loss_index <= position.index
         });
         let quarantine = self.context.directory.settings().retention.saturating_mul(QUARANTINE_PERIOD_COUNT);
         self.hold_release(holder.endpoint, own_ids, Duration::ZERO);

@@ -1,6 +1,8 @@
 //! Chooses the holders of segments from the local directory. The controllers know no segment.
 
+use super::orders::FillLimit;
 use crate::service::Server;
+use itertools::Itertools;
 use listcast_directory::{Directory, HostId, PeerState, SiteId};
 use listcast_wire::{Endpoint, PeerId, PeerIndex};
 
@@ -64,14 +66,14 @@ fn choose_holder(candidates: &[Holder], chosen: &[Holder], replica_hosts: &[Host
 
 impl Server<'_> {
     /// Returns random storage peers that may take a copy.
-    pub(super) fn list_candidates(&self) -> Vec<Holder> {
+    pub(super) fn list_candidates(&self, limit: FillLimit) -> Vec<Holder> {
         let directory = self.context.directory;
         let indexes = iter_permutation(directory.index_limit().into(), self.draw_number(0));
         let holders = indexes.filter_map(|index| Holder::from_index(directory, PeerIndex(index as u32)));
-        holders.filter(|holder| self.can_order_from(holder)).take(MAX_CANDIDATE_COUNT).collect()
+        holders.filter(|holder| self.can_order_from(holder, limit)).take(MAX_CANDIDATE_COUNT).collect()
     }
 
-    pub(super) fn list_replica_hosts(&self) -> Vec<HostId> {
+    fn list_replica_hosts(&self) -> Vec<HostId> {
         let replicas = self.log.get_assignment().target.iter();
         replicas.filter_map(|replica| Some(self.context.directory.get_peer(replica.index)?.host)).collect()
     }
@@ -84,15 +86,40 @@ impl Server<'_> {
     /// Returns the number of hosts that should have each segment.
     pub(super) fn get_copy_target(&self) -> usize {
         let (settings, host_count) = (self.context.directory.settings(), self.context.directory.storage_host_count());
-        let is_host_count_exact = host_count < settings.get_host_count_limit();
-        settings.get_segment_copy_count().min(if is_host_count_exact { host_count } else { usize::MAX })
+        match settings.get_segment_copy_count() {
+            count if host_count >= settings.get_host_count_limit() && count > host_count => {
+                self.count_hosts(count, |_| true)
+            }
+            count => count.min(host_count),
+        }
+    }
+
+    /// Returns the number of hosts that must have a segment before it replaces rows or other segments.
+    pub(super) fn get_min_copy_count(&self) -> usize {
+        self.get_copy_target().min(self.context.directory.settings().write_quorum.into()).max(1)
+    }
+
+    /// Returns the number of other hosts that must have a segment before a drained holder's copy is released.
+    pub(super) fn get_drain_copy_count(&self) -> usize {
+        let settings = self.context.directory.settings();
+        self.count_hosts(settings.get_segment_copy_count(), |state| state == PeerState::Up)
+            .max(settings.get_min_replica_count())
+    }
+
+    /// Counts the hosts that have a storage peer whose state `is_counted`, up to `max_count`.
+    fn count_hosts(&self, max_count: usize, is_counted: impl Fn(PeerState) -> bool) -> usize {
+        let records = self.context.directory.iter_peers().map(|(_, record)| record);
+        records
+            .filter(|next| next.is_storage && is_counted(next.state))
+            .unique_by(|next| next.host)
+            .take(max_count)
+            .count()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use itertools::Itertools;
 
     /// Returns 60 peers on 30 hosts in 3 sites. A lower index is an older process.
     fn list_holders(seed: u64) -> Vec<Holder> {

@@ -1,7 +1,8 @@
 //! Completes a read of message rows from the segments, before the part that has started it sees the result.
 //!
 //! A complete result without a retained message gives its reader a gap. So a result stays complete only if the locations
-//! were read completely, the table did not change meanwhile, and every extent with a missing message has been read.
+//! were read completely, the table did not change meanwhile, no accepted loss may have taken a location, and every
+//! extent with a missing message has been read.
 
 use super::ReadPurpose;
 use crate::service::Server;
@@ -112,6 +113,7 @@ impl Server<'_> {
         let region = extents::get_location_read(&read.name, read.missing_sequences[0]).get_region();
         read.result.is_complete &= locations.is_complete && locations.covered.keys == region.keys;
         read.result.is_complete &= read.change_count == self.state.segments.change_count;
+        read.result.is_complete &= !self.may_lack_locations(&read.name);
         let requests = self.plan_requests(read_id, &mut read, &locations.rows);
         read.request_count = requests.len();
         self.service.segments.reads.waiting_requests.extend(requests);

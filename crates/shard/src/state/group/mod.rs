@@ -125,6 +125,8 @@ pub(crate) struct Sizes {
     pub recipient_count: u64,
     pub message_count: u64,
     pub retained_bytes: u64,
+    /// The part of `retained_bytes` that has compact keys, and is never sealed.
+    pub compact_bytes: u64,
     /// The size of the rows of idempotency keys.
     pub key_bytes: u64,
     /// An estimate of the size of the further admins and of the compact keys in the record.
@@ -134,7 +136,7 @@ pub(crate) struct Sizes {
 }
 
 impl Sizes {
-    /// Returns what counts toward a name's share of the disk.
+    /// Returns the size of the messages and the idempotency keys, in rows or in segments.
     pub fn get_stored_bytes(&self) -> u64 {
         self.retained_bytes.saturating_add(self.key_bytes)
     }
@@ -145,6 +147,7 @@ impl Sizes {
         replace(&mut self.recipient_count, old.recipient_count, new.recipient_count);
         replace(&mut self.message_count, old.message_count, new.message_count);
         replace(&mut self.retained_bytes, old.retained_bytes, new.retained_bytes);
+        replace(&mut self.compact_bytes, old.compact_bytes, new.compact_bytes);
         replace(&mut self.key_bytes, old.key_bytes, new.key_bytes);
         replace(&mut self.list_bytes, old.list_bytes, new.list_bytes);
         replace(&mut self.unstored_bytes, old.unstored_bytes, new.unstored_bytes);
@@ -227,6 +230,7 @@ impl Group {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
             retained_bytes,
+            compact_bytes: retained_bytes - self.backlog.byte_count,
             key_bytes: self.keys.get_byte_count(),
             list_bytes: compact_key_bytes,
             unstored_bytes: self.unstored_bytes,

@@ -1,0 +1,104 @@
+//! Keeps the primaries' summaries of their sealed segments, for the status, forced recoveries and removals of peers.
+//!
+//! Only [`Assignment::sealed_since`] is replicated. It tells a new leader whose summaries it must wait for.
+
+use super::Leader;
+use super::draft::Draft;
+use super::shard_table::ShardTable;
+use crate::state::find_peer;
+use listcast_directory::control::CommandError;
+use listcast_directory::{Assignment, SegmentSummary, ShardId};
+use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A primary repeats its summary every 3 s. An older one than this no longer describes the shard.
+const SUMMARY_LIFETIME: Duration = Duration::from_secs(10);
+/// No segment has more copies.
+const MAX_REMOVAL_COUNT: usize = 512;
+
+#[derive(Default)]
+pub(super) struct SegmentSummaries {
+    /// Each with the epoch of its sender and its time.
+    reports: BTreeMap<ShardId, (u64, Time, Box<SegmentSummary>)>,
+    /// The last version at which a storage peer has come or gone.
+    pub change_version: DirectoryVersion,
+    /// The versions after which live storage peers were removed. A summary up to that version may count their copies.
+    removal_versions: VecDeque<DirectoryVersion>,
+}
+
+impl SegmentSummaries {
+    pub fn remove_summary(&mut self, shard: ShardId) {
+        self.reports.remove(&shard);
+    }
+}
+
+impl ShardTable {
+    pub fn record_segment_summary(
+        &mut self,
+        draft: &Draft,
+        mut assignment: Assignment,
+        mut summary: Box<SegmentSummary>,
+    ) {
+        summary.awaited_peers.truncate(SegmentSummary::MAX_PEER_COUNT);
+        summary.needed_peers.truncate(SegmentSummary::MAX_PEER_COUNT);
+        let has_segments = summary.totals.segment_count > 0;
+        self.segments.reports.insert(assignment.shard, (assignment.epoch, draft.now, summary));
+        if has_segments != assignment.sealed_since.is_some() {
+            assignment.sealed_since = has_segments.then(|| draft.directory.version());
+            self.store_assignment(draft.now, assignment, false);
+        } else if !has_segments {
+            // The primary reports for as long as its record has segments.
+            self.send_assignment(assignment.primary.index, assignment.shard);
+        }
+    }
+
+    /// Returns the recent summary of the current primary of `shard`.
+    pub fn find_segment_summary(&self, now: Time, shard: ShardId) -> Option<&SegmentSummary> {
+        let (epoch, time, summary) = self.segments.reports.get(&shard)?;
+        (self.assignments.get(&shard)?.epoch == *epoch && now - *time < SUMMARY_LIFETIME).then_some(summary)
+    }
+
+    pub fn has_missing_segments(&self, now: Time, shard: ShardId) -> bool {
+        self.find_segment_summary(now, shard).is_some_and(|summary| summary.missing_count > 0)
+    }
+
+    /// Returns each shard that has segments, with its summary.
+    fn iter_sealed_shards(&self, now: Time) -> impl Iterator<Item = (ShardId, Option<&SegmentSummary>)> {
+        let sealed = self.assignments.values().filter(|assignment| assignment.sealed_since.is_some());
+        sealed.map(move |assignment| (assignment.shard, self.find_segment_summary(now, assignment.shard)))
+    }
+
+    /// Returns whether a shard with segments has yet to report what the directory of `version` means for them.
+    pub fn is_awaiting_summary(&self, now: Time, version: DirectoryVersion) -> bool {
+        self.iter_sealed_shards(now).any(|(_, summary)| summary.is_none_or(|summary| summary.version < version))
+    }
+}
+
+impl Leader {
+    /// Fails if the peer at `index` may have the last copy of a sealed segment.
+    pub(super) fn check_segment_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
+        let Some(record) = self.draft.directory.get_peer(index).filter(|record| record.is_storage) else {
+            return Ok(());
+        };
+        let is_safe = |summary: &SegmentSummary| {
+            let versions = self.shards.segments.removal_versions.iter();
+            let removal_count = versions.filter(|&&version| version >= summary.version).count();
+            let has_copies = summary.totals.lowest_copy_count.is_none_or(|count| count > removal_count + 1);
+            !summary.needs_peer(&record.peer_id) && (removal_count == 0 || has_copies || !record.is_live())
+        };
+        let unsafe_shard =
+            self.shards.iter_sealed_shards(self.draft.now).find(|(_, summary)| !summary.is_some_and(is_safe));
+        unsafe_shard.map_or(Ok(()), |(shard, _)| Err(CommandError::ShardQuorum(shard)))
+    }
+
+    /// Must precede the removal of a live peer, whose copies the summaries still count.
+    pub(super) fn record_holder_removal(&mut self, peer_id: PeerId) {
+        let (directory, segments) = (&self.draft.directory, &mut self.shards.segments);
+        if find_peer(directory, &peer_id).is_some_and(|(_, record)| record.is_storage && record.is_live()) {
+            segments.change_version = directory.version() + 1;
+            segments.removal_versions.push_front(directory.version());
+            segments.removal_versions.truncate(MAX_REMOVAL_COUNT);
+        }
+    }
+}

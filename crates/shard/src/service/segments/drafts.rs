@@ -1,0 +1,310 @@
+//! Has holders pull a new segment, and logs it. A host has one such *draft* at a time, in memory.
+//!
+//! Whatever fails, the rows or the segments that it was built from stay, and it is built again later.
+
+use super::orders::FillLimit;
+use super::placement::Holder;
+use super::rewrites::Rewrite;
+use super::sealing::Scan;
+use crate::service::Server;
+use crate::state::extents::PackedSegment;
+use crate::state::segments::{Placement, Segment, SegmentEntry, SegmentIndex};
+use itertools::Itertools;
+use listcast_holder::{Address, Body, CopyId, CopyState, MAX_SEGMENT_BYTES, Role, SegmentId};
+use listcast_storage::Region;
+use listcast_wire::{Backoff, Threshold, ThresholdKind, Time};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The holders pull a draft at the first rate. It doubles for each quarter of `seal_bytes` by which the rows exceed that.
+/// The second applies at once while no shard of this primary's process has saved a send for `IDLE_DURATION`.
+const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
+const MAX_BYTES_PER_SECOND: u64 = 64 << 20;
+const IDLE_DURATION: Duration = Duration::from_secs(2);
+/// After this many failed orders, a draft gets no further holder.
+const MAX_FAILED_ORDER_COUNT: usize = 32;
+/// The delay after a segment that could not be built or placed doubles from the first value to the second.
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Segment, Duration::from_secs(60), Duration::from_secs(4));
+
+/// Why a segment is built. Each purpose has its own retry delay, so a full disk that stops a run stops no rewrite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Purpose {
+    /// It replaces a segment without a usable copy by its rows.
+    Rebuild,
+    /// It replaces a segment that an operator has given up by the extents that are still readable.
+    Salvage,
+    /// It is the next segment of the run.
+    Run,
+    /// It replaces sparse or small segments.
+    Rewrite,
+}
+
+/// The segment that is being built or placed.
+pub(super) struct Draft {
+    /// A clone of [`Environment::sealing_permit`](crate::outbox::Environment::sealing_permit).
+    _permit: Arc<()>,
+    pub purpose: Purpose,
+    pub region: Region,
+    pub replaced: Vec<SegmentIndex>,
+    pub phase: Phase,
+}
+
+pub(super) enum Phase {
+    Scanning(Scan),
+    Rewriting(Rewrite),
+    Placing(Placing),
+}
+
+pub(super) struct Placing {
+    id: SegmentId,
+    packed: PackedSegment,
+    copies: Vec<(Holder, Placement)>,
+    /// The holders whose order has failed.
+    failed_holders: Vec<Holder>,
+}
+
+#[derive(Default)]
+pub(super) struct Drafts {
+    pub current: Option<Box<Draft>>,
+    /// The purposes whose last draft has failed, and when the next one may start.
+    retries: BTreeMap<Purpose, (Time, Backoff)>,
+    /// The process's count of sends, and the first review that has seen it.
+    last_send: Option<(u64, Time)>,
+}
+
+impl Drafts {
+    fn find_placing(&mut self, segment: SegmentId) -> Option<&mut Placing> {
+        match &mut self.current.as_mut()?.phase {
+            Phase::Placing(placing) if placing.id == segment => Some(placing),
+            _ => None,
+        }
+    }
+
+    pub fn is_placing(&mut self, segment: SegmentId) -> bool {
+        self.find_placing(segment).is_some()
+    }
+
+    pub fn has_failed(&self, purpose: Purpose) -> bool {
+        self.retries.contains_key(&purpose)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let Phase::Rewriting(rewrite) = &self.current.as_ref()?.phase else { return None };
+        rewrite.read_time
+    }
+}
+
+impl Server<'_> {
+    /// Continues the draft, or starts the most urgent one. The rows can replace the segment at `lost_index`.
+    pub(super) fn review_drafts(&mut self, lost_index: Option<SegmentIndex>) {
+        let (send_count, last_send) =
+            (self.environment.statistics.send_count, &mut self.service.segments.drafts.last_send);
+        last_send.take_if(|(count, _)| *count != send_count);
+        last_send.get_or_insert((send_count, self.context.now));
+        self.continue_scan();
+        for purpose in [Purpose::Rebuild, Purpose::Salvage, Purpose::Run, Purpose::Rewrite] {
+            if Arc::strong_count(&self.environment.sealing_permit) > 1 {
+                return;
+            }
+            match purpose {
+                _ if self
+                    .service
+                    .segments
+                    .drafts
+                    .retries
+                    .get(&purpose)
+                    .is_some_and(|next| self.context.now < next.0) => {}
+                Purpose::Rebuild => lost_index.into_iter().for_each(|index| self.start_rebuild(index)),
+                Purpose::Salvage => self.start_salvage(),
+                Purpose::Run => self.continue_run(),
+                Purpose::Rewrite => self.start_rewrite(),
+            }
+        }
+    }
+
+    /// Returns whether enough hosts can take a draft. Otherwise `purpose` is postponed.
+    pub(super) fn check_candidate_hosts(&mut self, purpose: Purpose) -> bool {
+        let host_count =
+            self.list_candidates(self.get_fill_limit(purpose)).iter().map(|holder| holder.host).unique().count();
+        let is_sufficient = host_count >= self.get_required_copy_count(purpose);
+        if !is_sufficient {
+            self.postpone_purpose(purpose, "too few hosts can take a copy");
+        }
+        is_sufficient
+    }
+
+    pub(super) fn start_draft(&mut self, purpose: Purpose, region: Region, replaced: Vec<SegmentIndex>, phase: Phase) {
+        let _permit = self.environment.sealing_permit.clone();
+        self.service.segments.drafts.current = Some(Draft { _permit, purpose, region, replaced, phase }.into());
+    }
+
+    /// Returns the number of copies with which a draft is logged if no further host takes one.
+    fn get_required_copy_count(&self, purpose: Purpose) -> usize {
+        match purpose {
+            Purpose::Rebuild | Purpose::Salvage => 1,
+            Purpose::Run | Purpose::Rewrite => self.get_min_copy_count(),
+        }
+    }
+
+    fn get_fill_limit(&self, purpose: Purpose) -> FillLimit {
+        match purpose {
+            Purpose::Run => FillLimit::NewData,
+            Purpose::Rewrite if !self.is_space_scarce() => FillLimit::Repair,
+            Purpose::Rebuild | Purpose::Salvage | Purpose::Rewrite => FillLimit::Replacement,
+        }
+    }
+
+    fn postpone_purpose(&mut self, purpose: Purpose, reason: &str) {
+        tracing::debug!(shard = %self.state.shard, ?purpose, reason, "a segment is postponed");
+        let (retry_time, backoff) = self.service.segments.drafts.retries.entry(purpose).or_default();
+        *retry_time = self.context.now + backoff.next_delay(FIRST_RETRY_DELAY, MAX_RETRY_DELAY.get());
+    }
+
+    /// Drops the draft, and releases its copies.
+    pub(super) fn postpone_draft(&mut self, reason: &str) {
+        let Some(draft) = self.service.segments.drafts.current.take() else { return };
+        self.postpone_purpose(draft.purpose, reason);
+        if let Phase::Placing(Placing { id, copies, .. }) = draft.phase {
+            self.service.segments.orders.cancel_orders(id);
+            self.release_placements(id, copies.iter().map(|(_, placement)| placement));
+        }
+    }
+
+    /// Starts placing the draft, whose data is `packed`. Without data, it ends the run or removes the replaced segments.
+    pub(super) fn place_draft(&mut self, packed: Option<PackedSegment>) {
+        if !self.is_draft_current() {
+            return self.postpone_draft("a replaced segment has been repaired or removed");
+        }
+        match packed {
+            Some(packed) if packed.data.len() > MAX_SEGMENT_BYTES as usize => {
+                self.postpone_draft("the segment is too large")
+            }
+            Some(packed) => {
+                let id = SegmentId { origin: self.issue_id(), data_bytes: packed.data.len() as u32 };
+                let draft = self.service.segments.drafts.current.as_mut().expect("the draft is current");
+                draft.phase = Phase::Placing(Placing { id, packed, copies: Vec::new(), failed_holders: Vec::new() });
+                self.continue_placing(id);
+            }
+            None => match self.take_finished_draft() {
+                Draft { purpose: Purpose::Run, .. } => self.append_segment_entry(SegmentEntry::FinishRun),
+                draft => draft.replaced.into_iter().for_each(|index| self.remove_segment(index)),
+            },
+        }
+    }
+
+    /// Returns whether the segments that the draft replaces are still listed, and still need that.
+    fn is_draft_current(&self) -> bool {
+        self.service.segments.drafts.current.as_ref().is_some_and(|draft| {
+            draft.replaced.iter().all(|&index| match draft.purpose {
+                Purpose::Rebuild => self.is_replaceable(index),
+                Purpose::Salvage => self.is_given_up(index),
+                Purpose::Run | Purpose::Rewrite => self.state.segments.get_segment(index).is_some(),
+            })
+        })
+    }
+
+    fn take_finished_draft(&mut self) -> Draft {
+        let segments = &mut self.service.segments;
+        let draft = segments.drafts.current.take().expect("the caller has a draft");
+        segments.drafts.retries.remove(&draft.purpose);
+        segments.review_time = Some(self.context.now);
+        *draft
+    }
+
+    /// Answers a holder that pulls the draft.
+    pub(super) fn serve_new_segment(&mut self, from: Address, segment: SegmentId, blocks: Range<u32>) {
+        let placing = self.service.segments.drafts.find_placing(segment);
+        let sealed = placing.map(|placing| segment.seal_blocks(&placing.packed.data, &blocks)).unwrap_or_default();
+        self.send_segment_message(from, Body::Blocks { segment, first_block: blocks.start, sealed: sealed.into() });
+    }
+
+    /// Handles the end of an order for a segment that is not listed. A failed one has no `placement`.
+    pub(super) fn add_new_copy(&mut self, segment: SegmentId, holder: Holder, placement: Option<Placement>) {
+        if let Some(placing) = self.service.segments.drafts.find_placing(segment) {
+            match placement {
+                Some(placement) => placing.copies.push((holder, placement)),
+                None => placing.failed_holders.push(holder),
+            }
+            self.continue_placing(segment);
+        }
+    }
+
+    /// Returns whether `copy` is one that `holder` has of the draft.
+    pub(super) fn record_new_copy_state(&mut self, holder: &Holder, copy: CopyId, state: CopyState) -> bool {
+        let Some(Placing { copies, .. }) = self.service.segments.drafts.find_placing(copy.segment) else {
+            return false;
+        };
+        let is_reported = |next: &Placement| next.peer == holder.peer && next.id == copy.placement;
+        copies.retain(|(_, placement)| state == CopyState::Intact || !is_reported(placement));
+        copies.iter().any(|(_, placement)| is_reported(placement))
+    }
+
+    fn get_draft_rate(&self) -> u64 {
+        let is_idle =
+            |(count, time)| count == self.environment.statistics.send_count && self.context.now - time >= IDLE_DURATION;
+        if self.service.segments.drafts.last_send.is_some_and(is_idle) {
+            return MAX_BYTES_PER_SECOND;
+        }
+        let seal_bytes = self.context.directory.settings().get_seal_bytes();
+        let quarter_count =
+            self.state.estimate_sealable_row_bytes().saturating_sub(seal_bytes) / (seal_bytes / 4).max(1);
+        (MIN_BYTES_PER_SECOND << quarter_count.min(16)).min(MAX_BYTES_PER_SECOND)
+    }
+
+    /// Orders the missing copies of the draft `id`, and logs it once no order is left. Only the first holder pulls from
+    /// the primary, whose link the sends need.
+    fn continue_placing(&mut self, id: SegmentId) {
+        let Some(purpose) = self.service.segments.drafts.current.as_ref().map(|draft| draft.purpose) else { return };
+        let (directory, limit) = (self.context.directory, self.get_fill_limit(purpose));
+        let mut candidates = self.list_candidates(limit);
+        let Some(Placing { copies, failed_holders, .. }) = self.service.segments.drafts.find_placing(id) else {
+            return;
+        };
+        copies.retain(|(holder, _)| directory.is_live(holder.endpoint));
+        candidates.retain(|holder| failed_holders.len() < MAX_FAILED_ORDER_COUNT && !failed_holders.contains(holder));
+        let mut chosen = copies.iter().map(|(holder, _)| *holder).collect_vec();
+        let mut sources = chosen.iter().map(|holder| Address::for_holder(holder.endpoint)).collect_vec();
+        sources.push(Address { endpoint: self.context.local, role: Role::Primary(self.state.shard) });
+        let placed_count = chosen.len();
+        chosen.extend(self.service.segments.orders.iter_holders(id));
+        while chosen.len() < if placed_count == 0 { 1 } else { self.get_copy_target() }
+            && let Some(holder) = self.choose_holder(&candidates, &chosen)
+        {
+            chosen.push(holder);
+            self.start_order(holder, id, sources.clone(), self.get_draft_rate(), limit);
+        }
+        match chosen.len() {
+            count if count > placed_count => {}
+            count if count < self.get_required_copy_count(purpose) => {
+                self.postpone_draft("too few hosts have taken a copy")
+            }
+            _ if self.is_draft_current() => self.log_draft(),
+            _ => self.postpone_draft("a replaced segment has been repaired or removed"),
+        }
+    }
+
+    fn log_draft(&mut self) {
+        let Draft { purpose, region, replaced, phase: Phase::Placing(Placing { id, packed, copies, .. }), .. } =
+            self.take_finished_draft()
+        else {
+            unreachable!("the caller's draft is being placed")
+        };
+        let placements = copies.iter().map(|(_, placement)| *placement).collect();
+        let segment = Segment { id, region, list_offset: packed.list_offset, placements }.into();
+        let old_segments = replaced.iter().filter_map(|&index| self.state.segments.get_segment(index));
+        let old_segments = old_segments.cloned().collect_vec();
+        self.append_segment_entry(SegmentEntry::AddSegment { segment, extents: packed.extents, replaced });
+        old_segments.iter().for_each(|old| self.release_segment(old));
+        for (holder, placement) in copies {
+            self.record_listed_copy_state(&holder, placement.get_copy_id(id), CopyState::Intact);
+        }
+        match purpose {
+            Purpose::Run | Purpose::Rebuild => self.environment.statistics.sealed_bytes += u64::from(id.data_bytes),
+            Purpose::Rewrite | Purpose::Salvage => self.environment.statistics.segment_rewrite_count += 1,
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Tells the controllers how safe the segments are, and gives up the missing ones when an operator accepts their loss.
+//!
+//! Nothing else gives up a segment. Until then its readers wait, and its absent holders stay listed.
+
+use super::copies::{ListedCopy, Status, has_usable_copy, list_counted_holders};
+use crate::service::Server;
+use crate::state::segments::{SegmentEntry, SegmentIndex};
+use itertools::Itertools;
+use listcast_directory::{SegmentSummary, ShardReport};
+use listcast_group::GroupName;
+use listcast_holder::SegmentId;
+use listcast_wire::{PeerId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A segment is missing once it has had no usable copy for this long, as a hole is once no replica has supplied it.
+const MISSING_TIMEOUT: Duration = Duration::from_secs(10);
+/// An unchanged summary is repeated at this interval, and a changed one waits for the second.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(3);
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Health {
+    /// Since when each of these segments has had no usable copy.
+    unreadable_since: BTreeMap<SegmentId, Time>,
+    /// Those of them whose loss is accepted, and of which a live holder may still supply a part.
+    given_up_ids: BTreeSet<SegmentId>,
+    /// Whether every listed holder has answered or timed out, at some time since the activation.
+    is_surveyed: bool,
+    last_report: Option<(Time, SegmentSummary)>,
+}
+
+fn add_peers<'a>(peers: &mut Vec<PeerId>, copies: impl Iterator<Item = &'a ListedCopy>) {
+    for peer in copies.map(|copy| copy.placement.peer) {
+        peers.extend((peers.len() < SegmentSummary::MAX_PEER_COUNT && !peers.contains(&peer)).then_some(peer));
+    }
+}
+
+impl Server<'_> {
+    /// Finds the missing segments, given the `copies` of each listed one, and reports a summary.
+    pub(super) fn review_health(&mut self, copies: &[(SegmentIndex, SegmentId, Vec<ListedCopy>)]) {
+        let (now, target) = (self.context.now, self.get_copy_target());
+        let mut summary = SegmentSummary { version: self.context.directory.version(), ..Default::default() };
+        let mut unreadable_since = BTreeMap::new();
+        for (index, id, copies) in copies {
+            let holders = list_counted_holders(copies, &[Status::Intact]);
+            summary.add_segment(id.data_bytes, holders.len(), target);
+            let is_needed = |copy: &&ListedCopy| holders.iter().all(|holder| holder.peer == copy.placement.peer);
+            add_peers(
+                &mut summary.needed_peers,
+                copies.iter().filter(|copy| copy.status != Status::Gone).filter(is_needed),
+            );
+            if has_usable_copy(copies) || self.has_untried_spare(*id) {
+                continue;
+            }
+            let health = &self.service.segments.health;
+            let since = *unreadable_since.entry(*id).or_insert(*health.unreadable_since.get(id).unwrap_or(&now));
+            if now - since >= MISSING_TIMEOUT && !health.given_up_ids.contains(id) && !self.is_replaceable(*index) {
+                summary.missing_count += 1;
+                add_peers(&mut summary.awaited_peers, copies.iter());
+            }
+        }
+        let health = &mut self.service.segments.health;
+        health.given_up_ids.retain(|id| unreadable_since.contains_key(id));
+        health.unreadable_since = unreadable_since;
+        health.is_surveyed |= copies.iter().flat_map(|(.., copies)| copies).all(|copy| copy.status != Status::Expected);
+        let is_due = health.last_report.as_ref().is_none_or(|(time, last)| {
+            now - *time >= if *last == summary { REPEAT_INTERVAL } else { MIN_REPORT_INTERVAL }
+        });
+        if is_due && health.is_surveyed && self.context.directory.is_version_5_active() {
+            health.last_report = Some((now, summary.clone()));
+            let (shard, epoch) = (self.state.shard, self.log.get_assignment().epoch);
+            self.environment.send_report(ShardReport::Segments { shard, epoch, summary: summary.into() });
+        }
+    }
+
+    /// Returns the index up to which a segment must be added again, because an accepted loss may have taken its location
+    /// rows. A primary of release 0.4.0 would then take its rows for complete.
+    pub(super) fn get_loss_index(&self) -> u64 {
+        if self.context.directory.is_version_5_active() { self.state.header.sealing.loss_index } else { 0 }
+    }
+
+    /// Returns whether a segment may have messages of `name` to which no location row points.
+    pub(super) fn may_lack_locations(&self, name: &GroupName) -> bool {
+        let (loss_index, table) = (self.get_loss_index(), &self.state.segments);
+        table.iter_segments().next().is_some_and(|(index, _)| index <= loss_index)
+            && table.iter_group_segments(name).next().is_some_and(|index| index <= loss_index)
+    }
+
+    /// Returns whether the segment at `index` has no usable copy, and its rows may replace it. If rows have been given up,
+    /// an absent holder may have the only copy of some messages, so that needs the operator's consent too.
+    pub(super) fn is_replaceable(&self, index: SegmentIndex) -> bool {
+        let sealing = &self.state.header.sealing;
+        self.state.segments.get_segment(index).is_some_and(|segment| {
+            !sealing.has_dropped_rows_of(segment)
+                && (sealing.loss_index < *segment.region.indexes.start() || segment.placements.is_empty())
+                && !has_usable_copy(&self.list_copies(segment))
+        })
+    }
+
+    pub(super) fn is_given_up(&self, index: SegmentIndex) -> bool {
+        self.state.segments.get_segment(index).is_some_and(|segment| {
+            self.service.segments.health.given_up_ids.contains(&segment.id)
+                && !has_usable_copy(&self.list_copies(segment))
+        })
+    }
+
+    pub(super) fn find_given_up_segment(&self) -> Option<SegmentIndex> {
+        let ids = self.service.segments.health.given_up_ids.iter();
+        ids.filter_map(|&id| Some(self.state.segments.find_segment(id)?.0)).find(|&index| self.is_given_up(index))
+    }
+
+    /// Gives up the missing segments, together with the rows that no live replica has. What is left of them is kept: their
+    /// rows, or the readable extents of damaged copies.
+    pub(in crate::service) fn give_up_missing_segments(&mut self) {
+        if self.state.segments.len() == 0 {
+            return;
+        }
+        self.append_segment_entry(SegmentEntry::RecordLoss);
+        let unreadable = self.service.segments.health.unreadable_since.iter();
+        let missing = unreadable.filter(|(_, since)| self.context.now - **since >= MISSING_TIMEOUT);
+        for id in missing.map(|(id, _)| *id).collect_vec() {
+            let Some((index, segment)) = self.state.segments.find_segment(id) else { continue };
+            if has_usable_copy(&self.list_copies(segment)) {
+                continue;
+            }
+            tracing::error!(shard = %self.state.shard, %id, "giving up a sealed segment that no live holder has intact");
+            if !self.state.header.sealing.has_dropped_rows_of(segment) {
+                self.set_holders(index, Vec::new());
+            } else if self.list_sources(segment).is_empty() {
+                self.remove_segment(index);
+            } else {
+                self.service.segments.health.given_up_ids.insert(id);
+            }
+        }
+        self.service.segments.review_time = Some(self.context.now);
+    }
+}
