@@ -127,7 +127,7 @@ impl Leader {
         match find_peer(directory, &peer_id) {
             Some((index, record)) if record.is_live() => self.check_quorums_without(index, voters)?,
             Some((index, _)) => self.check_other_copies(index)?,
-            None => {}
+            None => self.check_removed_holder(peer_id)?,
         }
         self.record_holder_removal(peer_id);
         self.roster.remove_peer(&mut self.draft, peer_id, Change::Decommission { peer_id });

@@ -92,6 +92,14 @@ impl Leader {
         unsafe_shard.map_or(Ok(()), |(shard, _)| Err(CommandError::ShardQuorum(shard)))
     }
 
+    /// Fails if a summary says that a segment needs `peer_id`, which has been down for too long to be in the directory.
+    pub(super) fn check_removed_holder(&self, peer_id: PeerId) -> Result<(), CommandError> {
+        let mut shards = self.shards.iter_sealed_shards(self.draft.now);
+        let needing =
+            shards.find(|(_, summary)| summary.is_some_and(|summary| summary.needed_peers.contains(&peer_id)));
+        needing.map_or(Ok(()), |(shard, _)| Err(CommandError::ShardQuorum(shard)))
+    }
+
     /// Must precede the removal of a live peer, whose copies the summaries still count.
     pub(super) fn record_holder_removal(&mut self, peer_id: PeerId) {
         let (directory, segments) = (&self.draft.directory, &mut self.shards.segments);
