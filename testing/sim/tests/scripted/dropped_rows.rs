@@ -5,7 +5,7 @@ use listcast_directory::{ClusterSettings, SegmentTotals};
 use listcast_group::GapReason;
 use listcast_sim::check::Violation;
 use listcast_sim::history::{Action, CallResult, PeerNumber};
-use listcast_sim::{DiskDamage, Fault, RunConfiguration, Simulation};
+use listcast_sim::{DiskCondition, DiskDamage, Fault, RunConfiguration, Simulation};
 use listcast_storage::FileFault;
 
 use crate::segments::*;
@@ -58,6 +58,23 @@ fn rows_stay_while_a_segment_has_too_few_confirmed_copies() -> TestResult {
     simulation.advance_time(SECOND * 40)?;
     assert!(!simulation.list_sealed_segments().contains_key(&first_id));
     assert_all_delivered(&mut simulation, 16)
+}
+
+#[test]
+fn long_run_drops_only_the_rows_that_it_has_passed() -> TestResult {
+    let mut simulation = start_sealing_cluster(4 * PAYLOAD_BYTES)?;
+    let (replicas, condition) = (list_replica_peers(&simulation), DiskCondition::Delayed(MILLISECOND * 30));
+    let holders = iter_storage_peers().filter(|peer| !replicas.contains(peer));
+    apply_faults(&mut simulation, holders.map(|peer| Fault::SetDiskCondition(peer, condition)))?;
+    // The second run has the messages that are saved during the first, and takes several compactions.
+    save_messages(&mut simulation, 200)?;
+    assert!(simulation.wait_until(SECOND * 60, |simulation| simulation.list_sealed_segments().len() >= 120)?);
+    let copied_bytes = sum_counters(&simulation, iter_storage_peers(), "shard_received_copy_bytes");
+    simulation.apply_fault(Fault::Retire(replicas[0]))?;
+    wait_for_segments(&mut simulation, 200)?;
+    let copied_bytes = sum_counters(&simulation, iter_storage_peers(), "shard_received_copy_bytes") - copied_bytes;
+    assert!(copied_bytes < 150 * PAYLOAD_BYTES as u64, "{copied_bytes} bytes were copied");
+    assert_all_delivered(&mut simulation, 200)
 }
 
 #[test]
@@ -184,6 +201,24 @@ fn purges_free_their_part_of_shared_segments_even_on_full_disks() -> TestResult 
     assert!(remaining_bytes < saved_count as u64 / 4 * 1200 * 10 / 9, "{remaining_bytes} of {held_bytes} bytes remain");
     assert!(sum_counters(&simulation, STORAGE_PEERS, "shard_segment_rewrite_count") > 0);
     save_messages(&mut simulation, 100)?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn rewrite_of_an_unreadable_segment_replaces_nothing() -> TestResult {
+    let mut simulation = start_sealing_cluster(128 << 10)?;
+    save_to_many_groups(&mut simulation, 128)?;
+    simulation.advance_time(SECOND * 10)?;
+    for group in (1..32).filter(|group| group % 2 == 1) {
+        simulation.complete_call(SENDER, group, Action::Purge { is_operator: false })?;
+    }
+    // Lists are read, and then every read fails while the holders still count.
+    let count_rewrites = |next: &Simulation| sum_counters(next, iter_storage_peers(), "shard_segment_rewrite_count");
+    assert!(simulation.wait_until(SECOND * 10, |simulation| count_rewrites(simulation) > 0)?);
+    let replicas = list_replica_peers(&simulation);
+    let holders = iter_storage_peers().filter(|peer| !replicas.contains(peer));
+    apply_faults(&mut simulation, holders.map(|peer| Fault::SetDiskCondition(peer, DiskCondition::FailingReads)))?;
+    simulation.advance_time(SECOND * 20)?;
     simulation.check_convergence()
 }
 
