@@ -80,7 +80,9 @@ def count_daily_repairs(scenario: Scenario, generator: random.Random) -> int:
 def evaluate_segments(scenario: Scenario) -> Cost:
     """An outage is a repair during which all other holders depart."""
     generator = random.Random(1)
-    repair_rate = SEGMENT_COUNT * statistics.fmean(count_daily_repairs(scenario, generator) for _ in range(SAMPLE_COUNT))
+    repair_rate = SEGMENT_COUNT * statistics.fmean(
+        count_daily_repairs(scenario, generator) for _ in range(SAMPLE_COUNT)
+    )
     probability = (scenario.detection_seconds + scenario.repair_seconds) / scenario.lifetime_seconds
     outage_count = repair_rate * YEAR / DAY * probability ** (scenario.copy_count - 1)
     loss_count = outage_count * scenario.disk_loss_probability**scenario.copy_count
@@ -114,13 +116,19 @@ def main() -> None:
     parser.add_argument("--repair-seconds", type=float, default=5.0, help="from then until a segment has a new copy")
     arguments = parser.parse_args()
     base = Scenario(arguments.detection_seconds, arguments.replica_rate, arguments.repair_seconds)
-    print("| Scenario | Outages a year | Losses a year | Unreadable 60 s after a site's loss | After 300 s | Repair, kbit/s per peer |")
+    print(
+        "| Scenario | Outages a year | Losses a year | Unreadable 60 s after a site's loss | After 300 s | Repair, kbit/s per peer |"
+    )
     print("|---|--:|--:|--:|--:|--:|")
     for copy_count in (5, 6):
         for rate in (25, 50):
             for probability in (0.1, 1):
-                scenario = replace(base, departures_per_second=rate, disk_loss_probability=probability, copy_count=copy_count)
-                print_scenario(f"{copy_count} copies, {rate} departures/s, {probability:.0%} destroy the disk", scenario)
+                scenario = replace(
+                    base, departures_per_second=rate, disk_loss_probability=probability, copy_count=copy_count
+                )
+                print_scenario(
+                    f"{copy_count} copies, {rate} departures/s, {probability:.0%} destroy the disk", scenario
+                )
 
 
 if __name__ == "__main__":
