@@ -116,9 +116,7 @@ def main() -> None:
     parser.add_argument("--repair-seconds", type=float, default=5.0, help="from then until a segment has a new copy")
     arguments = parser.parse_args()
     base = Scenario(arguments.detection_seconds, arguments.replica_rate, arguments.repair_seconds)
-    print(
-        "| Scenario | Outages a year | Losses a year | Unreadable 60 s after a site's loss | After 300 s | Repair, kbit/s per peer |"
-    )
+    print("| Scenario | Outages a year | Losses a year | Site loss, 60 s | 300 s | Repair, kbit/s per peer |")
     print("|---|--:|--:|--:|--:|--:|")
     for copy_count in (5, 6):
         for rate in (25, 50):
