@@ -7,8 +7,8 @@ use listcast_consensus::StateMachine;
 use listcast_directory::control::{CommandError, OperatorCommand};
 use listcast_directory::testing::create_admission;
 use listcast_directory::{
-    Assignment, Change, ClusterSettings, Configuration, Delta, Directory, LogPosition, PeerState, ProtocolRange,
-    Release, ShardId, SiteId,
+    Assignment, Change, ClusterSettings, ClusterToken, Configuration, Delta, Directory, LogPosition, Namespace,
+    PeerState, ProtocolRange, Release, Right, Rights, ShardId, SiteId, TenancyChange,
 };
 use listcast_golden::{Line, assert_all_variants, read_files};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, decode_stored, encode, encode_tagged};
@@ -48,7 +48,23 @@ fn list_changes() -> Vec<Change> {
         Change::ActivateVersion { version: 5 },
         Change::StartGeneration { generation_id: 1 << 61 },
     ]);
+    changes.extend(list_tenancy_changes().map(|change| Change::Tenancy(change.into())));
     changes
+}
+
+fn list_tenancy_changes() -> [TenancyChange; 6] {
+    let [prefix, other_prefix] = ["team-a/", "team-b/"].map(|prefix| prefix.parse().unwrap());
+    let rights = Rights::from_slice(&[Right::Send, Right::Join]);
+    let token =
+        ClusterToken { prefix, rights, stored_key: [6; 32], created_at_ms: 1 << 40, expires_at_ms: Some(1 << 41) };
+    [
+        TenancyChange::CreateToken(token),
+        TenancyChange::CreateToken(ClusterToken { rights: Rights::from_slice(&[Right::Read, Right::Admin]), ..token }),
+        TenancyChange::RevokeToken(1),
+        TenancyChange::SetNamespace(Namespace { id: 4, prefix, max_bytes: Some(1 << 30), group_levels: Some(2) }),
+        TenancyChange::SetNamespace(Namespace { id: 5, prefix: other_prefix, ..Namespace::default() }),
+        TenancyChange::DeleteNamespace(other_prefix),
+    ]
 }
 
 fn list_refusals() -> Vec<(OperatorCommand, CommandError)> {
@@ -70,6 +86,7 @@ fn list_refusals() -> Vec<(OperatorCommand, CommandError)> {
             CommandError::Conflict,
         ),
         (OperatorCommand::BeginDrain, CommandError::TooFewRemainingHosts { required_count: 2, available_count: 1 }),
+        (OperatorCommand::ChangeTenancy { revision: 8, change: list_tenancy_changes()[0] }, CommandError::Conflict),
         (OperatorCommand::FinishDrain, CommandError::RolesRemain),
         (OperatorCommand::LowerReplicaTarget { version: 7 }, CommandError::Conflict),
         (

@@ -375,6 +375,9 @@ pub enum ShardReport {
         #[n(2)]
         summary: Box<SegmentSummary>,
     },
+    /// What the sender's shard retains of the namespaces. Repeated while one has a quota.
+    #[n(17)]
+    NamespaceUsage(#[n(0)] crate::NamespaceUsage),
 }
 
 /// A message from the controllers to a shard replica.
@@ -390,4 +393,7 @@ pub struct ShardDirective {
     /// The sender's [`Directory::last_generation`]. An old image of a sole voter leads one that the receiver lacks.
     #[n(2)]
     pub generation: Option<(DirectoryVersion, u64)>,
+    /// The answer to a [`ShardReport::NamespaceUsage`].
+    #[n(3)]
+    pub namespace_usage: Option<crate::NamespaceUsage>,
 }

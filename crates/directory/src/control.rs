@@ -263,6 +263,13 @@ pub enum OperatorCommand {
         /// The current one.
         expected_peer_expiry: Option<Duration>,
     },
+    /// Changes the tokens or the namespaces by compare-and-swap.
+    ChangeTenancy {
+        /// The current [`crate::Tenancy::revision`].
+        revision: u64,
+        /// The change.
+        change: crate::TenancyChange,
+    },
 }
 
 /// Why an [`OperatorCommand`] was refused.

@@ -134,6 +134,8 @@ pub enum Change {
         /// A version that every live peer supports.
         version: ProtocolVersion,
     },
+    /// Changes the tokens or the namespaces.
+    Tenancy(Box<crate::TenancyChange>),
 }
 
 /// The changes that lead from one directory version to the next.
@@ -153,6 +155,7 @@ impl Delta {
         let get_owned_bytes = |change: &Change| match change {
             Change::Admit { site_name, .. } => site_name.capacity(),
             Change::SetControllers { controllers } => controllers.capacity() * size_of::<PeerIndex>(),
+            Change::Tenancy(change) => size_of_val(&**change),
             _ => 0,
         };
         self.changes.capacity() * size_of::<Change>() + self.changes.iter().map(get_owned_bytes).sum::<usize>()
@@ -234,6 +237,7 @@ impl DirectoryUpdate {
                 Change::Split { shard } => self.shards.extend(shard.get_children().into_iter().flatten()),
                 Change::Restore => self.is_reset = true,
                 Change::SetControllers { .. }
+                | Change::Tenancy(_)
                 | Change::StartGeneration { .. }
                 | Change::SetFinalId { .. }
                 | Change::TrustLogs { .. }

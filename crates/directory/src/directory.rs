@@ -37,6 +37,7 @@ pub(crate) struct Contents {
     /// The decommissioned peers that some shard may still hold, in ascending order of version.
     pub(crate) decommissions: Arc<Vec<(DirectoryVersion, PeerId)>>,
     pub(crate) lineage: Arc<Lineage>,
+    pub(crate) tenancy: Arc<crate::Tenancy>,
     pub(crate) storage_hosts: StorageHosts,
     pub(crate) peers: PeerTable,
     pub(crate) removed_peers: RemovedPeers,
@@ -61,6 +62,7 @@ impl Directory {
             revoked_peers: Arc::default(),
             decommissions: Arc::default(),
             lineage: Arc::default(),
+            tenancy: Arc::default(),
             storage_hosts: StorageHosts::default(),
             peers: PeerTable::default(),
             removed_peers: RemovedPeers::default(),
@@ -401,6 +403,7 @@ impl Contents {
                     self.shards.insert_leaf(shard, primary);
                 }
             }
+            Change::Tenancy(ref change) => Arc::make_mut(&mut self.tenancy).apply_change(change),
             Change::Split { shard } => self.shards.split_leaf(shard),
             Change::SetControllers { ref controllers } => self.controllers.clone_from(controllers),
             Change::StartGeneration { generation_id } => {

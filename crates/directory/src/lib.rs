@@ -33,6 +33,7 @@ mod snapshot;
 mod status;
 mod storage_hosts;
 mod succession;
+mod tenancy;
 #[doc(hidden)]
 pub mod testing;
 
@@ -54,3 +55,7 @@ pub use settings::ClusterSettings;
 pub use shard_id::ShardId;
 pub use snapshot::{SnapshotDecoder, SnapshotError};
 pub use succession::create_successor_id;
+pub use tenancy::{
+    ClusterToken, Namespace, NamespaceId, NamespaceUsage, Prefix, Right, Rights, Tenancy, TenancyChange, TenancyError,
+    TokenId,
+};

@@ -7,7 +7,7 @@ use crate::release::FIRST_ACTIVE_VERSION;
 use crate::removed_peers::{RemovedPeer, RemovedPeers};
 use crate::shard_table::ShardTable;
 use crate::storage_hosts::StorageHosts;
-use crate::{ClusterSettings, Directory, Location, ProtocolVersion, Release, ShardId, legacy};
+use crate::{ClusterSettings, Directory, Location, ProtocolVersion, Release, ShardId, Tenancy, legacy};
 use bytes::Bytes;
 use listcast_wire::{
     DecodeError, DirectoryVersion, PeerId, PeerIndex, as_positional, decode_tagged, encode_tagged, impl_serde_as_tagged,
@@ -90,6 +90,8 @@ struct Header {
     lineage: Arc<Lineage>,
     #[n(11)]
     active_version: Option<ProtocolVersion>,
+    #[n(12)]
+    tenancy: Option<Tenancy>,
 }
 
 impl_serde_as_tagged!(Header);
@@ -147,6 +149,7 @@ impl Directory {
             revoked_peers: contents.revoked_peers.clone(),
             decommissions: contents.decommissions.clone(),
             lineage: contents.lineage.clone(),
+            tenancy: (contents.tenancy.revision() > 0).then(|| Tenancy::clone(&contents.tenancy)),
             active_version: Some(contents.active_version),
         });
         let chunk = Chunk {
@@ -287,6 +290,7 @@ fn create_contents(header: Header, history_hash: u64) -> Result<Contents, Snapsh
         revoked_peers,
         decommissions,
         lineage,
+        tenancy: header.tenancy.unwrap_or_default().into(),
         storage_hosts: StorageHosts::default(),
         peers,
         removed_peers: RemovedPeers::default(),

@@ -41,6 +41,7 @@ pub enum RefusalReason {
     SequenceUndone,
     TooFewCopies,
     ReceiptsDropped,
+    NamespaceFull,
 }
 
 /// A shard's refusal of a call.
@@ -170,6 +171,9 @@ impl Refusal {
                      share of its shard's disk or quota"
                 ),
             ),
+            NamespaceFull => {
+                (Code::StorageFull, format!("the namespace of group {group:?} has reached its max_bytes of {value}"))
+            }
             MaxBytesReached => (Code::StorageFull, format!("group {group:?} has reached its max_bytes of {value}")),
         };
         let outcome = if matches!(self.reason, SessionExpired | UnknownKeyOrigin | TooFewCopies) {

@@ -3,7 +3,7 @@
 use crate::message::Message;
 use bytes::Bytes;
 use listcast_cluster::ClusterMessage;
-use listcast_directory::{Assignment, Configuration, ShardId};
+use listcast_directory::{Assignment, ClusterToken, Configuration, Namespace, Right, Rights, ShardId};
 use listcast_golden::{CURRENT_VERSION, Line, create_samples, read_files};
 use listcast_group::delivery::Broadcast;
 use listcast_wire::{decode, encode};
@@ -25,8 +25,13 @@ fn create_lines() -> Vec<Line> {
     // A tagged value is a byte string in the positional encoding, so its sample must be given.
     let configuration = Configuration { members: vec![Default::default()], index_floor: 9, ..Configuration::default() };
     let assignment = Assignment { epoch: 8, active: Some(configuration.clone()), ..Assignment::new(ShardId::ROOT) };
-    let tagged_values = [encode(&assignment), encode(&configuration)].map(|bytes| decode::<Bytes>(&bytes).unwrap());
-    let mut byte_strings = vec![&b"bytes"[..], b"", &tagged_values[0], &tagged_values[1]];
+    let (prefix, rights) = ("team/".parse().unwrap(), Rights::from_slice(&[Right::Read]));
+    let token = ClusterToken { prefix, rights, stored_key: [7; 32], created_at_ms: 6, expires_at_ms: Some(7) };
+    let namespace = Namespace { id: 5, prefix, max_bytes: Some(4), group_levels: Some(3) };
+    let tagged_values = [encode(&assignment), encode(&configuration), encode(&token), encode(&namespace)]
+        .map(|bytes| decode::<Bytes>(&bytes).unwrap());
+    let mut byte_strings = vec![&b"bytes"[..], b""];
+    byte_strings.extend(tagged_values.iter().map(|bytes| &bytes[..]));
     let channels = [
         create_sample_lines("Cluster.", &byte_strings, Message::Cluster),
         create_sample_lines("ToController.", &byte_strings, Message::ToController),

@@ -235,6 +235,11 @@ impl ShardHost {
             self.replicas.handle_assignment(context, &mut *self.environment.storage, assignment);
             self.handle_events(context);
         }
+        if let Some(usage) = directive.namespace_usage
+            && let Some(mut server) = self.open_server(context, get_first_hash(usage.shard))
+        {
+            server.handle_namespace_usage(usage);
+        }
         if let Some(removals) = directive.undone_removals
             && let Some(mut server) = self.open_server(context, get_first_hash(removals.shard))
         {

@@ -239,6 +239,8 @@ pub struct History {
     pub features: FeatureHistory,
     /// The start and the end of each period in which some disk may have had no room for a call, in order.
     pub disk_shortages: Vec<(Time, Time)>,
+    /// The prefixes of the namespaces whose quotas may refuse a send.
+    pub quota_prefixes: Vec<String>,
     /// The sequence after which every group starts, which is 0 unless an operator accepted a loss before the first call.
     pub sequence_floor: Sequence,
     /// When a power loss or a disk fault first left a peer without the proof that its disk is current, or a stop of a

@@ -23,6 +23,7 @@ mod injector;
 mod journal;
 mod leases;
 mod machine;
+mod namespaces;
 mod network;
 mod operator;
 mod processor;

@@ -44,6 +44,9 @@ impl Leader {
                 OperatorCommand::SetPeerExpiry { peer_expiry, expected_peer_expiry } => {
                     self.expiries.set_peer_expiry(peer_expiry, expected_peer_expiry)
                 }
+                OperatorCommand::ChangeTenancy { revision, change } => {
+                    super::tenancy::change_tenancy(&mut self.draft, revision, change)
+                }
                 OperatorCommand::RecoverControllers { .. } => Ok(()),
                 OperatorCommand::TrustLogs { version } => {
                     self.draft.changes.push(Change::TrustLogs { version: version.min(self.draft.directory.version()) });

@@ -33,11 +33,8 @@ impl DecommissionProgress {
             && let Some(recipient) = find_recipient(&draft.directory, primary.index)
         {
             let undone_removals = Some(list_undone_removals(state, shard, version));
-            let directive = ShardDirective {
-                assignments: Vec::new(),
-                undone_removals,
-                generation: draft.directory.last_generation(),
-            };
+            let directive =
+                ShardDirective { undone_removals, generation: draft.directory.last_generation(), ..Default::default() };
             draft.send_message(recipient, FromController::Shards(directive));
         }
     }

@@ -32,6 +32,7 @@ mod status;
 mod survey;
 mod sweep;
 mod takeover;
+mod tenancy;
 mod tolerance;
 
 pub(crate) use group::{can_replace_member, iter_successors};
@@ -97,6 +98,7 @@ pub(crate) struct Leader {
     deferred: DeferredCommands,
     decommissions: DecommissionProgress,
     expiries: Expiries,
+    namespace_usage: tenancy::UsageTotals,
     /// The requests for admission that have inherited removals, and the hashes of the lists that have been repeated.
     inheriting_admissions: VecDeque<(Sender, AdmissionRequest)>,
     inherited_hashes: rustc_hash::FxHashSet<u64>,
@@ -148,6 +150,7 @@ impl Leader {
             deferred: DeferredCommands::default(),
             decommissions: DecommissionProgress::default(),
             expiries: Expiries::new(now, state),
+            namespace_usage: Default::default(),
             inheriting_admissions: VecDeque::new(),
             inherited_hashes: Default::default(),
             draining_peers: BTreeSet::new(),
@@ -422,6 +425,7 @@ impl Leader {
                         self.expiries.record_retained_bytes(shard, byte_count);
                     }
                 }
+                ShardReport::NamespaceUsage(usage) => self.namespace_usage.handle_report(draft, endpoint, usage),
                 report => shards.handle_report(draft, sender, endpoint, report),
             }
         }

@@ -31,6 +31,7 @@ impl ShardTable {
             ShardReport::Decommissioned { .. }
             | ShardReport::Silent { .. }
             | ShardReport::Backlog { .. }
+            | ShardReport::NamespaceUsage(_)
             | ShardReport::AbsentBacklog { .. } => {
                 return;
             }

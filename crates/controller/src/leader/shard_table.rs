@@ -331,7 +331,7 @@ impl ShardTable {
                 let generation = draft.directory.last_generation();
                 draft.send_message(
                     recipient,
-                    FromController::Shards(ShardDirective { assignments, generation, undone_removals: None }),
+                    FromController::Shards(ShardDirective { assignments, generation, ..Default::default() }),
                 );
             }
         }

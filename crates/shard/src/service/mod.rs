@@ -8,6 +8,7 @@ mod earlier_keys;
 mod expiry;
 mod key_leases;
 mod load;
+mod namespaces;
 mod notices;
 mod outputs;
 mod quorum;
@@ -53,6 +54,7 @@ pub(crate) struct Service {
     decommissions: decommissions::Decommissions,
     absent_backlog: absent_backlog::AbsentBacklog,
     load: load::LoadMeter,
+    namespaces: namespaces::Namespaces,
     scans: scans::Scans,
     segments: segments::Segments,
     key_counter: earlier_keys::KeyCounter,
@@ -71,6 +73,7 @@ impl Service {
     pub fn poll_timeout(&self) -> Option<Time> {
         let deadlines = [
             self.clock.deadline,
+            self.namespaces.deadline,
             self.restores.retry_time,
             self.key_counter.retry_time,
             self.decommissions.deadline,
@@ -90,6 +93,7 @@ impl Server<'_> {
     }
 
     pub fn handle_activation(&mut self) {
+        self.state.follow_namespaces(self.context.directory);
         self.activate_segments();
         if !self.state.header.is_upgraded() {
             self.append_untimed_entry(Entry::Upgrade);
@@ -109,6 +113,7 @@ impl Server<'_> {
     }
 
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
+        self.state.follow_namespaces(self.context.directory);
         self.notify_arrivals(update);
         self.restore_arrivals(update);
         self.schedule_arrival_notices(update);
@@ -145,6 +150,7 @@ impl Server<'_> {
         self.run_segments();
         self.run_restores();
         self.send_notices();
+        self.report_namespace_usage();
         self.run_reconciler();
         self.run_restores();
     }

@@ -149,7 +149,9 @@ impl ShardState {
         let old_sizes = group.get_sizes();
         change(group, &self.header);
         group.drain_trimmed(|stored| self.trimmed_messages.push_back((index, name.clone(), stored)));
-        self.sizes.replace_part(old_sizes, group.get_sizes());
+        let new_sizes = group.get_sizes();
+        self.sizes.replace_part(old_sizes, new_sizes);
+        self.namespace_sizes.replace_group(name, old_sizes, new_sizes);
         if !std::mem::replace(&mut group.is_dirty, true) {
             self.dirty_keys.push_back(RecordKey::Group(name.clone()));
         }

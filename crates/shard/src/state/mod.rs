@@ -17,6 +17,7 @@ pub(crate) mod group;
 pub(crate) mod hash_ordered_map;
 mod legacy;
 pub(crate) mod member_page;
+mod namespace_sizes;
 pub(crate) mod notices;
 mod records;
 pub(crate) mod rows;
@@ -128,6 +129,7 @@ pub(crate) struct ShardState {
     pub segments: segments::SegmentTable,
     /// The sum over `groups`.
     pub sizes: Sizes,
+    pub namespace_sizes: namespace_sizes::NamespaceSizes,
     /// The groups and callers that were changed or removed since they were last stored.
     dirty_keys: VecDeque<RecordKey>,
     /// Messages without a row, each with the index of the uncommitted entry that has trimmed it.

@@ -92,7 +92,9 @@ impl ShardState {
             Some(group) => Some(std::mem::replace(self.groups.get_or_insert_default(&name), group)),
             None => self.groups.remove(&name),
         };
-        self.sizes.replace_part(replaced.as_ref().map(Group::get_sizes).unwrap_or_default(), new_sizes);
+        let old_sizes = replaced.as_ref().map(Group::get_sizes).unwrap_or_default();
+        self.sizes.replace_part(old_sizes, new_sizes);
+        self.namespace_sizes.replace_group(&name, old_sizes, new_sizes);
     }
 }
 
@@ -108,6 +110,7 @@ impl StateMachine for ShardState {
             notices,
             segments: Default::default(),
             sizes,
+            namespace_sizes: Default::default(),
             dirty_keys,
             trimmed_messages,
         }
@@ -142,6 +145,7 @@ impl StateMachine for ShardState {
         other.groups.iter_mut().for_each(|(_, group)| other.sizes.replace_part(Sizes::default(), group.get_sizes()));
         other.segments = self.segments.split_off([low, high]);
         self.sizes.replace_part(other.sizes, Sizes::default());
+        self.namespace_sizes = Default::default();
         (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
             RecordKey::Group(name) => high.contains_hash(name.get_hash()),
             RecordKey::Caller(_) | RecordKey::Locators(_) | RecordKey::Notice(_) | RecordKey::Segment(_) => false,

@@ -98,11 +98,16 @@ fn is_explained_by_shortage(history: &History, call: &Call) -> bool {
             .any(|&(start, end)| start <= call_end && call_start <= end + MAX_SPACE_REPORT_DELAY)
 }
 
+fn is_explained_by_quota(history: &History, call: &Call) -> bool {
+    let name = crate::client::format_group_name(call.group);
+    call.get_message().is_some() && history.quota_prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
+}
+
 /// Returns whether `call` reveals or may change the group's state.
 fn is_relevant(history: &History, call: &Call) -> bool {
     use ErrorCode::{Overloaded, SessionExpired, StorageFull, Superseded, Unavailable};
     if *call.get_result() == CallResult::Refused(StorageFull) {
-        return !is_explained_by_shortage(history, call);
+        return !is_explained_by_shortage(history, call) && !is_explained_by_quota(history, call);
     }
     !matches!(
         (&call.action, call.get_result()),

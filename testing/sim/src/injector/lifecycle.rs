@@ -52,6 +52,10 @@ impl Injector<'_> {
     pub(super) fn change_retention(&mut self) -> Result<(), Violation> {
         let base = if self.draw_bool(0.25) { RunConfiguration::LONG_RETENTION } else { Duration::ZERO };
         let millis = self.simulation.cluster.random.random_range(4000..12_000);
+        // No run reaches this quota, but the primaries count and report the groups from now on.
+        if let Some(command) = self.simulation.create_quota_command("group-", millis << 30) {
+            self.simulation.submit_command(0, command);
+        }
         self.simulation.set_retention(base + Duration::from_millis(millis))
     }
 

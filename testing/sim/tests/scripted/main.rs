@@ -12,6 +12,7 @@ mod leases;
 mod load;
 mod lost_blocks;
 mod membership_events;
+mod namespaces;
 mod network;
 mod partitions;
 mod protocol_hazards;

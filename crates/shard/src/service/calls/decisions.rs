@@ -120,6 +120,7 @@ impl Server<'_> {
         if !self.has_ample_room(group, send) {
             self.make_room(&call.group, send)?;
         }
+        self.require_namespace_space(&call.group, send)?;
         let (key, idempotency_key) = (send.key.map(String::from), send.idempotency_key.map(String::from));
         let payload = send.payload.clone();
         let effect = match key {

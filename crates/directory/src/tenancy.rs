@@ -1,0 +1,329 @@
+//! The tokens and the namespaces, by which teams share a cluster. See `journal/teams.md`.
+//!
+//! Invariants:
+//! - Each change raises the revision by 1, and the controllers apply it only at the revision that its author has seen. So
+//!   a delayed copy has no effect, and no ID is used twice in one history.
+//! - No prefix of a namespace starts with that of another, so a name is in at most one.
+
+use crate::{Directory, ShardId};
+use listcast_wire::{as_positional, impl_serde_as_tagged};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
+use std::sync::Arc;
+
+/// The first bytes of the group names that a token or a namespace covers.
+pub type Prefix = arrayvec::ArrayString<{ Tenancy::MAX_PREFIX_BYTES }>;
+/// The revision that has created a token.
+pub type TokenId = u64;
+/// The revision that has created a namespace.
+pub type NamespaceId = u64;
+
+/// What a token may do with the groups of its prefix. No right includes another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Right {
+    /// Send messages.
+    Send,
+    /// Subscribe, acknowledge, and read messages, members, receipts and traces.
+    Read,
+    /// Add and remove the node's own peer, also in a closed group.
+    Join,
+    /// Create groups, and act as an admin of each.
+    Admin,
+}
+
+impl Right {
+    /// All rights, each with its name.
+    pub const ALL: [(Self, &str); 4] =
+        [(Self::Send, "send"), (Self::Read, "read"), (Self::Join, "join"), (Self::Admin, "admin")];
+}
+
+/// A set of rights. The bits are stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Rights(#[n(0)] u32);
+
+impl Rights {
+    /// Returns the set of `rights`.
+    #[inline]
+    pub fn from_slice(rights: &[Right]) -> Self {
+        Self(rights.iter().fold(0, |bits, &right| bits | 1 << right as u32))
+    }
+
+    /// Returns whether a right is in both sets.
+    pub fn intersects(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    /// Returns whether `right` is in the set.
+    pub fn contains(self, right: Right) -> bool {
+        self.intersects(Self::from_slice(&[right]))
+    }
+
+    /// Iterates over the rights and their names.
+    pub fn iter(self) -> impl Iterator<Item = (Right, &'static str)> {
+        Right::ALL.into_iter().filter(move |&(right, _)| self.contains(right))
+    }
+}
+
+/// What the cluster knows of a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ClusterToken {
+    /// It covers the groups whose names start with this.
+    #[cbor(n(0), with = "as_positional")]
+    pub prefix: Prefix,
+    /// What it may do with them.
+    #[n(1)]
+    pub rights: Rights,
+    /// The hash of the token's hash, with which a node verifies a client. It does not authenticate a client.
+    #[cbor(n(2), with = "as_positional")]
+    pub stored_key: [u8; 32],
+    /// The Unix time of its creation.
+    #[n(3)]
+    pub created_at_ms: u64,
+    /// The Unix time from which it is refused.
+    #[n(4)]
+    pub expires_at_ms: Option<u64>,
+}
+
+impl ClusterToken {
+    /// Returns whether the token has expired at the Unix time `time_ms`.
+    pub fn is_expired(&self, time_ms: u64) -> bool {
+        self.expires_at_ms.is_some_and(|expiry| expiry <= time_ms)
+    }
+}
+
+/// The settings that the groups with one prefix share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Namespace {
+    /// Distinguishes it from a deleted namespace with the same prefix.
+    #[n(0)]
+    pub id: NamespaceId,
+    /// It has the groups whose names start with this.
+    #[cbor(n(1), with = "as_positional")]
+    pub prefix: Prefix,
+    /// The retained bytes of all its groups at which their sends are refused.
+    #[n(2)]
+    pub max_bytes: Option<u64>,
+    /// How many levels of an MQTT topic name its group.
+    #[n(3)]
+    pub group_levels: Option<u8>,
+}
+
+impl_serde_as_tagged!(ClusterToken);
+impl_serde_as_tagged!(Namespace);
+
+/// One modification of a [`Tenancy`]. The variants are stored, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TenancyChange {
+    /// Adds a token, whose ID is the new revision. If the table is full, it first drops the expired ones.
+    CreateToken(ClusterToken),
+    /// Removes a token.
+    RevokeToken(TokenId),
+    /// Adds a namespace whose ID is the new revision, or replaces the one with the same ID and prefix.
+    SetNamespace(Namespace),
+    /// Removes a namespace. Its groups stay.
+    DeleteNamespace(Prefix),
+}
+
+/// Why a [`TenancyChange`] does not apply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum TenancyError {
+    #[error("the cluster has {} tokens that have not expired; revoke one first", Tenancy::MAX_TOKEN_COUNT)]
+    TooManyTokens,
+    #[error("the cluster has no token with the ID {0}")]
+    TokenNotFound(TokenId),
+    #[error("the cluster has {} namespaces; delete one first", Tenancy::MAX_NAMESPACE_COUNT)]
+    TooManyNamespaces,
+    #[error("the namespace {0:?} exists, and namespaces must not overlap")]
+    NamespaceExists(String),
+    #[error("the namespace {0:?} does not exist")]
+    NamespaceNotFound(String),
+}
+
+/// The tokens and the namespaces of a cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Tenancy {
+    #[n(0)]
+    revision: u64,
+    #[n(1)]
+    tokens: BTreeMap<TokenId, ClusterToken>,
+    #[cbor(n(2), with = "as_positional")]
+    namespaces: BTreeMap<Prefix, Namespace>,
+}
+
+impl Tenancy {
+    /// The length limit of a [`Prefix`].
+    pub const MAX_PREFIX_BYTES: usize = 128;
+    /// The most tokens of a cluster.
+    pub const MAX_TOKEN_COUNT: usize = 4096;
+    /// The most namespaces of a cluster.
+    pub const MAX_NAMESPACE_COUNT: usize = 1024;
+
+    /// The number of changes so far.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// The tokens that have not been revoked, including expired ones.
+    pub fn tokens(&self) -> &BTreeMap<TokenId, ClusterToken> {
+        &self.tokens
+    }
+
+    /// The namespaces, by their prefixes.
+    pub fn namespaces(&self) -> &BTreeMap<Prefix, Namespace> {
+        &self.namespaces
+    }
+
+    /// Returns the namespace that has the group or the topic `name`.
+    #[inline]
+    pub fn find_namespace(&self, name: &str) -> Option<&Namespace> {
+        let (prefix, namespace) = self.namespaces.range::<str, _>((Unbounded, Included(name))).next_back()?;
+        name.starts_with(prefix.as_str()).then_some(namespace)
+    }
+
+    /// Fails unless `change` applies to this revision.
+    pub fn check_change(&self, change: &TenancyChange) -> Result<(), TenancyError> {
+        match change {
+            TenancyChange::CreateToken(token) => {
+                let has_room = self.tokens.len() < Self::MAX_TOKEN_COUNT
+                    || self.tokens.values().any(|other| other.is_expired(token.created_at_ms));
+                has_room.then_some(()).ok_or(TenancyError::TooManyTokens)
+            }
+            TenancyChange::RevokeToken(id) => self.tokens.get(id).map(drop).ok_or(TenancyError::TokenNotFound(*id)),
+            TenancyChange::SetNamespace(Namespace { id, prefix, .. }) if *id == self.revision + 1 => {
+                let overlaps =
+                    |other: &&Prefix| other.starts_with(prefix.as_str()) || prefix.starts_with(other.as_str());
+                match self.namespaces.keys().find(overlaps) {
+                    Some(other) => Err(TenancyError::NamespaceExists(other.to_string())),
+                    None if self.namespaces.len() >= Self::MAX_NAMESPACE_COUNT => Err(TenancyError::TooManyNamespaces),
+                    None => Ok(()),
+                }
+            }
+            TenancyChange::SetNamespace(Namespace { id, prefix, .. }) => {
+                let namespace = self.namespaces.get(prefix).filter(|namespace| namespace.id == *id);
+                namespace.map(drop).ok_or_else(|| TenancyError::NamespaceNotFound(prefix.to_string()))
+            }
+            TenancyChange::DeleteNamespace(prefix) => {
+                self.namespaces.get(prefix).map(drop).ok_or_else(|| TenancyError::NamespaceNotFound(prefix.to_string()))
+            }
+        }
+    }
+
+    /// Returns whether this revision has the effect of `change`, if that was made for `revision`.
+    pub fn has_effect_of(&self, revision: u64, change: &TenancyChange) -> bool {
+        match change {
+            TenancyChange::CreateToken(token) => self.tokens.get(&(revision + 1)) == Some(token),
+            TenancyChange::RevokeToken(id) => !self.tokens.contains_key(id),
+            TenancyChange::SetNamespace(namespace) => self.namespaces.get(&namespace.prefix) == Some(namespace),
+            TenancyChange::DeleteNamespace(prefix) => !self.namespaces.contains_key(prefix),
+        }
+    }
+
+    /// The controllers have called [`Self::check_change`].
+    pub(crate) fn apply_change(&mut self, change: &TenancyChange) {
+        self.revision = self.revision.saturating_add(1);
+        match *change {
+            TenancyChange::CreateToken(token) => {
+                if self.tokens.len() >= Self::MAX_TOKEN_COUNT {
+                    self.tokens.retain(|_, other| !other.is_expired(token.created_at_ms));
+                }
+                self.tokens.insert(self.revision, token);
+            }
+            TenancyChange::RevokeToken(id) => drop(self.tokens.remove(&id)),
+            TenancyChange::SetNamespace(namespace) => drop(self.namespaces.insert(namespace.prefix, namespace)),
+            TenancyChange::DeleteNamespace(prefix) => drop(self.namespaces.remove(&prefix)),
+        }
+    }
+}
+
+/// The retained bytes of the namespaces that have a quota. It omits zeros.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct NamespaceUsage {
+    /// The shard whose groups a report counts. The answer counts those of all other shards.
+    #[cbor(n(0), with = "as_positional")]
+    pub shard: ShardId,
+    /// The bytes of each namespace.
+    #[n(1)]
+    pub byte_counts: BTreeMap<NamespaceId, u64>,
+}
+
+impl NamespaceUsage {
+    /// Returns the interval at which each primary repeats its report, so that the leader gets at most 100 a second.
+    pub fn get_report_interval(directory: &Directory) -> std::time::Duration {
+        std::time::Duration::from_millis(10 * directory.shard_count().max(100) as u64)
+    }
+}
+
+impl Directory {
+    /// The cluster's tokens and namespaces.
+    #[inline]
+    pub fn tenancy(&self) -> &Arc<Tenancy> {
+        &self.contents.tenancy
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, ClusterSettings};
+    use listcast_wire::{decode, encode};
+
+    fn apply_checked(tenancy: &mut Tenancy, change: TenancyChange) -> Result<(), TenancyError> {
+        let revision = tenancy.revision();
+        tenancy.check_change(&change)?;
+        tenancy.apply_change(&change);
+        assert!(tenancy.has_effect_of(revision, &change));
+        Ok(())
+    }
+
+    fn create_namespace(tenancy: &mut Tenancy, prefix: &str) -> Result<(), TenancyError> {
+        let namespace = Namespace { id: tenancy.revision() + 1, prefix: prefix.parse().unwrap(), ..Default::default() };
+        apply_checked(tenancy, TenancyChange::SetNamespace(namespace))
+    }
+
+    fn create_token(created_at_ms: u64, expires_at_ms: Option<u64>) -> TenancyChange {
+        let (prefix, rights) = ("team/".parse().unwrap(), Rights::from_slice(&[Right::Read]));
+        TenancyChange::CreateToken(ClusterToken { prefix, rights, stored_key: [1; 32], created_at_ms, expires_at_ms })
+    }
+
+    #[test]
+    fn name_is_in_at_most_one_of_a_limited_number_of_namespaces() {
+        let mut tenancy = Tenancy::default();
+        (0..Tenancy::MAX_NAMESPACE_COUNT)
+            .for_each(|index| create_namespace(&mut tenancy, &format!("{index}/")).unwrap());
+        for prefix in ["7", "7/", "7/inner/"] {
+            assert_eq!(create_namespace(&mut tenancy, prefix), Err(TenancyError::NamespaceExists("7/".into())));
+        }
+        assert_eq!(create_namespace(&mut tenancy, "other/"), Err(TenancyError::TooManyNamespaces));
+        let find_prefix = |name| tenancy.find_namespace(name).map(|namespace| namespace.prefix.as_str());
+        assert_eq!(
+            ["7/", "7/a", "70/a", "7", "7a", "!"].map(find_prefix),
+            [Some("7/"), Some("7/"), Some("70/"), None, None, None]
+        );
+    }
+
+    #[test]
+    fn only_an_expired_token_makes_room_in_a_full_table() {
+        let mut tenancy = Tenancy::default();
+        apply_checked(&mut tenancy, create_token(0, Some(10))).unwrap();
+        (1..Tenancy::MAX_TOKEN_COUNT).for_each(|_| apply_checked(&mut tenancy, create_token(0, None)).unwrap());
+        assert_eq!(apply_checked(&mut tenancy, create_token(9, None)), Err(TenancyError::TooManyTokens));
+        apply_checked(&mut tenancy, create_token(10, None)).unwrap();
+        assert!(tenancy.tokens().keys().copied().eq(2..=Tenancy::MAX_TOKEN_COUNT as u64 + 1));
+    }
+
+    #[test]
+    fn snapshot_keeps_the_tenancy() {
+        let mut directory = Directory::new([0; 16], ClusterSettings::default());
+        let namespace =
+            Namespace { id: 2, prefix: "team/".parse().unwrap(), max_bytes: Some(5), group_levels: Some(2) };
+        let changes = [create_token(1, Some(2)), TenancyChange::SetNamespace(namespace)];
+        directory.apply_changes(changes.map(|change| Change::Tenancy(change.into())).into()).unwrap();
+        let decoded: Directory = decode(&encode(&directory)).unwrap();
+        assert_eq!((decoded.tenancy(), decoded.tenancy().revision()), (directory.tenancy(), 2));
+    }
+}

@@ -1,0 +1,84 @@
+//! Enforces the quotas of the namespaces, whose groups are spread over all shards.
+//!
+//! A primary knows its own part exactly. It reports that part to the controllers' leader, which answers with the sum of
+//! the other parts. No send waits for that exchange. See `journal/teams.md`.
+
+use super::Server;
+use crate::state::group::{Group, get_retained_size};
+use listcast_directory::{NamespaceId, NamespaceUsage, ShardReport};
+use listcast_group::{GroupName, Refusal, RefusalReason, SendRef};
+use listcast_wire::Time;
+use std::collections::BTreeMap;
+
+/// A large change or a refusal shortens the interval between two reports by this factor.
+const URGENT_REPORT_DIVISOR: u32 = 50;
+
+#[derive(Default)]
+pub(super) struct Namespaces {
+    /// The retained bytes in all other shards.
+    other_byte_counts: BTreeMap<NamespaceId, u64>,
+    report_time: Option<Time>,
+    pub deadline: Option<Time>,
+}
+
+/// Returns by how much `send` makes `group` grow. A removal of a key counts as nothing, since it frees space.
+fn compute_growth(group: &Group, send: SendRef) -> u64 {
+    let replaced = group.get_compaction().zip(send.key).and_then(|(compaction, key)| compaction.find_latest(key));
+    match replaced {
+        Some(_) if send.payload.is_empty() => 0,
+        // The replaced message stays if an ended membership is owed it.
+        Some((sequence, replaced_bytes)) if !group.is_owed_after_leave(sequence) => {
+            get_retained_size(send.key, send.payload).saturating_sub(replaced_bytes)
+        }
+        _ => get_retained_size(send.key, send.payload),
+    }
+}
+
+impl Server<'_> {
+    /// Refuses `send` to the live group `name` if it would exceed the quota of the group's namespace.
+    #[inline]
+    pub(super) fn require_namespace_space(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
+        let namespace = self.context.directory.tenancy().find_namespace(name.as_str());
+        let Some((id, max_bytes)) = namespace.and_then(|namespace| Some((namespace.id, namespace.max_bytes?))) else {
+            return Ok(());
+        };
+        self.state.follow_namespaces(self.context.directory);
+        let other_bytes = self.service.namespaces.other_byte_counts.get(&id).copied().unwrap_or(0);
+        let free_bytes =
+            max_bytes.saturating_sub(other_bytes).saturating_sub(self.state.namespace_sizes.get_byte_count(id));
+        if get_retained_size(send.key, send.payload) <= free_bytes
+            || compute_growth(&self.state.groups[name], send) <= free_bytes
+        {
+            return Ok(());
+        }
+        // The other shards may have freed space.
+        self.state.namespace_sizes.needs_report = true;
+        Err(Refusal { reason: RefusalReason::NamespaceFull, value: max_bytes })
+    }
+
+    pub fn handle_namespace_usage(&mut self, usage: NamespaceUsage) {
+        if usage.shard == self.state.shard {
+            self.service.namespaces.other_byte_counts = usage.byte_counts;
+        }
+    }
+
+    #[inline]
+    pub(super) fn report_namespace_usage(&mut self) {
+        let (namespaces, sizes) = (&mut self.service.namespaces, &mut self.state.namespace_sizes);
+        if !sizes.has_quotas() {
+            namespaces.deadline = None;
+            return;
+        }
+        let interval = NamespaceUsage::get_report_interval(self.context.directory);
+        let delay = if sizes.needs_report { interval / URGENT_REPORT_DIVISOR } else { interval };
+        namespaces.deadline = namespaces.report_time.map(|time| time + delay);
+        if namespaces.deadline.is_none_or(|deadline| deadline <= self.context.now) {
+            (namespaces.report_time, namespaces.deadline) = (Some(self.context.now), Some(self.context.now + interval));
+            let usage = NamespaceUsage { shard: self.state.shard, byte_counts: sizes.take_report() };
+            self.environment.send_report(ShardReport::NamespaceUsage(usage));
+            if cfg!(debug_assertions) {
+                self.state.check_namespace_sizes();
+            }
+        }
+    }
+}
