@@ -8,9 +8,10 @@ use crate::check::Violation;
 use crate::history::PeerNumber;
 
 impl Simulation {
-    /// Returns the command that sets the quota of the namespace `prefix`, if a peer has a directory.
+    /// Returns the command that sets the quota of the namespace `prefix`, once version 5 is active, as a node does.
     pub fn create_quota_command(&self, prefix: &str, max_bytes: u64) -> Option<OperatorCommand> {
-        let (tenancy, prefix) = (self.find_newest_directory()?.tenancy(), prefix.parse().ok()?);
+        let directory = self.find_newest_directory().filter(|directory| directory.is_version_5_active())?;
+        let (tenancy, prefix) = (directory.tenancy(), prefix.parse().ok()?);
         let id = tenancy.namespaces().get(&prefix).map_or(tenancy.revision() + 1, |namespace| namespace.id);
         let namespace = Namespace { id, prefix, max_bytes: Some(max_bytes), ..Namespace::default() };
         Some(OperatorCommand::ChangeTenancy {
