@@ -33,7 +33,7 @@ The limit is now 48 KiB. A limit on the multicasts' bytes alone was not enough (
 | How much may be in flight? | A window per shard that holds the calls' latency at 1.5 times its base plus 100 ms. It sees every queue on the path | `latency_window.rs` |
 | What if the senders' smallest windows are too much? | The primary's credit and pauses, as [before](admission-control.md) | `credit.rs` |
 | What protects other groups from a flood? | A window per group at 1.25 times the base, with at least 1 MB/s | `window.rs` |
-| What if the fan-out is slower than the commit? | A group pauses while every next hop has a backlog, or the sender's own fast subscriber has one | `fan_out_pauses.rs` |
+| What if the fan-out is slower than the commit? | A group pauses while every next hop is congested and one has a backlog, or the sender's own fast subscriber has one | `fan_out_pauses.rs` |
 | Who is refused? | A caller whose backlog grows by half after its sends have waited 280 ms | `backlogs.rs` |
 
 They replace the primary's target for pipelines, the 8 MB/s per sender, and the connection's window for sends.
@@ -53,6 +53,9 @@ The client libraries hold a burst to one group back at 12 MiB, which would hide 
 - **Dropping multicasts that would wait 300 ms.** Under overload the repairs doubled the p99, from 1.1 to 2.0 s (simulated). A saturating sender now allows three times as long.
 - **Unacknowledged multicasts on a full link.** They filled its queue whenever the reliable one had drained, and the repairs left a p99 of 2.2 s instead of 0.15 s (simulated).
   A link that its path limits now carries them reliably.
+- **Pausing only while every next hop has a backlog.** The links that share a sender's uplink get unequal parts of it, so one of them always kept up, and the unacknowledged multicasts were lost there.
+  The delivery p99 was 5.8 s (simulated). It is 2.6 s once a saturating sender's last hops are acknowledged, and 0.7 to 0.9 s once one backlog among next hops that all show a queue of 10 ms suffices.
+  Counting any queue slowed a sender to its slow members, because its own bursts queue briefly on the link to the fast one.
 
 ## Results
 
@@ -72,8 +75,7 @@ and of the floods at ten times, but it was not isolated.
 
 ## What remains
 
-- Paused sends use 70 to 90% of the members' links (simulated).
-- On a sender's saturated uplink, lost multicasts give a delivery p99 of 1.4 to 2.1 s (simulated).
+- Paused sends use 70 to 90% of the members' links (simulated). Those links carry no more without the pauses.
 - A refusal costs the node about a microsecond (from a profile), so ten times the capacity takes a part of its goodput.
 - The sender sees no backlog of multicasts below 2 MB/s per neighbor, which are unacknowledged, or behind a relay, or of those that the primary starts.
 - Until the first late replies, a slow cluster accepts more than it answers in a second.

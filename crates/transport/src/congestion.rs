@@ -20,6 +20,9 @@ const TOLERATED_LOSS_DIVISOR: usize = 8;
 /// A paced link may send `INITIAL_WINDOW` at once, or the bytes of this time, which exceeds the granularity of timers.
 pub(crate) const PACING_BURST_DURATION: Duration = Duration::from_millis(4);
 
+/// Bursts cause shorter queues on links that have spare bandwidth.
+const LONG_QUEUE_DELAY: Duration = Duration::from_millis(10);
+
 /// The limit on a link's unacknowledged bytes.
 pub(crate) struct CongestionWindow {
     size: usize,
@@ -27,6 +30,7 @@ pub(crate) struct CongestionWindow {
     min_round_trip_time: Duration,
     last_delivery_time: Time,
     has_queue: bool,
+    has_long_queue: bool,
     /// The bytes that may be lost before the window shrinks.
     tolerated_bytes: usize,
     /// By how much the transmissions were ahead of the pacing rate at `transmission_time`.
@@ -42,6 +46,7 @@ impl Default for CongestionWindow {
             min_round_trip_time: Duration::MAX,
             last_delivery_time: Time::default(),
             has_queue: false,
+            has_long_queue: false,
             tolerated_bytes: 0,
             burst_bytes: 0,
             transmission_time: Time::default(),
@@ -52,6 +57,11 @@ impl Default for CongestionWindow {
 impl CongestionWindow {
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    /// Returns whether the round trips show a queue of [`LONG_QUEUE_DELAY`] on the path.
+    pub fn has_long_queue(&self) -> bool {
+        self.has_long_queue
     }
 
     /// Returns whether a queue or an earlier loss shows that the path limits the rate, and not only this window.
@@ -89,6 +99,7 @@ impl CongestionWindow {
         }
         self.min_round_trip_time = self.min_round_trip_time.min(round_trip_time);
         self.has_queue = round_trip_time - self.min_round_trip_time >= self.min_round_trip_time / QUEUEING_DIVISOR;
+        self.has_long_queue = self.has_queue && round_trip_time - self.min_round_trip_time >= LONG_QUEUE_DELAY;
         self.tolerated_bytes = (self.tolerated_bytes + acked_bytes / TOLERATED_LOSS_DIVISOR).min(self.size / 4);
     }
 

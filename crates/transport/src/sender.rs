@@ -131,6 +131,10 @@ impl Sender {
         self.queue.has_frames_in_lane(Lane::Data) || (self.is_window_limited() && self.window.is_path_limiting())
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.has_data_backlog() || (self.window.has_long_queue() && !self.is_idle())
+    }
+
     pub fn has_data_backlog(&self) -> bool {
         self.queue.get_bytes_ahead(Lane::Data) >= 2 * self.window.size()
             && self.window.is_path_limiting()

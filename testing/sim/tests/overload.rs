@@ -259,17 +259,15 @@ fn slow_members_do_not_slow_a_sender_while_another_keeps_up() -> TestResult {
 }
 
 #[test]
-fn saturated_uplink_leaves_no_send_unknown() -> TestResult {
+fn sender_is_slowed_to_the_rate_of_its_uplink() -> TestResult {
     let mut cluster = Cluster::start(MEMBER_COUNT, |configuration| configuration.uplink_bytes_per_second = 5_000_000)?;
     let load = Load { rate: 3000, payload_bytes: 4000, ..IDLE };
     cluster.run_phase(2, load)?;
     cluster.run_phase(4, load)?;
     let [onset, results] = cluster.finish_run()?;
     onset.assert_onset();
-    assert!(results.refused_count > 0 && results.unknown_count == 0, "{results:?}");
-    // The link loses multicasts, whose repair takes seconds. It must not starve.
-    assert!(10 * results.delivery_rate >= 8 * MEMBER_COUNT * results.saved_rate, "{results:?}");
-    assert!(results.max_refusal_latency < 500 * MILLISECOND, "{results:?}");
+    results.assert_controlled_overload();
+    assert!(10 * results.delivery_rate >= 9 * MEMBER_COUNT * results.saved_rate, "{results:?}");
     Ok(())
 }
 

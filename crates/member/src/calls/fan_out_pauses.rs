@@ -1,4 +1,4 @@
-//! Pauses the sends to a group while its multicasts wait on the link to every next hop, or for the sender's own subscriber.
+//! Pauses the sends to a group while its multicasts wait on congested links to all next hops, or for the sender's own subscriber.
 //!
 //! One next hop that keeps up ends the pause, and a single one never starts it, so no slow member slows another's sends.
 
@@ -13,7 +13,7 @@ const MAX_PAUSED_GROUP_COUNT: usize = 16;
 
 struct Pause {
     group: GroupName,
-    /// Those of the group's last multicast.
+    /// Those of the group's last multicast that had a backlog.
     next_hops: Vec<Endpoint>,
     max_end_time: Time,
 }

@@ -211,6 +211,8 @@ impl Peer {
                 ForwardOutput::Send { to, lane: Lane::LastHop, .. }
                     if is_multicast_late(&context, &self.network.transport, to, self.member.is_saturating()) => {}
                 ForwardOutput::Send { to, lane, frame } => {
+                    // The limit may be this peer's own link, where only acknowledged frames queue instead of being lost.
+                    let lane = if lane == Lane::LastHop && self.member.is_saturating() { Lane::Data } else { lane };
                     let (directory, destination) = (Some(context.directory), Destination::Admitted(to));
                     if self.network.transport.send_frame(now, directory, destination, lane, frame.clone()).is_err() {
                         self.forwarder.handle_undelivered(&context, to, [frame]);
@@ -235,8 +237,8 @@ impl Peer {
     }
 }
 
-/// Returns what a multicast with `outputs` waits for, if that must slow its sender: the local subscriber, or several next hops
-/// and no other.
+/// Returns what a multicast with `outputs` waits for, if that must slow its sender: the local subscriber, or the backlogs among
+/// several next hops that are all congested.
 fn find_backlogs<'a>(
     context: &Context,
     transport: &Transport,
@@ -247,11 +249,14 @@ fn find_backlogs<'a>(
     if sink.is_falling_behind() && destinations.indexes().binary_search(&context.local.index).is_ok() {
         return Some(vec![context.local]);
     }
-    let find_backlog = |output: &ForwardOutput| match *output {
-        ForwardOutput::Send { to, .. } => transport.has_backlog(to).then_some(to),
+    let find_congested_hop = |output: &ForwardOutput| match *output {
+        ForwardOutput::Send { to, .. } => transport.is_congested(to).then_some(to),
         _ => None,
     };
-    outputs.map(find_backlog).collect::<Option<Vec<_>>>().filter(|next_hops| next_hops.len() > 1)
+    // Links that share this peer's uplink get unequal parts of it, so only some of them have the backlog.
+    let mut next_hops = outputs.map(find_congested_hop).collect::<Option<Vec<_>>>().filter(|hops| hops.len() > 1)?;
+    next_hops.retain(|&to| transport.has_backlog(to));
+    (!next_hops.is_empty()).then_some(next_hops)
 }
 
 /// Returns whether a multicast would wait in the queue to the member `to` until that member's report is overdue. The member

@@ -53,6 +53,12 @@ impl Transport {
         link.is_some_and(|link| link.sender.has_data_backlog())
     }
 
+    /// Returns whether the link to `to` has a backlog, or frames in flight on a path with a long queue.
+    pub fn is_congested(&self, to: Endpoint) -> bool {
+        let link = self.neighbors.find_admitted(to).and_then(|id| self.neighbors[id].link.as_ref());
+        link.is_some_and(|link| link.sender.is_congested())
+    }
+
     fn send_content(
         &mut self,
         now: Time,
