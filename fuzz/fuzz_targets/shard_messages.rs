@@ -17,6 +17,7 @@ fn create_assignment() -> Assignment {
         primary: get_endpoint(0),
         active: None,
         activation_count: 0,
+        sealed_since: None,
         target: vec![get_endpoint(0), get_endpoint(1)],
     }
 }
