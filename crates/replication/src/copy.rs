@@ -124,16 +124,14 @@ impl<M: StateMachine> ShardCopy<M> {
 
     pub fn apply_batch(&mut self, storage: &mut dyn Storage, batch: Batch) {
         let mut entry_count = 0;
-        for entry in batch.iter_entries() {
+        let entries = batch.iter_entries().filter_map(|entry| {
             entry_count += 1;
-            let index = batch.previous.index + entry_count;
-            if !entry.is_empty()
-                && let Err(error) = self.state.apply_encoded_entry(storage, index, &batch.entries.slice_ref(entry))
-            {
-                tracing::error!(shard = %self.shard, index, %error, "an entry is malformed: the copy needs a snapshot");
-                self.is_damaged = true;
-            }
-        }
+            (!entry.is_empty()).then(|| (batch.previous.index + entry_count, batch.entries.slice_ref(entry)))
+        });
+        self.state.apply_encoded_entries(storage, entries.fuse(), |index, error| {
+            tracing::error!(shard = %self.shard, index, %error, "an entry is malformed: the copy needs a snapshot");
+            self.is_damaged = true;
+        });
         if let Some((index, cause)) = batch.get_skip() {
             self.state.apply_skip(storage, index, cause);
             entry_count = index - batch.previous.index;

@@ -20,6 +20,18 @@ pub trait StateMachine: Sized {
     fn apply_encoded_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: &Bytes)
     -> Result<(), StorageError>;
 
+    /// Applies `entries`, each with its index, and passes those that are malformed to `report_error`.
+    fn apply_encoded_entries(
+        &mut self,
+        storage: &mut dyn Storage,
+        entries: impl Iterator<Item = (u64, Bytes)>,
+        mut report_error: impl FnMut(u64, StorageError),
+    ) {
+        for (index, entry) in entries {
+            self.apply_encoded_entry(storage, index, &entry).unwrap_or_else(|error| report_error(index, error));
+        }
+    }
+
     /// Applies the entry by which the log skips to `index`. The entries of any lost history had lower indexes.
     fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64, cause: SkipCause);
 

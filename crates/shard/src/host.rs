@@ -197,6 +197,9 @@ impl ShardHost {
             let rest =
                 split_off_other_shards(&mut message, shard.unwrap_or_else(|| context.directory.find_shard(hash)));
             if let Some(mut server) = server {
+                if let ToShard::Reports(reports) = &message {
+                    server.prefetch_for_reports(reports);
+                }
                 server.handle_member_message((from, from_id), message);
             } else if self.early_call_bytes < MAX_EARLY_CALL_BYTES
                 && self.replicas.is_recovering(hash)

@@ -1,6 +1,6 @@
 //! The receiver list of a multicast header.
 
-use crate::rice_code::{decode_indexes, encode_indexes};
+use crate::rice_code::{Indexes, decode_indexes, encode_indexes};
 use crate::{DirectoryVersion, Endpoint, PeerIndex};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -14,12 +14,16 @@ pub type RelaySeed = std::num::NonZeroU8;
 pub struct DestinationSet {
     version: DirectoryVersion,
     relay_seed: Option<RelaySeed>,
-    indexes: Vec<PeerIndex>,
+    indexes: Indexes,
 }
 
 impl DestinationSet {
     /// Creates a set from `indexes` in any order.
-    pub fn new(version: DirectoryVersion, mut indexes: Vec<PeerIndex>) -> Self {
+    pub fn new(version: DirectoryVersion, indexes: Vec<PeerIndex>) -> Self {
+        Self::from_unsorted(version, indexes.into())
+    }
+
+    fn from_unsorted(version: DirectoryVersion, mut indexes: Indexes) -> Self {
         indexes.sort_unstable();
         indexes.dedup();
         Self { version, relay_seed: None, indexes }
@@ -53,14 +57,14 @@ impl FromIterator<Endpoint> for DestinationSet {
         let mut version = 0;
         let indexes = endpoints.into_iter().inspect(|endpoint| version = version.max(endpoint.incarnation));
         let indexes = indexes.map(|endpoint| endpoint.index).collect();
-        Self::new(version, indexes)
+        Self::from_unsorted(version, indexes)
     }
 }
 
 impl Serialize for DestinationSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.version, self.relay_seed.map_or(0, RelaySeed::get), bytes::Bytes::from(encode_indexes(&self.indexes)))
-            .serialize(serializer)
+        let codes = encode_indexes(&self.indexes);
+        (self.version, self.relay_seed.map_or(0, RelaySeed::get), serde_bytes::Bytes::new(&codes)).serialize(serializer)
     }
 }
 

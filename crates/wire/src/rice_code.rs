@@ -5,6 +5,11 @@
 //! bits of `gap`. A gap is the number of indexes skipped. Zeros pad the last byte, and the empty list has no bytes.
 
 use crate::PeerIndex;
+use smallvec::{SmallVec, smallvec};
+
+/// The lists of most groups, and their codes, need no allocation.
+pub(crate) type Indexes = SmallVec<[PeerIndex; 10]>;
+type Codes = SmallVec<[u8; 48]>;
 
 const WIDTH_BITS: u32 = 6;
 const PARAMETER_BITS: u32 = 5;
@@ -13,8 +18,8 @@ const PARAMETER_BITS: u32 = 5;
 const MAX_INDEX_COUNT: usize = 1 << 22;
 
 /// Encodes `indexes`, which must be strictly ascending.
-pub(crate) fn encode_indexes(indexes: &[PeerIndex]) -> Vec<u8> {
-    let (Some(first), Some(last)) = (indexes.first(), indexes.last()) else { return Vec::new() };
+pub(crate) fn encode_indexes(indexes: &[PeerIndex]) -> Codes {
+    let (Some(first), Some(last)) = (indexes.first(), indexes.last()) else { return Codes::new() };
     let gap_count = indexes.len() as u32 - 1;
     let mean_gap = (last.0 - first.0 - gap_count).checked_div(gap_count).unwrap_or(0);
     let parameter = mean_gap.checked_ilog2().unwrap_or(0);
@@ -34,16 +39,16 @@ pub(crate) fn encode_indexes(indexes: &[PeerIndex]) -> Vec<u8> {
 }
 
 /// Decodes a strictly ascending list of at most eight indexes per input byte, or returns `None` if `bytes` is invalid.
-pub(crate) fn decode_indexes(bytes: &[u8]) -> Option<Vec<PeerIndex>> {
+pub(crate) fn decode_indexes(bytes: &[u8]) -> Option<Indexes> {
     if bytes.is_empty() {
-        return Some(Vec::new());
+        return Some(Indexes::new());
     }
     let mut reader = BitReader { bytes, position: 0 };
     let width = reader.read_bits(WIDTH_BITS).filter(|&width| width <= u32::BITS)?;
     let mut index = reader.read_bits(width)?;
-    let Some(parameter) = reader.read_bits(PARAMETER_BITS) else { return Some(vec![PeerIndex(index)]) };
+    let Some(parameter) = reader.read_bits(PARAMETER_BITS) else { return Some(smallvec![PeerIndex(index)]) };
     let max_code_count = reader.get_remaining_bits() / (parameter as usize + 1);
-    let mut indexes = Vec::with_capacity(MAX_INDEX_COUNT.min(1 + max_code_count));
+    let mut indexes = Indexes::with_capacity(MAX_INDEX_COUNT.min(1 + max_code_count));
     indexes.push(PeerIndex(index));
     while let Some(quotient) = reader.read_unary() {
         if indexes.len() == MAX_INDEX_COUNT {
@@ -57,7 +62,7 @@ pub(crate) fn decode_indexes(bytes: &[u8]) -> Option<Vec<PeerIndex>> {
 }
 
 struct BitWriter {
-    bytes: Vec<u8>,
+    bytes: Codes,
     pending_bits: u64,
     /// Below 32 between calls.
     pending_count: u32,
@@ -65,7 +70,7 @@ struct BitWriter {
 
 impl BitWriter {
     fn with_capacity(byte_count: usize) -> Self {
-        Self { bytes: Vec::with_capacity(byte_count), pending_bits: 0, pending_count: 0 }
+        Self { bytes: Codes::with_capacity(byte_count), pending_bits: 0, pending_count: 0 }
     }
 
     /// Appends `value`, which fits `bit_count` bits, at most 32.
@@ -84,7 +89,7 @@ impl BitWriter {
         self.write_bits(0, bit_count % 32);
     }
 
-    fn into_bytes(mut self) -> Vec<u8> {
+    fn into_bytes(mut self) -> Codes {
         self.bytes.extend_from_slice(&self.pending_bits.to_le_bytes()[..self.pending_count.div_ceil(8) as usize]);
         self.bytes
     }

@@ -2,32 +2,38 @@
 
 use crate::Time;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::time::Duration;
 
-/// At most one deadline per key. A cancelled deadline is removed at once, so it causes no wake-up.
+/// At most one deadline per key. A cancelled deadline is removed at once, so it causes no wake-up. Equal deadlines
+/// are due in the order in which they were set.
 #[derive(Debug)]
 pub struct Timers<K> {
-    deadlines: FxHashMap<K, Time>,
-    order: BTreeSet<(Time, K)>,
+    /// Each deadline has a serial number, which compares faster than a key.
+    deadlines: FxHashMap<K, (Time, u64)>,
+    order: BTreeMap<(Time, u64), K>,
+    set_count: u64,
 }
 
 impl<K> Default for Timers<K> {
     fn default() -> Self {
-        Self { deadlines: FxHashMap::default(), order: BTreeSet::new() }
+        Self { deadlines: FxHashMap::default(), order: BTreeMap::new(), set_count: 0 }
     }
 }
 
-impl<K: Clone + Ord + Hash> Timers<K> {
+impl<K: Clone + Eq + Hash> Timers<K> {
     /// Sets or replaces the deadline of `key`.
     pub fn set(&mut self, key: K, deadline: Time) {
-        match self.deadlines.insert(key.clone(), deadline) {
-            Some(previous) if previous == deadline => return,
-            Some(previous) => _ = self.order.remove(&(previous, key.clone())),
-            None => {}
+        self.set_count += 1;
+        let position = (deadline, self.set_count);
+        match self.deadlines.entry(key.clone()) {
+            Entry::Occupied(previous) if previous.get().0 == deadline => return,
+            Entry::Occupied(mut previous) => _ = self.order.remove(&previous.insert(position)),
+            Entry::Vacant(entry) => _ = entry.insert(position),
         }
-        self.order.insert((deadline, key));
+        self.order.insert(position, key);
     }
 
     /// Returns whether `key` has a deadline.
@@ -37,8 +43,8 @@ impl<K: Clone + Ord + Hash> Timers<K> {
 
     /// Removes the deadline of `key`, if it has one.
     pub fn cancel(&mut self, key: &K) {
-        if let Some((key, deadline)) = self.deadlines.remove_entry(key) {
-            self.order.remove(&(deadline, key));
+        if let Some(position) = self.deadlines.remove(key) {
+            self.order.remove(&position);
         }
     }
 
@@ -53,7 +59,7 @@ impl<K: Clone + Ord + Hash> Timers<K> {
     /// Returns the earliest deadline.
     pub fn get_earliest(&self) -> Option<Time> {
         // An emptied set keeps its root node, which would be a cache miss.
-        if self.order.is_empty() { None } else { self.order.first().map(|(deadline, _)| *deadline) }
+        if self.order.is_empty() { None } else { self.order.first_key_value().map(|((deadline, _), _)| *deadline) }
     }
 }
 

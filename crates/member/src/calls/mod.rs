@@ -93,7 +93,8 @@ impl GroupQueue {
 #[derive(Default)]
 pub(crate) struct Calls {
     last_counter: u64,
-    pending: BTreeMap<u64, PendingCall>,
+    /// Boxed, because the map moves its values.
+    pending: BTreeMap<u64, Box<PendingCall>>,
     pending_bytes: usize,
     queues: FxHashMap<GroupName, GroupQueue>,
     windows: FxHashMap<ShardId, ShardWindow>,
@@ -151,7 +152,7 @@ impl Calls {
             window.silence.get_or_insert_with(|| Silence::new(context.now));
         }
         let is_held = call.is_held(context.now, window.silence.as_ref());
-        self.pending.insert(self.last_counter, call);
+        self.pending.insert(self.last_counter, Box::new(call));
         let queue = self
             .queues
             .entry(group.clone())
@@ -250,7 +251,7 @@ impl Calls {
             let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.shard == shard) else { continue };
             queue.is_waiting = false;
             let Some(&counter) = queue.counters.get(queue.sent_count) else { continue };
-            let PendingCall { ref request, page_bytes, submission_time, transmit_time, .. } = self.pending[&counter];
+            let PendingCall { ref request, page_bytes, submission_time, transmit_time, .. } = *self.pending[&counter];
             // A call that would time out in flight is refused while that is still true.
             let needed_time = (request.timeout / 2).min(2 * self.reply_latency.get_timeout());
             let is_too_late = context.now + needed_time > submission_time + request.timeout;
@@ -462,7 +463,7 @@ impl Calls {
             && let Some(&(deadline, counter)) = self.deadlines.first()
             && deadline <= context.now
         {
-            let PendingCall { ref request, transmit_time, .. } = self.pending[&counter];
+            let PendingCall { ref request, transmit_time, .. } = *self.pending[&counter];
             let shard = self.queues[&request.group].shard;
             transmit_time.into_iter().for_each(|time| self.windows.entry(shard).or_default().handle_timeout(time));
             self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request));
@@ -526,7 +527,7 @@ impl Calls {
         } else {
             self.schedule_group(group);
         }
-        Some((call, shard))
+        Some((*call, shard))
     }
 
     pub fn get_pending_count(&self) -> usize {
@@ -553,7 +554,7 @@ impl Calls {
 
 /// Sends the call at `index` of `queue` to the queue's primary.
 fn send_call(
-    pending: &BTreeMap<u64, PendingCall>,
+    pending: &BTreeMap<u64, Box<PendingCall>>,
     outbox: &mut Outbox,
     (queue, index): (&GroupQueue, usize),
     lane: Lane,

@@ -21,14 +21,20 @@ impl SessionCounters {
         let session = index.and_then(|index| self.0.remove(index)).unwrap_or((tag.id, Counters::new()));
         self.0.drain(..self.0.len().saturating_sub(MAX_SESSION_COUNT - 1));
         let ((_, counters), group_hash) = (self.0.push_back_mut(session), request.group.get_hash());
-        match counters.binary_search_by_key(&tag.counter, |(counter, _)| *counter) {
+        let position = match counters.back() {
+            Some(&(last, _)) if last >= tag.counter => {
+                counters.binary_search_by_key(&tag.counter, |(counter, _)| *counter)
+            }
+            _ => Err(counters.len()),
+        };
+        match position {
             Ok(index) if counters[index].1 != group_hash => {
                 return Err(Refusal::from(RefusalReason::CounterReused).into_error(&request.group));
             }
             Ok(_) => {}
             Err(index) => counters.insert(index, (tag.counter, group_hash)),
         }
-        let obsolete_count = counters.partition_point(|(counter, _)| *counter < tag.floor.min(tag.counter));
+        let obsolete_count = counters.iter().take_while(|(counter, _)| *counter < tag.floor.min(tag.counter)).count();
         counters.drain(..obsolete_count.max(counters.len().saturating_sub(MAX_SESSION_CALL_COUNT)));
         if counters.capacity() > 4 * counters.len() + 1024 {
             counters.shrink_to(2 * counters.len());

@@ -7,7 +7,7 @@ use crate::outbox::{MemberOutput, Outbox};
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, ReportMode, get_report_period};
 use listcast_group::protocol::ToShard;
-use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode_into, get_encoded_length};
+use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode_into, get_encoded_length, prefetch_value};
 use rand::RngExt;
 use std::time::Duration;
 
@@ -20,6 +20,9 @@ const MIN_BLOCK_LENGTH: usize = 128;
 const MAX_BLOCK_LENGTH: usize = 4096;
 /// A primary may have failed before it logged the acks of this many periods, the failover included.
 const UNLOGGED_PERIOD_COUNT: u32 = 6;
+
+/// A membership is loaded this many reports before its own.
+const PREFETCH_DISTANCE: usize = 8;
 
 pub(super) struct ReportQueue {
     keys: Vec<Key>,
@@ -111,7 +114,10 @@ impl Inbox {
             (self.reports.previous_deadline.0 + u64::from(self.reports.phase)) / get_period_micros(context);
         let mut reports = Vec::with_capacity(self.reports.keys.len());
         let keys = Vec::with_capacity(self.reports.keys.len().min(1024));
-        for key in std::mem::replace(&mut self.reports.keys, keys) {
+        let keys = std::mem::replace(&mut self.reports.keys, keys);
+        for (index, &key) in keys.iter().enumerate() {
+            let later_key = keys.get(index + PREFETCH_DISTANCE);
+            later_key.and_then(|&key| self.table.entries.get(key)).into_iter().for_each(prefetch_value);
             let Some(membership) = self.table.entries.get_mut(key) else { continue };
             let Some(mode) = membership.report_mode.take().filter(|_| membership.has_intervals()) else { continue };
             if mode != ReportMode::Urgent
@@ -158,7 +164,7 @@ impl Inbox {
         self.review_ended_memberships(context);
         let mut reports = self.take_due_reports(context, outbox);
         outbox.statistics.cursor_report_count += reports.len() as u64;
-        reports.sort_unstable_by_key(|(route, _)| *route);
+        reports.sort_by_cached_key(|(route, _)| *route);
         let (relay, mut relayed) = (find_relay(context), Vec::with_capacity(reports.len()));
         let mut payloads = Vec::with_capacity(if relay.is_some() { MAX_FRAME_BYTES } else { 0 });
         let (mut frame, mut frame_bytes) = (Vec::new(), 0);

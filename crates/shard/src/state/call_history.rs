@@ -24,6 +24,8 @@ const MAX_WINDOW_CALL_COUNT: usize = MAX_SESSION_CALL_COUNT;
 /// The results of all sessions of one peer, which take about 60 MB of its record. Past it, the sessions that have been
 /// idle longest are forgotten. Only floors that do not rise can reach it.
 const MAX_CALLER_CALL_COUNT: usize = 1 << 21;
+/// The calls at the end of a window, which are probably in the cache.
+const NEWEST_CALL_COUNT: usize = 16;
 /// Fits a caller with one session and no pipeline.
 const MAX_ENCODED_BYTES: usize = 78;
 /// The first byte of a caller's record. One of format version 2 starts with an incarnation, which is never 0.
@@ -99,12 +101,24 @@ enum Lookup<'a> {
 }
 
 impl Window {
+    /// Like a binary search for `counter`, which is usually among the newest or beyond them.
+    fn search_counter(&self, counter: u64) -> Result<usize, usize> {
+        let start = self.calls.len().saturating_sub(NEWEST_CALL_COUNT);
+        let start = match self.calls.last() {
+            Some(last) if last.counter < counter => return Err(self.calls.len()),
+            Some(_) if self.calls[start].counter <= counter => start,
+            _ => 0,
+        };
+        let result = self.calls[start..].binary_search_by_key(&counter, |call| call.counter);
+        result.map(|index| start + index).map_err(|index| start + index)
+    }
+
     fn look_up(&self, counter: u64, group: GroupDigest) -> Lookup<'_> {
         if counter < self.floor {
             return Lookup::BelowFloor;
         }
         let is_same_group = |call: &LoggedCall| call.group.matches_group(group);
-        match self.calls.binary_search_by_key(&counter, |call| call.counter) {
+        match self.search_counter(counter) {
             Ok(index) => Lookup::Logged(&self.calls[index]),
             Err(index) if self.calls[index..].iter().any(is_same_group) => Lookup::Overtaken {
                 is_superseded: self.calls[index..]
@@ -121,12 +135,12 @@ impl Window {
         let excess_index = self.calls.len().checked_sub(MAX_WINDOW_CALL_COUNT).filter(|_| !(is_upgraded && is_retry()));
         let excess = excess_index.map(|index| self.calls[index].counter);
         self.floor = self.floor.max(floor.min(call.counter)).max(excess.map_or(0, |counter| counter.saturating_add(1)));
-        let obsolete_count = self.calls.partition_point(|logged| logged.counter < self.floor);
-        if 2 * obsolete_count > self.calls.len() {
+        if self.calls.get(self.calls.len() / 2).is_some_and(|middle| middle.counter < self.floor) {
+            let obsolete_count = self.calls.partition_point(|logged| logged.counter < self.floor);
             self.calls = SmallVec::from_slice(&self.calls[obsolete_count..]);
         }
         if call.counter >= self.floor
-            && let Err(index) = self.calls.binary_search_by_key(&call.counter, |logged| logged.counter)
+            && let Err(index) = self.search_counter(call.counter)
         {
             self.calls.insert(index, call);
         }

@@ -4,7 +4,8 @@
 use hashbrown::HashTable;
 use listcast_directory::ShardId;
 use listcast_group::GroupName;
-use listcast_wire::{PeerId, Threshold, ThresholdKind};
+use listcast_wire::{PeerId, Threshold, ThresholdKind, prefetch_value};
+use smallvec::SmallVec;
 use std::ops::{Index, Range};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +18,9 @@ pub(crate) const END_PREFIX: HashPrefix = 1 << PREFIX_BITS;
 const MAX_PARTITION_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 512, 2);
 /// A step of a scan has about this many entries.
 const STEP_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 1024, 1);
+
+/// About as many loads as the processor can have in flight.
+const PREFETCH_COUNT: usize = 32;
 
 const _: () = assert!(PREFIX_BITS >= ShardId::MAX_DEPTH);
 
@@ -150,6 +154,26 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         let (partition_index, index) = self.search_key(key);
         Some(&mut self.partitions[partition_index].entries[index?].1)
+    }
+
+    /// Starts loading the values of `keys`, and then passes each to `prefetch_contents`. It may skip one, or pass another.
+    pub fn prefetch_values<'a>(&self, keys: impl Iterator<Item = &'a K>, prefetch_contents: impl Fn(&V))
+    where
+        K: 'a,
+    {
+        let mut prefixes = keys.map(K::get_prefix).peekable();
+        while prefixes.peek().is_some() {
+            let find_partition = |prefix| (prefix, &self.partitions[self.find_partition_index(prefix)]);
+            let partitions: SmallVec<[_; PREFETCH_COUNT]> =
+                prefixes.by_ref().take(PREFETCH_COUNT).map(find_partition).collect();
+            // This loop is short and compares no key, so the misses of several iterations overlap.
+            let entries = partitions.iter().filter_map(|&(prefix, partition)| {
+                let &(_, index) = partition.slots.find(mix_prefix(prefix), |slot| slot.0 == prefix)?;
+                Some(&partition.entries[index as usize])
+            });
+            let entries: SmallVec<[_; PREFETCH_COUNT]> = entries.inspect(|&entry| prefetch_value(entry)).collect();
+            entries.iter().for_each(|(_, value)| prefetch_contents(value));
+        }
     }
 
     pub fn contains_key(&self, key: &K) -> bool {

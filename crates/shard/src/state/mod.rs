@@ -19,6 +19,7 @@ mod legacy;
 pub(crate) mod member_page;
 mod namespace_sizes;
 pub(crate) mod notices;
+mod prefetch;
 mod records;
 pub(crate) mod rows;
 pub(crate) mod segments;

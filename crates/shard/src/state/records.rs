@@ -20,6 +20,8 @@ const CALLER_BYTES: u64 = 96;
 const ARCHIVED_BYTES: u64 = 64;
 const NOTICE_BYTES: u64 = 40;
 
+const PREFETCHED_ENTRY_COUNT: usize = 32;
+
 /// The cursors of [`StateMachine::list_record_keys`] at which the callers, the locators and the notices start.
 const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
 const FIRST_LOCATOR_CURSOR: u64 = 2 * FIRST_CALLER_CURSOR;
@@ -124,6 +126,26 @@ impl StateMachine for ShardState {
     ) -> Result<(), StorageError> {
         self.apply_entry(storage, index, Entry::decode(entry).map_err(convert_error)?);
         Ok(())
+    }
+
+    fn apply_encoded_entries(
+        &mut self,
+        storage: &mut dyn Storage,
+        entries: impl Iterator<Item = (u64, Bytes)>,
+        mut report_error: impl FnMut(u64, StorageError),
+    ) {
+        let mut decoded = Vec::with_capacity(PREFETCHED_ENTRY_COUNT);
+        let mut entries = entries.filter_map(|(index, bytes)| {
+            Some((index, Entry::decode(&bytes).map_err(|error| report_error(index, convert_error(error))).ok()?))
+        });
+        loop {
+            decoded.extend(entries.by_ref().take(PREFETCHED_ENTRY_COUNT));
+            if decoded.is_empty() {
+                return;
+            }
+            self.prefetch_entries(decoded.iter().map(|(_, entry)| entry));
+            decoded.drain(..).for_each(|(index, entry)| self.apply_entry(storage, index, entry));
+        }
     }
 
     fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64, cause: SkipCause) {

@@ -22,6 +22,7 @@ const OVERLOAD_REMINDER_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) const MAX_DEFERRAL_COUNT: u8 = 8;
 /// The recipients that one turn looks at, unless one group has more.
 const TURN_RECIPIENT_COUNT: usize = 4096;
+const PREFETCHED_GROUP_COUNT: usize = 32;
 
 /// The live recipients that have not acknowledged the expected events.
 #[derive(Default)]
@@ -88,9 +89,16 @@ impl Server<'_> {
             return false;
         }
         let (mut progress, mut recipient_count) = (Vec::new(), 0);
-        while recipient_count < TURN_RECIPIENT_COUNT
-            && let Some(name) = self.service.reconciler.due_groups.pop_front()
-        {
+        for index in 0.. {
+            let reconciler = &mut self.service.reconciler;
+            if index % PREFETCHED_GROUP_COUNT == 0 {
+                let names = reconciler.due_groups.iter().take(PREFETCHED_GROUP_COUNT);
+                self.state.groups.prefetch_values(names.clone(), Group::prefetch_for_trim);
+                reconciler.watches.groups.prefetch_values(names, Watch::prefetch_reports);
+            }
+            let Some(name) = reconciler.due_groups.pop_front_if(|_| recipient_count < TURN_RECIPIENT_COUNT) else {
+                break;
+            };
             recipient_count += GROUP_COST_BYTES / RECIPIENT_COST_BYTES + self.check_group(name, &mut progress);
             self.environment.check_budget.charge_check(self.context.now);
         }

@@ -12,7 +12,7 @@ use crate::state::hash_ordered_map::{END_PREFIX, HashOrderedMap, HashPrefix};
 use listcast_directory::Context;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period};
 use listcast_group::{GroupName, Position, Sequence, get_head_position};
-use listcast_wire::{Backoff, Endpoint, Incarnation, PeerId, Time, TimerBatches};
+use listcast_wire::{Backoff, Endpoint, Incarnation, PeerId, Time, TimerBatches, prefetch_value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ use std::time::Duration;
 const CHECK_SLACK: Duration = Duration::from_millis(100);
 /// The time that a check allows for a message's commit and multicast, and for the hops of its reports.
 pub(super) const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(350);
+
+const MAX_PREFETCHED_REPORT_COUNT: usize = 8;
 
 /// What is known of whether a member's application has stalled.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -133,6 +135,10 @@ fn classify_report(now: Time, (peer, report): (PeerId, &Report), group: &Group, 
 }
 
 impl Watch {
+    pub fn prefetch_reports(&self) {
+        self.reports.values().take(MAX_PREFETCHED_REPORT_COUNT).for_each(prefetch_value);
+    }
+
     /// Expects the reports of all events of `group` up to the entry `log_index`, the last of which was at `time`.
     pub fn expect_reports(&mut self, context: &Context, group: &Group, log_index: u64, time: Time) {
         self.expected = Position { sequence: group.last_sequence, event_id: log_index };
@@ -202,6 +208,13 @@ impl Server<'_> {
                 .groups
                 .get(&report.group)
                 .is_some_and(|group| group.resolve_sequence(sequence, header) < sequence)
+    }
+
+    pub(crate) fn prefetch_for_reports(&self, reports: &[Report]) {
+        let names = reports.iter().map(|report| &report.group);
+        self.service.reconciler.watches.groups.prefetch_values(names, Watch::prefetch_reports);
+        let unacknowledged = reports.iter().filter(|report| report.received.is_some() && !report.is_ignored);
+        self.state.groups.prefetch_values(unacknowledged.map(|report| &report.group), Group::prefetch_members);
     }
 
     /// Notes a report for the group's next check, which logs the acks of all its members together.

@@ -89,9 +89,18 @@ impl Backlog {
         Self { byte_count, message_count: spans.iter().map(Span::count_messages).sum(), spans }
     }
 
+    pub(super) fn get_spans(&self) -> &[Span] {
+        &self.spans
+    }
+
     /// Returns the spans that have a sequence greater than `after`.
     pub fn get_spans_after(&self, after: Sequence) -> &[Span] {
-        &self.spans[self.spans.partition_point(|span| span.last <= after)..]
+        // Each send asks for the last span and each trim for the first, and a search would load many others.
+        match &self.spans[..] {
+            [first, ..] if after < first.last => &self.spans,
+            [.., previous, last] if previous.last <= after && after < last.last => std::slice::from_ref(last),
+            spans => &spans[spans.partition_point(|span| span.last <= after)..],
+        }
     }
 
     /// Appends a message that shares no span with the earlier ones, so no interpolation mixes their sizes.

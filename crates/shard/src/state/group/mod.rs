@@ -11,6 +11,7 @@ mod keys;
 mod lag;
 mod messages;
 mod predecessor;
+mod prefetch;
 mod purges;
 mod range_counts;
 mod recipient;
