@@ -17,6 +17,9 @@ use std::net::SocketAddr;
 /// A larger encoding gives its buffer away instead of being copied out of it.
 const MAX_RETAINED_BUFFER_BYTES: usize = 8 * 1024;
 
+/// A larger message between replicas is encoded into an allocation of its own.
+const MAX_COPIED_BYTES: usize = 2 << 10;
+
 /// The path between the local roles and those of any peer.
 pub(crate) struct Network {
     pub transport: Transport,
@@ -184,8 +187,17 @@ impl Network {
         lane: Lane,
         message: &Message,
     ) -> bool {
-        let result =
-            self.transport.write_frame(now, directory, to, lane, |buffer| listcast_wire::encode_into(message, buffer));
+        let result = match message {
+            // The transport keeps such a frame, and would copy a batch of entries out of its own buffer.
+            Message::Replica(_)
+                if lane.is_reliable() || listcast_wire::get_encoded_length(message) > MAX_COPIED_BYTES =>
+            {
+                self.transport.send_frame(now, directory, to, lane, listcast_wire::encode(message))
+            }
+            _ => self
+                .transport
+                .write_frame(now, directory, to, lane, |buffer| listcast_wire::encode_into(message, buffer)),
+        };
         result.inspect_err(|error| tracing::debug!(?to, ?lane, %error, "dropped a message")).is_ok()
     }
 }

@@ -3,7 +3,7 @@
 use crate::StateMachine;
 use crate::environment::Environment;
 use crate::log::{Batch, Log, LogHistory};
-use crate::persistence::encode_log_record;
+use crate::persistence::append_log_record;
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
 use listcast_storage::{KeyRange, Storage, StorageHealth};
@@ -117,7 +117,7 @@ impl<M: StateMachine> ShardCopy<M> {
 
     /// Applies another replica's `batch`, which continues the log, and adds it to the write-ahead log.
     pub fn append_batch(&mut self, storage: &mut dyn Storage, batch: Batch) {
-        let record_count = storage.append_record(&encode_log_record(self.shard, self.commit_index, &batch));
+        let record_count = append_log_record(storage, self.shard, self.commit_index, &batch);
         self.apply_batch(storage, batch);
         self.durability.unsynced_batches.push_back((record_count, self.log.get_last_index()));
     }
@@ -275,7 +275,7 @@ impl BatchWriter<'_> {
             Batch { previous: self.log.get_last_position(), epoch: *epoch, entries: Bytes::copy_from_slice(bytes) };
         bytes.clear();
         bytes.shrink_to(MAX_BATCH_BYTES);
-        let record_count = storage.append_record(&encode_log_record(self.shard, self.commit_index, &batch));
+        let record_count = append_log_record(storage, self.shard, self.commit_index, &batch);
         self.log.push_batch(batch, std::mem::take(entry_count));
         self.durability.unsynced_batches.push_back((record_count, self.log.get_last_index()));
         *self.is_header_dirty = true;

@@ -74,6 +74,12 @@ pub(crate) fn encode_log_record(shard: ShardId, commit_index: u64, batch: &Batch
     encode(&(shard, commit_index, batch))
 }
 
+/// Appends the result of [`encode_log_record`] to `storage`, without a copy of the entries. Returns the record count.
+pub(crate) fn append_log_record(storage: &mut dyn Storage, shard: ShardId, commit_index: u64, batch: &Batch) -> u64 {
+    let Batch { previous, epoch, entries } = batch;
+    storage.append_record_parts(&[&encode(&(shard, commit_index, previous, epoch, entries.len())), entries])
+}
+
 impl<M: StateMachine> Partition for ShardCopy<M> {
     fn get_keys(&self) -> KeyRange {
         get_shard_keys(self.shard)

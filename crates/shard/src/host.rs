@@ -188,6 +188,15 @@ impl ShardHost {
         Some(Server { service, state, log, context, environment: &mut self.environment })
     }
 
+    /// Starts loading what calls need whose groups have `hashes`.
+    pub fn prefetch_for_calls(&mut self, context: &Context, hashes: &[u64]) {
+        for is_second_pass in [false, true] {
+            for &hash in hashes {
+                self.open_server(context, hash).inspect(|server| server.prefetch_for_call(hash, is_second_pass));
+            }
+        }
+    }
+
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
         self.primary_active_until = context.now + ACTIVITY_DURATION;

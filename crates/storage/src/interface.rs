@@ -162,7 +162,12 @@ pub trait Storage: Send {
     fn replay_log(&mut self, visit: &mut dyn FnMut(&mut dyn Storage, LogItem)) -> Result<(), StorageError>;
 
     /// Buffers `record` and returns the number of records appended in this run, this one included.
-    fn append_record(&mut self, record: &[u8]) -> u64;
+    fn append_record(&mut self, record: &[u8]) -> u64 {
+        self.append_record_parts(&[record])
+    }
+
+    /// Like [`Storage::append_record`], for the concatenation of `parts`.
+    fn append_record_parts(&mut self, parts: &[&[u8]]) -> u64;
 
     /// Starts making every appended record durable.
     fn start_sync(&mut self);

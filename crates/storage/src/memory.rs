@@ -247,9 +247,9 @@ impl Backend for MemoryDisk {
         Ok(if std::mem::replace(&mut state.is_replayed, true) { Vec::new() } else { state.records.clone() })
     }
 
-    fn append_record(&mut self, record: &[u8]) -> u64 {
+    fn append_record_parts(&mut self, parts: &[&[u8]]) -> u64 {
         let mut state = self.lock_state();
-        state.records.push(Some(Bytes::copy_from_slice(record)));
+        state.records.push(Some(Bytes::from(parts.concat())));
         state.appended_count += 1;
         state.appended_count
     }

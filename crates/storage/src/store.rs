@@ -41,7 +41,7 @@ pub trait Backend: Send {
     fn load_state(&mut self, visit: &mut dyn FnMut(StateItem)) -> Result<(), StorageError>;
     /// Returns the next part of the previous run's log, which is empty at its end.
     fn read_log(&mut self) -> Result<Vec<StoredRecord>, StorageError>;
-    fn append_record(&mut self, record: &[u8]) -> u64;
+    fn append_record_parts(&mut self, parts: &[&[u8]]) -> u64;
     /// With `is_checkpoint`, also sends [`Command::SetFirstFrame`] once the sync is complete.
     fn start_sync(&mut self, is_checkpoint: bool);
     fn send_command(&mut self, command: Command);
@@ -203,10 +203,11 @@ impl<B: Backend> Storage for Store<B> {
         }
     }
 
-    fn append_record(&mut self, record: &[u8]) -> u64 {
-        self.staged.log_bytes += record.len() as u64;
-        self.appended_bytes += record.len() as u64;
-        self.backend.append_record(record)
+    fn append_record_parts(&mut self, parts: &[&[u8]]) -> u64 {
+        let record_bytes: u64 = parts.iter().map(|part| part.len() as u64).sum();
+        self.staged.log_bytes += record_bytes;
+        self.appended_bytes += record_bytes;
+        self.backend.append_record_parts(parts)
     }
 
     fn get_appended_bytes(&self) -> u64 {

@@ -126,6 +126,7 @@ impl Receiver {
 
     fn consume_segment<'a>(&mut self, chunks: Cow<'a, [u8]>, usage: &mut ReassemblyUsage, frames: &mut FrameList<'a>) {
         self.next_sequence += 1;
+        frames.reserve(Chunk::decode_all(&chunks).count());
         match chunks {
             Cow::Borrowed(chunks) => frames.extend(self.append_chunks(chunks, usage)),
             Cow::Owned(chunks) => {
@@ -181,7 +182,8 @@ fn append_chunk<'a>(
     usage.bytes -= frame.len();
     match (chunk.is_first, chunk.is_last) {
         (true, true) => return Some(Cow::Borrowed(chunk.bytes)),
-        (true, false) => frame = Vec::new(),
+        // Most frames that span segments end in the next one.
+        (true, false) => frame = Vec::with_capacity(2 * chunk.bytes.len()),
         (false, _) if frame.is_empty() => return None,
         (false, _) => {}
     }

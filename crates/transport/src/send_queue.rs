@@ -86,6 +86,10 @@ impl SendQueue {
         self.lanes[..=lane as usize].iter().map(|queue| queue.charged_bytes).sum()
     }
 
+    pub fn count_frames(&self) -> usize {
+        self.lanes.iter().map(|queue| queue.frames.len()).sum()
+    }
+
     pub fn has_frames(&self) -> bool {
         self.lanes.iter().any(|queue| !queue.frames.is_empty())
     }

@@ -36,6 +36,9 @@ const REORDERING_THRESHOLD: u64 = 3;
 /// A backlog leaves this many of a link's segments to the other lanes.
 const FOREGROUND_SEGMENT_COUNT: usize = 64;
 
+/// Sizes the list of a segment's fragments, which would otherwise grow several times.
+const USUAL_FRAME_SIZE: usize = 256;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SegmentState {
     InFlight,
@@ -220,7 +223,8 @@ impl Sender {
     }
 
     fn create_segment(&mut self, capacity: usize) -> usize {
-        let (mut fragments, mut size) = (SmallVec::new(), 0);
+        let frame_count = self.queue.count_frames().min(capacity / USUAL_FRAME_SIZE);
+        let (mut fragments, mut size) = (SmallVec::with_capacity(frame_count), 0);
         let is_backlog = self.is_backlog_next();
         let last_lane = if is_backlog { Lane::Backlog } else { Lane::Bulk };
         while let Some(fragment) = self.queue.take_fragment(capacity - size, last_lane) {

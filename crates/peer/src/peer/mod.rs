@@ -4,6 +4,7 @@ mod application;
 mod drain;
 pub(crate) mod evacuation;
 mod inspection;
+mod prefetch;
 mod receive;
 mod report_queue;
 mod reports;
@@ -333,6 +334,9 @@ impl Peer {
             self.network.transport.handle_datagram(now, self.cluster.get_directory(), from, datagram)
         {
             needs_flush = received.needs_poll;
+            if received.frames.len() >= prefetch::MIN_FRAME_COUNT {
+                self.prefetch_groups(now, &received.frames);
+            }
             for frame in &received.frames {
                 needs_flush |= self.dispatch_frame(now, received.source, frame, sink);
             }

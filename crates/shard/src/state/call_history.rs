@@ -137,7 +137,11 @@ impl Window {
         self.floor = self.floor.max(floor.min(call.counter)).max(excess.map_or(0, |counter| counter.saturating_add(1)));
         if self.calls.get(self.calls.len() / 2).is_some_and(|middle| middle.counter < self.floor) {
             let obsolete_count = self.calls.partition_point(|logged| logged.counter < self.floor);
-            self.calls = SmallVec::from_slice(&self.calls[obsolete_count..]);
+            self.calls.drain(..obsolete_count);
+            // A busy window soon has its old length again.
+            if self.calls.len() <= 1 || self.calls.capacity() > 8 * self.calls.len() {
+                self.calls.shrink_to_fit();
+            }
         }
         if call.counter >= self.floor
             && let Err(index) = self.search_counter(call.counter)
@@ -514,6 +518,18 @@ mod tests {
         assert_eq!(classify_retry(&history, 9), CallStatus::Retry(Err(SessionExpired.into())));
         record_call(&mut history, 1, create_call(1, None, None), Ok(1));
         assert_eq!(classify_retry(&history, 9), CallStatus::New);
+    }
+
+    #[test]
+    fn search_from_the_end_equals_a_binary_search() {
+        let mut window = Window::default();
+        for length in 0..3 * NEWEST_CALL_COUNT as u64 {
+            for counter in 0..2 * length + 3 {
+                let expected = window.calls.binary_search_by_key(&counter, |call| call.counter);
+                assert_eq!(window.search_counter(counter), expected, "counter {counter} among {length} calls");
+            }
+            window.calls.push(LoggedCall::new(2 * length + 1, GroupDigest::from_hash(0), Ok(0)));
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ use listcast_directory::ShardId;
 use listcast_group::GroupName;
 use listcast_wire::{PeerId, Threshold, ThresholdKind, prefetch_value};
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::ops::{Index, Range};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -82,6 +83,12 @@ impl<K: HashOrdered, V> Partition<K, V> {
         self.slots.find(mix_prefix(prefix), is_match).map(|slot| slot.1 as usize)
     }
 
+    fn prefetch_prefix(&self, prefix: HashPrefix) -> Option<&V> {
+        let entry = &self.entries[self.slots.find(mix_prefix(prefix), |slot| slot.0 == prefix)?.1 as usize];
+        prefetch_value(entry);
+        Some(&entry.1)
+    }
+
     fn push_entry(&mut self, entry: (K, V)) -> usize {
         let index = self.entries.len();
         if index == self.entries.capacity() {
@@ -117,11 +124,19 @@ pub(crate) struct HashOrderedMap<K, V> {
     partitions: Vec<Partition<K, V>>,
     length: usize,
     key_bytes: usize,
+    /// The indexes of the partition and the entry that were last found. A call looks up its group about eight times.
+    last_found: Cell<(usize, usize)>,
 }
 
 impl<K: HashOrdered, V> Default for HashOrderedMap<K, V> {
     fn default() -> Self {
-        Self { boundaries: Vec::new(), partitions: vec![Partition::from_entries(Vec::new())], length: 0, key_bytes: 0 }
+        Self {
+            boundaries: Vec::new(),
+            partitions: vec![Partition::from_entries(Vec::new())],
+            length: 0,
+            key_bytes: 0,
+            last_found: Cell::default(),
+        }
     }
 }
 
@@ -141,9 +156,20 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
 
     /// Returns the index of the partition of `key`, and that of its entry.
     fn search_key(&self, key: &K) -> (usize, Option<usize>) {
+        let (partition_index, index) = self.last_found.get();
+        if self
+            .partitions
+            .get(partition_index)
+            .and_then(|next| next.entries.get(index))
+            .is_some_and(|entry| entry.0 == *key)
+        {
+            return (partition_index, Some(index));
+        }
         let prefix = key.get_prefix();
         let partition_index = self.find_partition_index(prefix);
-        (partition_index, self.partitions[partition_index].find_index(prefix, key))
+        let index = self.partitions[partition_index].find_index(prefix, key);
+        index.into_iter().for_each(|index| self.last_found.set((partition_index, index)));
+        (partition_index, index)
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
@@ -154,6 +180,11 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         let (partition_index, index) = self.search_key(key);
         Some(&mut self.partitions[partition_index].entries[index?].1)
+    }
+
+    /// Starts loading the value whose key probably has `prefix`, and returns it.
+    pub fn prefetch_prefix(&self, prefix: HashPrefix) -> Option<&V> {
+        self.partitions[self.find_partition_index(prefix)].prefetch_prefix(prefix)
     }
 
     /// Starts loading the values of `keys`, and then passes each to `prefetch_contents`. It may skip one, or pass another.
@@ -167,12 +198,8 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
             let partitions: SmallVec<[_; PREFETCH_COUNT]> =
                 prefixes.by_ref().take(PREFETCH_COUNT).map(find_partition).collect();
             // This loop is short and compares no key, so the misses of several iterations overlap.
-            let entries = partitions.iter().filter_map(|&(prefix, partition)| {
-                let &(_, index) = partition.slots.find(mix_prefix(prefix), |slot| slot.0 == prefix)?;
-                Some(&partition.entries[index as usize])
-            });
-            let entries: SmallVec<[_; PREFETCH_COUNT]> = entries.inspect(|&entry| prefetch_value(entry)).collect();
-            entries.iter().for_each(|(_, value)| prefetch_contents(value));
+            let values = partitions.iter().filter_map(|&(prefix, partition)| partition.prefetch_prefix(prefix));
+            values.collect::<SmallVec<[_; PREFETCH_COUNT]>>().iter().for_each(|value| prefetch_contents(value));
         }
     }
 
@@ -229,7 +256,7 @@ impl<K: HashOrdered, V> HashOrderedMap<K, V> {
         let length = partitions.iter().map(|partition| partition.entries.len()).sum();
         let key_bytes = partitions.iter().flat_map(|next| &next.entries).map(|(key, _)| key.get_byte_count()).sum();
         (self.length, self.key_bytes) = (self.length - length, self.key_bytes - key_bytes);
-        Self { boundaries, partitions, length, key_bytes }
+        Self { boundaries, partitions, length, key_bytes, last_found: Cell::default() }
     }
 
     /// Returns the prefixes of the step of a scan that starts at `cursor`. The last step ends at [`END_PREFIX`].

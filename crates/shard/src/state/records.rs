@@ -134,7 +134,7 @@ impl StateMachine for ShardState {
         entries: impl Iterator<Item = (u64, Bytes)>,
         mut report_error: impl FnMut(u64, StorageError),
     ) {
-        let mut decoded = Vec::with_capacity(PREFETCHED_ENTRY_COUNT);
+        let mut decoded = Vec::new();
         let mut entries = entries.filter_map(|(index, bytes)| {
             Some((index, Entry::decode(&bytes).map_err(|error| report_error(index, convert_error(error))).ok()?))
         });
@@ -143,7 +143,10 @@ impl StateMachine for ShardState {
             if decoded.is_empty() {
                 return;
             }
-            self.prefetch_entries(decoded.iter().map(|(_, entry)| entry));
+            // One call has nothing to overlap with.
+            if !matches!(decoded[..], [(_, Entry::Call(_))]) {
+                self.prefetch_entries(decoded.iter().map(|(_, entry)| entry));
+            }
             decoded.drain(..).for_each(|(index, entry)| self.apply_entry(storage, index, entry));
         }
     }

@@ -86,9 +86,10 @@ impl Frame {
     }
 }
 
-pub(super) fn append_record(payload: &mut Vec<u8>, record: &[u8]) {
-    payload.put_u32_le(u32::try_from(record.len()).expect("a log record is smaller than 4 GiB"));
-    payload.extend_from_slice(record);
+pub(super) fn append_record(payload: &mut Vec<u8>, parts: &[&[u8]]) {
+    let record_bytes: usize = parts.iter().map(|part| part.len()).sum();
+    payload.put_u32_le(u32::try_from(record_bytes).expect("a log record is smaller than 4 GiB"));
+    parts.iter().for_each(|part| payload.extend_from_slice(part));
 }
 
 pub(super) fn iter_records(mut payload: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -105,7 +106,7 @@ mod golden {
 
     fn create_lines() -> Vec<Line> {
         let (mut payload, mut bytes) = (Vec::new(), Vec::new());
-        [&b"first"[..], b"second"].into_iter().for_each(|record| append_record(&mut payload, record));
+        [&b"first"[..], b"second"].into_iter().for_each(|record| append_record(&mut payload, &[record]));
         let location = FrameLocation { storage_id: 1001, file_index: 1, offset: 4104 };
         Frame { location, number: 1002, payload_bytes: payload.len(), file_bytes: 8192 }
             .encode_into(&payload, &mut bytes);

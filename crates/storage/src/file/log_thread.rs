@@ -18,6 +18,7 @@ use std::time::Instant;
 
 /// The capacity that each of the three circulating batch buffers keeps.
 const IDLE_BUFFER_BYTES: usize = 64 << 10;
+const MAX_BUSY_BUFFER_BYTES: usize = 1 << 20;
 
 pub(super) struct LogThread {
     pub(super) shared: Arc<Shared>,
@@ -117,8 +118,12 @@ impl LogThread {
             shared.durable_count.store(batch.record_count, Ordering::Release);
             (shared.on_progress)();
         }
+        let used_bytes = batch.payload.len();
         batch.payload.clear();
-        batch.payload.shrink_to(IDLE_BUFFER_BYTES);
+        // Under load the next batch has a similar size, and each growth of the buffer would copy it.
+        if batch.payload.capacity() > MAX_BUSY_BUFFER_BYTES.min(8 * used_bytes) {
+            batch.payload.shrink_to(IDLE_BUFFER_BYTES);
+        }
         Some(())
     }
 

@@ -179,8 +179,8 @@ impl Backend for FileBackend {
         Ok(records)
     }
 
-    fn append_record(&mut self, record: &[u8]) -> u64 {
-        log_format::append_record(&mut self.unsubmitted, record);
+    fn append_record_parts(&mut self, parts: &[&[u8]]) -> u64 {
+        log_format::append_record(&mut self.unsubmitted, parts);
         self.appended_count += 1;
         self.appended_count
     }

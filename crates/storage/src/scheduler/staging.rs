@@ -1,7 +1,8 @@
 //! Stages a checkpoint in small steps, so that no send waits for all of it.
 //!
 //! Each step stages as many records as have changed since the previous one, and some more. So it ends however fast
-//! records change, and a step costs little more than the inputs before it.
+//! records change, and a step costs little more than the inputs before it. Each partition gets its share of a step. One that
+//! finished early would stage its busy records again in every later step.
 
 use super::Partition;
 use crate::Storage;
@@ -30,20 +31,24 @@ impl Staging {
 
     /// Returns whether no record is dirty afterwards.
     pub fn run_step(&mut self, now: Time, storage: &mut dyn Storage, partitions: &mut [&mut dyn Partition]) -> bool {
-        let changed_count = count_dirty_records(partitions).saturating_sub(self.dirty_count);
+        let dirty_count = count_dirty_records(partitions);
+        let changed_count = dirty_count.saturating_sub(self.dirty_count);
         self.next_step_time = now + STEP_INTERVAL;
         let (max_bytes, mut record_count) = (storage.get_staged_bytes() + STEP_BYTES, 0);
-        for partition in partitions.iter_mut() {
-            while partition.stage_change(storage) {
+        'step: for partition in partitions.iter_mut() {
+            let share =
+                (partition.get_dirty_count() * (changed_count + STEP_RECORD_COUNT)).div_ceil(dirty_count.max(1));
+            for _ in 0..share {
+                if !partition.stage_change(storage) {
+                    break;
+                }
                 record_count += 1;
-                if record_count == changed_count + STEP_RECORD_COUNT
-                    || (record_count > changed_count && storage.get_staged_bytes() >= max_bytes)
-                {
-                    self.dirty_count = count_dirty_records(partitions);
-                    return self.dirty_count == 0;
+                if record_count > changed_count && storage.get_staged_bytes() >= max_bytes {
+                    break 'step;
                 }
             }
         }
-        true
+        self.dirty_count = count_dirty_records(partitions);
+        self.dirty_count == 0
     }
 }

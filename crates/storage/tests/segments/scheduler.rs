@@ -188,3 +188,18 @@ fn count_checkpoints_under_load(is_retained: bool) -> u64 {
 fn only_messages_that_are_soon_acknowledged_make_checkpoints_rarer() {
     assert_eq!([true, false].map(count_checkpoints_under_load), [16, 3]);
 }
+
+#[test]
+fn busy_record_waits_for_the_other_partitions_instead_of_being_staged_in_every_step() {
+    let mut host = Host { storage: MemoryStorage::new(), ..Host::new() };
+    host.machines.iter_mut().for_each(|machine| machine.dirty.extend(0..=u8::MAX));
+    host.scheduler.request_checkpoint();
+    let (mut step_count, mut staged_count) = (0, 0);
+    while host.scheduler.get_completed_count(&host.storage) == 0 {
+        host.machines[0].dirty.insert(u8::MAX);
+        host.run_timers(1);
+        step_count += 1;
+        staged_count += usize::from(!host.machines[0].dirty.contains(&u8::MAX));
+    }
+    assert_eq!((step_count, staged_count), (8, 1));
+}

@@ -8,7 +8,7 @@ use crate::service::Server;
 use crate::state::Header;
 use crate::state::entry::Entry;
 use crate::state::group::{ACK_DELAY_MILLIS, Group, Recipient, get_tick_millis};
-use crate::state::hash_ordered_map::{END_PREFIX, HashOrderedMap, HashPrefix};
+use crate::state::hash_ordered_map::{END_PREFIX, HashOrderedMap, HashPrefix, get_hash_prefix};
 use listcast_directory::Context;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period};
 use listcast_group::{GroupName, Position, Sequence, get_head_position};
@@ -208,6 +208,17 @@ impl Server<'_> {
                 .groups
                 .get(&report.group)
                 .is_some_and(|group| group.resolve_sequence(sequence, header) < sequence)
+    }
+
+    /// Starts loading what a call needs if its group has `hash`. The second pass follows the pointers that the first has loaded.
+    pub(crate) fn prefetch_for_call(&self, hash: u64, is_second_pass: bool) {
+        let group = self.state.groups.prefetch_prefix(get_hash_prefix(hash));
+        if !is_second_pass {
+            self.service.reconciler.watches.groups.prefetch_prefix(get_hash_prefix(hash));
+        } else if let Some(group) = group {
+            group.prefetch_members();
+            group.prefetch_newest_messages();
+        }
     }
 
     pub(crate) fn prefetch_for_reports(&self, reports: &[Report]) {
