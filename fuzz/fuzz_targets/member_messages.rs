@@ -2,14 +2,14 @@
 #![no_main]
 
 use listcast_fuzz::{create_context, get_endpoint, iter_steps};
-use listcast_group::{SubscribeOptions, SubscriberId};
+use listcast_group::SubscriberId;
 use listcast_member::Member;
 use listcast_wire::{Time, decode};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (mut member, mut context) = (Member::new(0), create_context(Time(0)));
     let (subscriber, mut events) = (SubscriberId(1), Vec::new());
-    member.subscribe(subscriber, SubscribeOptions::default());
+    member.subscribe(subscriber, "", Vec::new());
     // Tokens are unique, as those of a peer are.
     for ((action, bytes), token) in iter_steps(input).zip(0..) {
         _ = match action % 8 {
@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             1 => decode(bytes).map(|request| member.submit_request(&context, token, request)),
             2 => decode(bytes).map(|options| member.subscribe(subscriber, options)),
             3 => decode(bytes).map(|(group, sequence, id)| member.ack(&context, subscriber, group, sequence, id)),
-            4 => decode(bytes).map(|timeout| member.flush_acks(&context, token, timeout)),
+            4 => decode(bytes).map(|timeout| member.flush_acks(&context, token, timeout, None)),
             _ => decode(bytes).map(|message| member.handle_shard_message(&context, get_endpoint(1), message)),
         };
         context.now.0 += u64::from(action / 8) * 100_000;

@@ -31,13 +31,14 @@ impl Stream for SilentStream {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (Harness { mut peer, now, .. }, mut dispatcher) = (Harness::start_cluster(), Dispatcher::default());
-    for protocol in [Protocol::Json, Protocol::BinaryV1, Protocol::Binary] {
+    for protocol in [Protocol::Json, Protocol::Binary] {
         let id = dispatcher.allocate_id();
         dispatcher.add_connection(now, id, SilentStream, protocol, listcast_auth::Role::Operator, input);
     }
     for _ in 0..4 {
         dispatcher.flush(&mut peer, now);
         dispatcher.write_streams(now);
+        dispatcher.check_invariants();
     }
-    dispatcher.handle_peer_stopped(&peer, now);
+    dispatcher.handle_peer_stopped(&mut peer, now);
 });

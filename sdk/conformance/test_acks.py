@@ -420,7 +420,7 @@ def test_acks_that_no_shard_could_save_outlast_an_orderly_restart_without_their_
             assert receive_sequences(second, 1) == [4]
 
 
-def test_close_saves_the_other_acks_after_the_node_has_refused_a_durable_ack(tmp_path):
+def test_close_saves_a_durable_ack_that_has_timed_out(tmp_path):
     """All clients run at once, because each waits for two timeouts."""
     with start_host_cluster(tmp_path, 1) as cluster, ExitStack() as exit_stack:
         environments = [Environment(cluster, command, exit_stack) for command in DRIVER_COMMANDS.values()]
@@ -439,7 +439,7 @@ def test_close_saves_the_other_acks_after_the_node_has_refused_a_durable_ack(tmp
             environment.node.get_json(f"/v1/groups/{group}?timeout_ms=50000")
             client.call("ack", group=group, sequence=1)
             client.call("close")
-            assert environment.get_cursor() == 1
+            assert environment.get_cursor() == 2
 
 
 def has_masked_text(frames: bytes, text: bytes) -> bool:

@@ -23,8 +23,12 @@ MUTATIONS = {
         scenarios.test_reconnect_neither_repeats_nor_skips_events,
         "repeated or skipped",
         {
-            "typescript": ("inbox.js", "const cursors = Object.fromEntries(page)", "const cursors = {}"),
-            "python": ("_inbox.py", '"cursors": page, ', '"cursors": {}, '),
+            "typescript": ("progress.js", "this.cursor = last;", ""),
+            "python": (
+                "_acks.py",
+                "self.unprocessed_event_id = last_sequence, 0",
+                "self.unprocessed_event_id = None, 0",
+            ),
         },
     ),
     "timeout_always_refused": (
@@ -39,8 +43,8 @@ MUTATIONS = {
         consumers.test_ack_message_advances_only_over_processed_messages,
         "unprocessed message",
         {
-            "typescript": ("progress.js", "firstSequence > this.processedSequence + 1", "false"),
-            "python": ("_progress.py", "first_sequence > self.processed_sequence + 1", "False"),
+            "typescript": ("acks.js", "removeRange(firstSequence,", "removeRange(0,"),
+            "python": ("_acks.py", "remove_range(first_sequence,", "remove_range(0,"),
         },
     ),
     "any_cluster_after_reconnect": (
@@ -55,8 +59,8 @@ MUTATIONS = {
         scenarios.test_slow_reader_buffers_a_bounded_amount_and_gets_its_results,
         "beyond its window",
         {
-            "typescript": ("inbox.js", "? 0 : this.#windowBytes", "? 0 : null"),
-            "python": ("_inbox.py", '"credit": credit', '"credit": None'),
+            "typescript": ("inbox.js", "credit: limits.subscriptionWindowBytes", "credit: null"),
+            "python": ("_inbox.py", '"credit": self._window_bytes', '"credit": None'),
         },
     ),
 }

@@ -64,12 +64,12 @@ impl Metrics {
     }
 
     pub fn record_result(&self, timer: &RequestTimer, result: &Result<Response, OperationError>) {
-        self.record_request(timer.kind, timer.get_elapsed(), result);
+        self.record_request(timer.kind, timer.get_elapsed(), result.as_ref().map(drop));
     }
 
-    pub fn record_request(&self, kind: OperationKind, duration: Duration, result: &Result<Response, OperationError>) {
+    pub fn record_request(&self, kind: OperationKind, duration: Duration, result: Result<(), &OperationError>) {
         self.latencies[kind as usize].observe(duration.as_secs_f64());
-        let Err(&OperationError { code, outcome, .. }) = result.as_ref() else { return };
+        let Err(&OperationError { code, outcome, .. }) = result else { return };
         let find_counter = || {
             let (code, outcome) =
                 (serde_json::json!(code), if outcome == Outcome::Refused { "refused" } else { "unknown" });

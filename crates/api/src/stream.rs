@@ -14,7 +14,7 @@ use listcast_frames::{Command, PEER_ID_HEADER, Reply, json::ErrorBody, refuse_in
 use listcast_node::{ConnectionHooks, Node, UpgradedConnection};
 use std::{io, sync::Arc};
 
-/// Opens a WebSocket: JSON text frames, or binary frames with the subprotocol `listcast.binary.v2` or `v1`.
+/// Opens a WebSocket: JSON text frames, or binary frames with the subprotocol `listcast.binary.v3`.
 #[utoipa::path(get, path = "/v1/stream",
     responses((status = SWITCHING_PROTOCOLS, description = "The WebSocket is open."), (status = "default", body = ErrorBody)))]
 pub(crate) async fn open_stream(

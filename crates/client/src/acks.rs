@@ -1,178 +1,172 @@
-//! Coalesces acks, and remembers them until the node confirms that they are replicated.
+//! What the application has read and processed of each group. It outlives subscriptions, as their handlers do.
 
-use listcast_frames::{Command, MAX_FLUSH_GROUP_COUNT, binary};
-use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, GroupName, Operation, OperationError, Outcome, Request, Sequence};
-use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::{BTreeMap, VecDeque};
+use hashbrown::HashMap;
+use listcast_group::{EventId, GroupName, Sequence};
+use rustc_hash::FxBuildHasher;
+use std::collections::VecDeque;
 
-const MAX_ACK_REQUESTS: usize = 1024;
-
-/// The highest ack of each group.
-///
-/// An ack of what the subscription has delivered is not answered, and is repeated after a reconnect. Any other ack may
-/// be beyond the group's last sequence, so it is a request, which is not repeated once the shard has decided it.
 #[derive(Default)]
-pub(crate) struct AckTable {
-    /// The first refusal of an ack.
-    pub error: Option<OperationError>,
-    pub is_flush_due: bool,
-    acks: FxHashMap<GroupName, Ack>,
-    unsent_groups: Vec<GroupName>,
-    unsent_requests: BTreeMap<GroupName, Sequence>,
-    /// The keys of `unsent_requests`, oldest first.
-    request_queue: VecDeque<GroupName>,
-    requests: BTreeMap<u64, (GroupName, Sequence)>,
-    /// The requests that count toward `MAX_ACK_REQUESTS`. A refused one stays, which limits the rate of retries.
-    window_ids: FxHashSet<u64>,
-    flush_id: Option<u64>,
-    flush_count: u64,
+pub(crate) struct GroupProgress {
+    /// The last message or gap that the current subscription has read, or the cursor that it was given.
+    pub cursor: Option<Sequence>,
+    /// The last membership event that the current subscription has read.
+    pub event_id: EventId,
+    /// That event, while it is unacknowledged and no message has followed it.
+    pub unprocessed_event_id: EventId,
+    /// Whether the group has left a shared subscription, and has not returned.
+    pub is_released: bool,
+    /// The highest sequence that an event or a result has shown to exist.
+    pub last_sequence: Sequence,
+    /// The sorted ranges of the sequences that were read and are not processed.
+    unprocessed: VecDeque<(Sequence, Sequence)>,
+    /// The highest ack. Its event ID is always repeated, because a node saves that only with the messages before it.
+    pub ack: (Sequence, EventId),
+    is_unsent: bool,
 }
 
+impl GroupProgress {
+    /// Returns the ack that ends the running handlers, or zeros.
+    pub fn get_awaited_ack(&self) -> (Sequence, EventId) {
+        (self.unprocessed.back().map_or(0, |range| range.1), self.unprocessed_event_id)
+    }
+
+    pub fn has_handlers(&self) -> bool {
+        self.get_awaited_ack() != (0, 0)
+    }
+
+    pub fn record_delivery(&mut self, first_sequence: Sequence, last_sequence: Sequence) {
+        // The subscription has passed these sequences, so a handler of an earlier one need not finish them.
+        self.remove_range(self.cursor.map_or(0, |cursor| cursor.saturating_add(1)), last_sequence);
+        (self.cursor, self.unprocessed_event_id) = (Some(last_sequence), 0);
+        self.last_sequence = self.last_sequence.max(last_sequence);
+        if last_sequence > self.ack.0 {
+            let first_sequence = first_sequence.max(self.ack.0 + 1);
+            let index = self.unprocessed.partition_point(|range| range.1 < first_sequence);
+            match index.checked_sub(1).map(|previous_index| &mut self.unprocessed[previous_index]) {
+                Some(previous) if previous.1 + 1 == first_sequence => previous.1 = last_sequence,
+                _ => self.unprocessed.insert(index, (first_sequence, last_sequence)),
+            }
+        }
+    }
+
+    /// Marks a range as processed.
+    pub fn remove_range(&mut self, first_sequence: Sequence, last_sequence: Sequence) {
+        let mut index = self.unprocessed.partition_point(|range| range.1 < first_sequence);
+        while let Some(&(first, last)) = self.unprocessed.get(index).filter(|range| range.0 <= last_sequence) {
+            self.unprocessed.remove(index);
+            if first < first_sequence {
+                self.unprocessed.insert(index, (first, first_sequence - 1));
+                index += 1;
+            }
+            if last > last_sequence {
+                return self.unprocessed.insert(index, (last_sequence + 1, last));
+            }
+        }
+    }
+
+    /// Returns the highest sequence that no unprocessed message precedes.
+    pub fn get_processed_sequence(&self) -> Sequence {
+        self.unprocessed.front().map_or(self.last_sequence, |range| range.0 - 1)
+    }
+}
+
+/// An ack is state: it only rises, and each connection gets it again until a flush has confirmed it.
 #[derive(Default)]
-struct Ack {
-    sequence: Sequence,
-    event_id: u64,
-    is_unsent: bool,
-    /// The number of flush commands that were written before it.
-    flush_count: u64,
+pub(crate) struct AckTable {
+    pub groups: HashMap<GroupName, GroupProgress, FxBuildHasher>,
+    unsent_groups: Vec<GroupName>,
+    /// The number of times that an ack has risen, and that number at the start of the last successful flush.
+    pub version: u64,
+    pub saved_version: u64,
 }
 
 impl AckTable {
-    pub fn has_requests(&self) -> bool {
-        !self.unsent_requests.is_empty() || !self.requests.is_empty()
+    pub fn get_progress(&mut self, group: &GroupName) -> &mut GroupProgress {
+        self.groups.entry_ref(group).or_default()
     }
 
     pub fn has_unsent(&self) -> bool {
-        !self.unsent_groups.is_empty() || !self.unsent_requests.is_empty()
+        !self.unsent_groups.is_empty()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.acks.is_empty() && !self.has_requests()
-    }
-
-    pub fn is_window_full(&self) -> bool {
-        self.window_ids.len() >= MAX_ACK_REQUESTS
-    }
-
-    pub fn clear_window(&mut self) {
-        self.window_ids.clear();
-    }
-
-    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
-        let ack = match self.acks.get_mut(group) {
-            Some(ack) if sequence <= ack.sequence && event_id <= ack.event_id => return,
-            Some(ack) => ack,
-            None => self.acks.entry(group.clone()).or_default(),
-        };
-        (ack.sequence, ack.event_id) = (sequence.max(ack.sequence), event_id.max(ack.event_id));
-        if !std::mem::replace(&mut ack.is_unsent, true) {
-            self.unsent_groups.push(group.clone());
+    pub fn raise_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: EventId) -> &GroupProgress {
+        let progress = self.groups.entry_ref(group).or_default();
+        if event_id >= progress.unprocessed_event_id {
+            progress.unprocessed_event_id = 0;
         }
-    }
-
-    pub fn record_request(&mut self, group: GroupName, sequence: Sequence) {
-        if sequence > self.unsent_requests.get(&group).copied().unwrap_or(0)
-            && self.unsent_requests.insert(group.clone(), sequence).is_none()
-        {
-            self.request_queue.push_back(group);
-        }
-    }
-
-    pub fn remove_group(&mut self, group: &GroupName) {
-        self.acks.remove(group);
-    }
-
-    pub fn handle_disconnect(&mut self) {
-        self.clear_window();
-        self.acks.values_mut().for_each(|ack| ack.is_unsent = true);
-        self.unsent_groups = self.acks.keys().cloned().collect();
-        for (group, sequence) in std::mem::take(&mut self.requests).into_values() {
-            self.record_request(group, sequence);
-        }
-        self.is_flush_due |= self.flush_id.take().is_some();
-    }
-
-    /// Appends the due commands to `frame`. Returns false if it has stopped early, at `max_frame_bytes`.
-    pub fn write_commands(&mut self, last_id: &mut u64, frame: &mut Vec<u8>, max_frame_bytes: usize) -> bool {
-        while let Some(group) = self.unsent_groups.pop() {
-            let Some(ack) = self.acks.get_mut(&group) else { continue };
-            (ack.is_unsent, ack.flush_count) = (false, self.flush_count);
-            let (sequence, event_id) = (ack.sequence, ack.event_id);
-            // The ack of `long_absence` is never repeated, because it could confirm a later notice.
-            if (sequence, event_id) == (0, 0) {
-                self.acks.remove(&group);
+        if sequence > progress.ack.0 || event_id > progress.ack.1 {
+            progress.ack = (sequence.max(progress.ack.0), event_id.max(progress.ack.1));
+            if !std::mem::replace(&mut progress.is_unsent, true) {
+                self.unsent_groups.push(group.clone());
             }
-            binary::encode_command(binary::NO_ID, &Command::Ack { group, sequence, event_id }, frame);
-            if frame.len() >= max_frame_bytes {
-                return false;
+            self.version += 1;
+        }
+        progress
+    }
+
+    pub fn iter_acknowledged_groups(&self) -> impl Iterator<Item = &GroupName> {
+        self.groups.iter().filter(|(_, progress)| progress.ack != (0, 0)).map(|(group, _)| group)
+    }
+
+    /// Returns the groups that have left a shared subscription and still have handlers.
+    pub fn iter_held_groups(&self) -> impl Iterator<Item = &GroupName> {
+        self.groups
+            .iter()
+            .filter(|(_, progress)| progress.is_released && progress.has_handlers())
+            .map(|(group, _)| group)
+    }
+
+    pub fn mark_all_unsent(&mut self) {
+        self.groups.values_mut().for_each(|progress| progress.is_unsent = progress.ack != (0, 0));
+        self.unsent_groups = self.iter_acknowledged_groups().cloned().collect();
+    }
+
+    pub fn take_unsent_ack(&mut self) -> Option<(GroupName, Sequence, EventId)> {
+        loop {
+            let group = self.unsent_groups.pop()?;
+            if let Some(progress) = self.groups.get_mut(&group) {
+                progress.is_unsent = false;
+                return Some((group, progress.ack.0, progress.ack.1));
             }
         }
-        while !self.is_window_full()
-            && let Some(group) = self.request_queue.pop_front()
-            && let Some(sequence) = self.unsent_requests.remove(&group)
-        {
-            *last_id += 1;
-            let request = Request::new(group.clone(), Operation::Ack { sequence, event_id: 0 });
-            binary::encode_command(*last_id, &Command::Request(request), frame);
-            self.requests.insert(*last_id, (group, sequence));
-            self.window_ids.insert(*last_id);
+    }
+
+    /// Takes the success of a flush that started at `version`, and forgets the groups that nothing needs any more.
+    pub fn confirm_flush(&mut self, version: u64) {
+        self.saved_version = version;
+        if version == self.version {
+            self.groups
+                .retain(|_, progress| progress.cursor.is_some() || progress.event_id > 0 || progress.has_handlers());
         }
-        if self.flush_id.is_none() && std::mem::take(&mut self.is_flush_due) && !self.acks.is_empty() {
-            *last_id += 1;
-            (self.flush_id, self.flush_count) = (Some(*last_id), self.flush_count + 1);
-            // Other clients' acks may be for a silent shard.
-            let command = if self.acks.len() <= MAX_FLUSH_GROUP_COUNT {
-                Command::FlushGroupAcks { timeout: DEFAULT_TIMEOUT, groups: self.acks.keys().cloned().collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn ranges_equal_a_set_of_sequences_and_stay_few() {
+        let (mut rng, mut progress, mut expected) =
+            (SmallRng::seed_from_u64(1), GroupProgress::default(), BTreeSet::new());
+        for _ in 0..20_000 {
+            let (cursor, length) = (progress.cursor.unwrap_or(0), rng.random_range(0..3));
+            let first = if rng.random() { cursor + rng.random_range(1..3) } else { rng.random_range(1..=cursor + 1) };
+            if first > cursor {
+                progress.record_delivery(first, first + length);
+                expected.retain(|sequence| !(cursor + 1..first).contains(sequence));
+                expected.extend(first..=first + length);
             } else {
-                Command::FlushAcks { timeout: DEFAULT_TIMEOUT }
-            };
-            binary::encode_command(*last_id, &command, frame);
-        }
-        true
-    }
-
-    pub fn has_command(&self, id: u64) -> bool {
-        self.flush_id == Some(id) || self.requests.contains_key(&id)
-    }
-
-    pub fn get_request(&self, id: u64) -> Option<(GroupName, Sequence)> {
-        self.requests.get(&id).cloned()
-    }
-
-    /// Returns false if the command has to be retried after a delay.
-    pub fn handle_answer(&mut self, id: u64, error: Option<OperationError>) -> bool {
-        let Some((group, sequence)) = self.requests.remove(&id) else {
-            // After `invalid_request`, only a refused call is unsaved, which has its own result.
-            let error =
-                error.filter(|error| (error.code, error.outcome) != (ErrorCode::InvalidRequest, Outcome::Unknown));
-            self.flush_id = None;
-            self.is_flush_due |= error.is_some();
-            self.acks.retain(|_, ack| error.is_some() || ack.is_unsent || ack.flush_count == self.flush_count);
-            return error.is_none();
-        };
-        match error {
-            Some(OperationError { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }) => {
-                self.record_request(group, sequence);
-                return false;
+                progress.remove_range(first, first + length);
+                expected.retain(|sequence| !(first..=first + length).contains(sequence));
             }
-            Some(error) if error.code == ErrorCode::InvalidRequest => self.record_error(&error),
-            // After any other refusal, the peer has no membership and so nothing to acknowledge.
-            _ => {}
+            progress.cursor = progress.cursor.filter(|&cursor| cursor < 100);
+            assert!(progress.unprocessed.iter().flat_map(|range| range.0..=range.1).eq(expected.iter().copied()));
         }
-        self.window_ids.remove(&id);
-        true
-    }
-
-    /// Handles the refusal of an ack that had no ID.
-    pub fn handle_refusal(&mut self, group: &GroupName, sequence: Sequence, error: &OperationError) {
-        if self.acks.get(group).is_some_and(|ack| ack.sequence == sequence) {
-            self.remove_group(group);
-        }
-        self.record_error(error);
-    }
-
-    fn record_error(&mut self, error: &OperationError) {
-        tracing::error!(%error, "an ack was refused");
-        self.error.get_or_insert_with(|| OperationError::refused(error.code, format!("an ack was refused: {error}")));
+        let mut progress = GroupProgress::default();
+        (1..1000).for_each(|sequence| progress.record_delivery(sequence, sequence));
+        assert_eq!(progress.unprocessed, [(1, 999)]);
     }
 }

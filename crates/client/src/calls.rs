@@ -107,7 +107,7 @@ impl CallTable {
                 format!("the client has {} unresolved operations of {} bytes", self.calls.len(), self.byte_count);
             return Err(OperationError::refused(ErrorCode::Overloaded, message));
         }
-        let group = if let Command::Request(request) = &command { Some(&request.group) } else { None };
+        let group = if let Command::Request { request, .. } = &command { Some(&request.group) } else { None };
         if group != self.run_group.as_ref() {
             (self.run_group, self.run_first_id, self.written_byte_count) = (group.cloned(), id, 0);
         }
@@ -171,7 +171,7 @@ impl CallTable {
             && let Some((_, id)) = self.retries.pop_front_if(|(time, _)| *time <= now)
         {
             if let Some(call) = self.calls.get_mut(&id).filter(|call| call.deadline > now)
-                && let Command::Request(request) = &mut call.command
+                && let Command::Request { request, .. } = &mut call.command
             {
                 request.timeout = subtract_margin(call.deadline - now);
                 call.attempt_count = call.attempt_count.saturating_add(1);
@@ -202,7 +202,7 @@ impl CallTable {
             if call.deadline <= now {
                 continue;
             }
-            if let (Command::Request(request), Some(session)) = (&mut call.command, session) {
+            if let (Command::Request { request, deadline_us }, Some(session)) = (&mut call.command, session) {
                 let mut remaining = call.deadline - now;
                 if let Operation::GetReceipts { wait, .. } = &mut request.operation {
                     // The time of earlier attempts counts against the wait first.
@@ -212,19 +212,10 @@ impl CallTable {
                 request.timeout = subtract_margin(remaining);
                 let tag = SessionTag { id: session, counter: id, floor, is_retry: call.attempt_count > 0 };
                 request.session = is_change.then_some(tag);
+                *deadline_us = self.clock.compute_deadline(now, request.timeout).filter(|_| is_change);
             }
             call.attempt_count = call.attempt_count.saturating_add(1);
-            if let Some(request) = call.command.get_request().filter(|_| is_change)
-                && let Some(deadline_us) = self.clock.compute_deadline(now, request.timeout)
-            {
-                binary::encode_command(
-                    id,
-                    &Command::RequestWithDeadline { request: request.clone(), deadline_us },
-                    frame,
-                );
-            } else {
-                binary::encode_command(id, &call.command, frame);
-            }
+            binary::encode_command(id, &call.command, frame);
         }
     }
 
@@ -272,7 +263,7 @@ impl CallTable {
 
 pub(crate) fn get_ack_position(command: &Command) -> Option<(GroupName, Sequence)> {
     match command {
-        Command::Request(Request { group, operation: Operation::Ack { sequence, .. }, .. }) => {
+        Command::Request { request: Request { group, operation: Operation::Ack { sequence, .. }, .. }, .. } => {
             Some((group.clone(), *sequence))
         }
         _ => None,
@@ -284,17 +275,19 @@ fn subtract_margin(remaining: Duration) -> Duration {
 }
 
 fn has_effect(command: &Command) -> bool {
-    matches!(command, Command::Request(request) if !request.operation.is_read())
+    matches!(command, Command::Request { request, .. } if !request.operation.is_read())
 }
 
 fn estimate_size(command: &Command) -> usize {
-    if let Command::Request(request) = command { request.operation.get_heap_bytes() } else { 0 }
+    if let Command::Request { request, .. } = command { request.operation.get_heap_bytes() } else { 0 }
 }
 
 /// Returns the time for which `command` may wait in addition to its timeout.
 fn get_wait(command: &Command) -> Duration {
     match command {
-        Command::Request(Request { operation: Operation::GetReceipts { wait, .. }, .. }) => MAX_TIMEOUT.min(*wait),
+        Command::Request { request: Request { operation: Operation::GetReceipts { wait, .. }, .. }, .. } => {
+            MAX_TIMEOUT.min(*wait)
+        }
         _ => Duration::ZERO,
     }
 }

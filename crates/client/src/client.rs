@@ -7,7 +7,7 @@ use crate::{
     driver::{Driver, Shared},
 };
 use futures_util::FutureExt;
-use listcast_frames::{Command, Reply, json::TraceBody, validate_timeout};
+use listcast_frames::{Command, Reply, Subscribe, json::TraceBody, validate_timeout};
 use listcast_group::{
     ErrorCode, Event, GroupName, Operation, OperationError, Request, Response, Sequence, SubscribeOptions,
 };
@@ -76,22 +76,40 @@ impl Client {
         operation: Operation,
         timeout: Duration,
     ) -> impl Future<Output = Result<Response, OperationError>> + use<> {
-        self.call(Command::Request(Request { timeout, ..Request::new(group, operation) }), timeout).map(|result| {
-            match result? {
-                Reply::Response(response) => Ok(response),
-                other => Err(create_mismatch_error(other)),
-            }
+        self.call(Request { timeout, ..Request::new(group, operation) }.into(), timeout).map(|result| match result? {
+            Reply::Response(response) => Ok(response),
+            other => Err(create_mismatch_error(other)),
         })
     }
 
-    /// Starts the peer's subscription.
+    /// Subscribes to all of the peer's groups.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription, OperationError> {
-        Subscription::start(self.clone(), options, false).await
+        self.subscribe_prefix("", options).await
+    }
+
+    /// Subscribes to the groups whose names start with `prefix`. Other clients may subscribe to prefixes that do not overlap.
+    pub async fn subscribe_prefix(
+        &self,
+        prefix: &str,
+        options: SubscribeOptions,
+    ) -> Result<Subscription, OperationError> {
+        let SubscribeOptions { cursors, takeover } = options;
+        Subscription::start(
+            self.clone(),
+            Subscribe { prefix: prefix.into(), cursors, takeover, ..Subscribe::default() },
+        )
+        .await
     }
 
     /// Starts a subscription that divides the peer's groups with other shared ones. Each group resumes after its ack.
     pub async fn subscribe_shared(&self) -> Result<Subscription, OperationError> {
-        Subscription::start(self.clone(), SubscribeOptions::default(), true).await
+        self.subscribe_shared_prefix("").await
+    }
+
+    /// Like [`Self::subscribe_shared`], for the groups whose names start with `prefix`.
+    pub async fn subscribe_shared_prefix(&self, prefix: &str) -> Result<Subscription, OperationError> {
+        Subscription::start(self.clone(), Subscribe { prefix: prefix.into(), is_shared: true, ..Subscribe::default() })
+            .await
     }
 
     /// Marks one event as processed. Its group's cursor advances only over the messages and gaps that all are.
@@ -103,9 +121,9 @@ impl Client {
                 state.record_processed(group, *first_sequence, *last_sequence)
             }
             Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } => {
-                state.ack_event(group, *event_id)
+                state.record_ack(group, 0, *event_id)
             }
-            Event::LongAbsence => state.record_ack(&listcast_group::get_absence_ack_group(), 0, 0),
+            Event::LongAbsence => state.ack_absence(),
         }
     }
 

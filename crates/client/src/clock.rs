@@ -4,7 +4,7 @@ use listcast_frames::{Command, binary};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
-pub(crate) const CLOCK_ID: u64 = 2;
+pub(crate) const HELLO_ID: u64 = 1;
 /// The two clocks' rates differ by at most one part in this number. chrony may slew each by one twelfth, in opposite
 /// directions.
 const DRIFT_DIVISOR: u32 = 5;
@@ -30,7 +30,7 @@ impl Timestamp {
 /// What one connection knows of its node's clock.
 #[derive(Default)]
 pub(crate) struct NodeClock {
-    /// The lowest and the highest value that the clock can have had at an instant. An older node gives none.
+    /// The lowest and the highest value that the clock can have had at an instant.
     sample: Option<(Timestamp, Duration, Duration)>,
     request_time: Option<Timestamp>,
     is_requested: bool,
@@ -40,7 +40,7 @@ impl NodeClock {
     pub fn request_sample(&mut self, now: Instant, frame: &mut Vec<u8>) {
         if !std::mem::replace(&mut self.is_requested, true) {
             self.request_time = Some(Timestamp::new(now));
-            binary::encode_command(CLOCK_ID, &Command::Clock, frame);
+            binary::encode_command(HELLO_ID, &Command::Hello, frame);
         }
     }
 

@@ -36,7 +36,6 @@ mod driver;
 mod inbox;
 mod liveness;
 mod options;
-mod progress;
 mod socket;
 mod state;
 mod subscription;

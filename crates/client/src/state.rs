@@ -4,12 +4,16 @@ use crate::{
     ClientOptions,
     acks::AckTable,
     calls::{CallResult, CallTable, RETRY_DELAY, get_ack_position},
-    clock::CLOCK_ID,
-    inbox::{Inbox, InboxItem, START_COMMAND_ID},
+    clock::HELLO_ID,
+    inbox::{Inbox, InboxItem, Phase},
 };
 use bytes::Buf;
-use listcast_frames::{Command, Reply, ServerItem, binary};
-use listcast_group::{ErrorCode, Event, GroupName, OperationError, Response, Sequence, SessionId, SubscribeOptions};
+use listcast_frames::{Command, MAX_FLUSH_GROUP_COUNT, Release, Reply, ServerItem, Subscribe, binary};
+use listcast_group::{
+    DEFAULT_TIMEOUT, ErrorCode, Event, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId,
+    SubscribeOptions, get_absence_ack_group,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::{collections::VecDeque, sync::LazyLock, task::Waker, time::Duration};
 use tokio::{
     sync::{oneshot, watch},
@@ -18,13 +22,6 @@ use tokio::{
 
 /// A frame is closed once it has this size.
 const TARGET_FRAME_BYTES: usize = 64 << 10;
-/// A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
-const ACK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A full window of ack requests is emptied after this time, because they may all be for a silent shard.
-const ACK_WINDOW_TIMEOUT: Duration = Duration::from_millis(250);
-/// The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
-const PROBE_ID: u64 = 1;
 
 /// Whether a client's operations reach an admitted node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,14 +54,22 @@ pub struct State {
     options: ClientOptions,
     calls: CallTable,
     acks: AckTable,
-    /// The last subscription. After its end, handlers may still acknowledge its messages.
+    /// The acks beyond what the client has read. They may be invalid, so they are requests, and count only once answered.
+    unsent_ack_requests: FxHashMap<GroupName, Sequence>,
+    ack_requests: FxHashMap<u64, (GroupName, Sequence)>,
+    /// The first refusal of an ack.
+    ack_error: Option<OperationError>,
+    is_absence_ack_due: bool,
+    is_flush_due: bool,
+    /// The ID of the unanswered flush, and the version of `acks` that it covers.
+    flush: Option<(u64, u64)>,
+    /// The last subscription.
     inbox: Option<Inbox>,
-    /// Frames that precede the next commands: the pages of cursors, and their subscribe command.
-    queued_frames: VecDeque<Vec<u8>>,
+    /// Lets the node tell this client's own dead connection from another subscriber.
+    subscriber_id: u64,
+    unsent_releases: FxHashSet<GroupName>,
     is_unsubscribe_due: bool,
-    handover_deadline: Option<Instant>,
-    ack_wait_deadline: Option<Instant>,
-    ack_window_deadline: Option<Instant>,
+    queued_frames: VecDeque<Vec<u8>>,
     last_id: u64,
     /// The first session that the node issued. It outlives connections and restarts of the node.
     session: Option<SessionId>,
@@ -89,13 +94,18 @@ impl State {
             options: options.clone(),
             calls: CallTable::new(options.max_pending_operations, options.max_pending_bytes),
             acks: AckTable::default(),
+            unsent_ack_requests: FxHashMap::default(),
+            ack_requests: FxHashMap::default(),
+            ack_error: None,
+            is_absence_ack_due: false,
+            is_flush_due: false,
+            flush: None,
             inbox: None,
-            queued_frames: VecDeque::new(),
+            subscriber_id: rand::random(),
+            unsent_releases: FxHashSet::default(),
             is_unsubscribe_due: false,
-            handover_deadline: None,
-            ack_wait_deadline: None,
-            ack_window_deadline: None,
-            last_id: START_COMMAND_ID,
+            queued_frames: VecDeque::new(),
+            last_id: HELLO_ID,
             session: None,
             admission: Admission::ProbeAt(now),
             ack_deadline: None,
@@ -113,7 +123,7 @@ impl State {
     ) -> Result<oneshot::Receiver<CallResult>, OperationError> {
         let (id, ack) = (self.allocate_id()?, get_ack_position(&command));
         let receiver = self.calls.insert_call(id, command, now, timeout)?;
-        if ack.is_some_and(|(group, sequence)| self.mark_delivered(&group, 0, sequence)) {
+        if ack.is_some_and(|(group, sequence)| self.mark_processed(&group, 0, sequence)) {
             self.calls.record_attempt(id);
         }
         Ok(receiver)
@@ -124,97 +134,103 @@ impl State {
         if self.is_finished() {
             return tracing::error!(?group, last_sequence, "an ack after the client's end is not saved");
         }
-        if !self.mark_delivered(group, first_sequence, last_sequence) && first_sequence == 0 {
-            self.acks.record_request(group.clone(), last_sequence);
+        if !self.mark_processed(group, first_sequence, last_sequence) && first_sequence == 0 && last_sequence > 0 {
+            self.queue_ack_request(group.clone(), last_sequence);
             self.schedule_acks(Instant::now());
         }
     }
 
-    /// Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it.
-    fn mark_delivered(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) -> bool {
-        let Some(inbox) = &mut self.inbox else { return false };
-        let Some(progress) =
-            inbox.get_message_progress(group, last_sequence).filter(|progress| progress.has_delivered(last_sequence))
-        else {
+    /// Returns false, without an effect, if the client has not read the range.
+    fn mark_processed(&mut self, group: &GroupName, first_sequence: Sequence, last_sequence: Sequence) -> bool {
+        let progress = self.acks.groups.get_mut(group);
+        let Some(progress) = progress.filter(|progress| (1..=progress.last_sequence).contains(&last_sequence)) else {
             return false;
         };
-        // The node refuses an ack without an ID beyond the messages that it has received.
-        let sequence = progress
-            .mark_processed(first_sequence, last_sequence)
-            .map(|sequence| sequence.min(progress.get_delivered_sequence()));
-        let event_id = progress.acked_event_id;
-        if let Some(sequence) = sequence {
-            self.record_ack(group, sequence, event_id);
+        progress.remove_range(first_sequence, last_sequence);
+        let sequence = progress.get_processed_sequence();
+        if sequence >= last_sequence {
+            self.record_ack(group, sequence, 0);
         }
-        self.advance_handover(group);
         true
     }
 
-    fn advance_handover(&mut self, group: &GroupName) {
-        if self.inbox.as_mut().is_some_and(|inbox| inbox.advance_handover(group)) {
-            self.driver_waker.wake_by_ref();
-        }
+    fn queue_ack_request(&mut self, group: GroupName, sequence: Sequence) {
+        let highest_sequence = self.unsent_ack_requests.entry(group).or_default();
+        *highest_sequence = sequence.max(*highest_sequence);
     }
 
-    /// Marks everything up to an ack that the shard has accepted, including the events that are still unread.
+    /// Marks everything up to an ack that the shard has saved, including the events that are still unread.
     fn confirm_ack(&mut self, group: &GroupName, sequence: Sequence) {
-        self.inbox.iter_mut().for_each(|inbox| inbox.confirm_earlier_ack(group, sequence));
-        if let Some(progress) = self.inbox.as_mut().and_then(|inbox| inbox.get_or_create_progress(group))
-            && sequence > progress.processed_sequence
-        {
-            progress.mark_processed(0, sequence);
-            let last_sequence = sequence.min(progress.verified_sequence);
-            self.mark_delivered(group, 0, last_sequence);
+        if self.inbox.is_some() {
+            let progress = self.acks.get_progress(group);
+            (progress.last_sequence, progress.ack.0) =
+                (progress.last_sequence.max(sequence), progress.ack.0.max(sequence));
+            self.mark_processed(group, 0, sequence);
         }
-    }
-
-    /// Acknowledges the membership events of `group` up to `event_id`.
-    pub fn ack_event(&mut self, group: &GroupName, event_id: u64) {
-        if let Some(progress) = self.inbox.as_mut().and_then(|inbox| inbox.get_progress(group)) {
-            progress.has_unprocessed_event &= event_id < progress.event_id;
-            progress.acked_event_id = progress.acked_event_id.max(event_id.min(progress.event_id));
-        }
-        self.record_ack(group, 0, event_id);
-        self.advance_handover(group);
     }
 
     pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: u64) {
-        self.acks.record_ack(group, sequence, event_id);
-        if self.ack_deadline.is_none() {
+        // Another worker waits for the last ack of a released group.
+        if self.acks.raise_ack(group, sequence, event_id).is_released {
+            self.schedule_acks(Instant::now());
+        }
+        self.defer_acks();
+    }
+
+    /// This ack is never repeated, because it could confirm a later notice.
+    pub fn ack_absence(&mut self) {
+        (self.is_absence_ack_due, self.acks.version) = (true, self.acks.version + 1);
+        self.defer_acks();
+    }
+
+    fn defer_acks(&mut self) {
+        if self.refusal.is_some() {
+            self.schedule_acks(Instant::now());
+        } else if self.ack_deadline.is_none() {
             self.schedule_acks(compute_aligned_deadline(self.options.ack_delay));
         }
     }
 
     pub fn start_subscription(&mut self, options: SubscribeOptions) -> Result<u64, OperationError> {
-        self.open_inbox(options, false)
+        self.open_inbox(Subscribe { cursors: options.cursors, takeover: options.takeover, ..Subscribe::default() })
     }
 
-    pub(crate) fn open_inbox(&mut self, options: SubscribeOptions, is_shared: bool) -> Result<u64, OperationError> {
+    pub(crate) fn open_inbox(&mut self, mut request: Subscribe) -> Result<u64, OperationError> {
         let id = self.allocate_id()?;
-        if let Some(inbox) = self.inbox.as_mut().filter(|inbox| !inbox.has_ended()) {
-            if !options.takeover {
+        if let Some(previous_id) = self.inbox.as_ref().filter(|inbox| !inbox.has_ended()).map(|inbox| inbox.id) {
+            if !request.takeover {
                 return Err(OperationError::refused(ErrorCode::SubscriberExists, "this client has a subscription"));
             }
-            inbox.wake_application();
-            // The node would keep the previous subscriber if it refuses the new one.
-            self.is_unsubscribe_due = true;
+            self.end_subscription(previous_id, create_closed_error());
         }
-        // Without an `unsubscribe`, the node asks the new subscription to release the groups of the running handlers.
-        self.is_unsubscribe_due &=
-            !is_shared || self.inbox.as_ref().is_none_or(|inbox| inbox.draining_groups.is_empty());
-        self.inbox =
-            Some(Inbox::new(id, options, is_shared, self.options.subscription_window_bytes, self.inbox.take()));
-        (self.handover_deadline, self.ack_wait_deadline) = (None, None);
+        self.acks.groups.values_mut().for_each(|progress| (progress.cursor, progress.event_id) = (None, 0));
+        for (group, cursor) in std::mem::take(&mut request.cursors) {
+            self.acks.groups.entry(group).or_default().cursor = Some(cursor);
+        }
+        (request.subscriber_id, request.credit) =
+            (Some(self.subscriber_id), Some(self.options.subscription_window_bytes.max(2)));
+        self.inbox = Some(Inbox::new(id, request));
         Ok(id)
     }
 
     pub fn end_subscription(&mut self, id: u64, error: OperationError) {
-        if let Some(inbox) = self.get_inbox(id).filter(|inbox| !inbox.has_ended()) {
-            inbox.close(error);
-            self.handover_deadline = inbox.expire_handovers(Instant::now(), HANDOVER_TIMEOUT);
-            (self.is_unsubscribe_due, self.acks.is_flush_due) = (true, true);
-            self.schedule_acks(Instant::now());
+        let Some(inbox) = self.inbox.as_mut().filter(|inbox| inbox.id == id && !inbox.has_ended()) else { return };
+        inbox.handle_error(error);
+        for (group, progress) in &mut self.acks.groups {
+            let was_read = (progress.cursor.take(), std::mem::take(&mut progress.event_id)) != (None, 0);
+            if inbox.request.is_shared && was_read && progress.has_handlers() {
+                progress.is_released = true;
+                self.unsent_releases.insert(group.clone());
+            }
         }
+        (self.is_unsubscribe_due, self.is_flush_due) = (true, true);
+        self.schedule_acks(Instant::now());
+    }
+
+    /// Lets the groups of a shared subscription that has just ended move without the acks of their handlers.
+    pub(crate) fn abandon_handlers(&mut self) {
+        self.unsent_releases.clear();
+        self.acks.groups.values_mut().for_each(|progress| progress.is_released = false);
     }
 
     pub(crate) fn get_inbox(&mut self, id: u64) -> Option<&mut Inbox> {
@@ -238,15 +254,16 @@ impl State {
     pub fn take_event(&mut self, id: u64) -> Option<Event> {
         let inbox = self.inbox.as_mut().filter(|inbox| inbox.id == id)?;
         let event = inbox.take_event(&mut self.acks);
-        if inbox.is_credit_due() {
+        if inbox.has_commands() {
             self.driver_waker.wake_by_ref();
         }
-        if let Some(Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. }) = &event
-            && self.options.acks_membership_events
-        {
-            self.ack_event(group, *event_id);
-        } else if event == Some(Event::LongAbsence) && self.options.acks_membership_events {
-            self.record_ack(&listcast_group::get_absence_ack_group(), 0, 0);
+        match &event {
+            _ if !self.options.acks_membership_events => {}
+            Some(Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. }) => {
+                self.record_ack(group, 0, *event_id)
+            }
+            Some(Event::LongAbsence) => self.ack_absence(),
+            _ => {}
         }
         event
     }
@@ -288,21 +305,14 @@ impl State {
     /// Returns the first time after `now` at which [`Self::handle_timeout`] or [`Self::take_frame`] has work.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let write_deadline = if let Admission::ProbeAt(time) = self.admission { Some(time) } else { self.ack_deadline };
-        let deadlines = [
-            self.calls.get_next_deadline(),
-            self.calls.get_retry_time(),
-            self.close_deadline,
-            self.handover_deadline,
-            self.ack_wait_deadline,
-            self.ack_window_deadline,
-            write_deadline,
-        ];
+        let deadlines =
+            [self.calls.get_next_deadline(), self.calls.get_retry_time(), self.close_deadline, write_deadline];
         deadlines.into_iter().flatten().filter(|deadline| *deadline > now).min()
     }
 
     /// Returns those of the operations that wait for the node, including a `subscribe` or a `close`.
     pub(crate) fn list_timeouts(&self) -> impl Iterator<Item = Duration> {
-        let is_subscribing = self.inbox.as_ref().is_some_and(|inbox| !inbox.has_started && !inbox.has_ended());
+        let is_subscribing = self.inbox.as_ref().is_some_and(|inbox| !inbox.has_started() && !inbox.has_ended());
         let timeout = (is_subscribing || self.refusal.is_some()).then_some(self.options.timeout);
         timeout.into_iter().chain(self.calls.list_timeouts())
     }
@@ -314,8 +324,7 @@ impl State {
         }
         if self.refusal.is_some() && self.calls.is_empty() {
             let deadline = *self.close_deadline.get_or_insert(now + self.options.timeout);
-            let is_drained = self.inbox.as_ref().is_none_or(|inbox| inbox.draining_groups.is_empty());
-            if (self.acks.is_empty() && is_drained) || deadline <= now {
+            if (self.are_acks_saved() && self.acks.iter_held_groups().next().is_none()) || deadline <= now {
                 self.finish_close();
             }
         }
@@ -324,14 +333,16 @@ impl State {
     pub fn handle_disconnect(&mut self, now: Instant, cause: String) {
         self.set_connecting(cause);
         self.admission = Admission::ProbeAt(now);
-        self.is_unsubscribe_due = self.inbox.as_ref().is_some_and(|inbox| !inbox.draining_groups.is_empty());
         self.queued_frames.clear();
         self.calls.mark_all_unsent();
-        self.acks.handle_disconnect();
+        self.acks.mark_all_unsent();
+        std::mem::take(&mut self.ack_requests)
+            .into_values()
+            .for_each(|(group, sequence)| self.queue_ack_request(group, sequence));
+        self.is_flush_due |= self.flush.take().is_some();
+        (self.unsent_releases, self.is_unsubscribe_due) = (self.acks.iter_held_groups().cloned().collect(), false);
         self.ack_deadline = Some(now);
-        if let Some(inbox) = &mut self.inbox {
-            inbox.handle_disconnect();
-        }
+        self.inbox.iter_mut().for_each(Inbox::handle_disconnect);
     }
 
     pub fn set_connecting(&mut self, cause: String) {
@@ -347,7 +358,7 @@ impl State {
     }
 
     pub fn handle_driver_exit(&mut self) {
-        if self.acks.has_unsent() {
+        if self.acks.has_unsent() || !self.unsent_ack_requests.is_empty() {
             tracing::error!("the client has ended with acks that are not saved");
         }
         self.calls.abandon_calls(None, &create_closed_error());
@@ -356,53 +367,67 @@ impl State {
 
     /// Returns the next frame to write.
     pub fn take_frame(&mut self, now: Instant) -> Option<Vec<u8>> {
-        if let Some(frame) = self.queued_frames.pop_front() {
-            return Some(frame);
+        let is_admitted = matches!(self.admission, Admission::Admitted);
+        if is_admitted && self.queued_frames.is_empty() {
+            self.queue_commands(now);
         }
-        let mut frame = Vec::new();
-        match self.admission {
-            Admission::Admitted => self.write_commands(now, &mut frame),
-            Admission::ProbeAt(time) if time <= now => {
-                self.admission = Admission::Probing;
-                // Its answer precedes that of the probe, and so any change.
-                self.calls.clock.request_sample(now, &mut frame);
-                binary::encode_command(PROBE_ID, &Command::Session, &mut frame);
-            }
-            Admission::ProbeAt(_) | Admission::Probing => {
-                self.calls.write_calls(now, None, &mut frame, TARGET_FRAME_BYTES);
-            }
+        let mut frame = self.queued_frames.pop_front().unwrap_or_default();
+        if matches!(self.admission, Admission::ProbeAt(time) if time <= now) {
+            self.admission = Admission::Probing;
+            self.calls.clock.request_sample(now, &mut frame);
         }
-        (!frame.is_empty()).then_some(frame).or_else(|| self.queued_frames.pop_front())
+        if self.queued_frames.is_empty() && !self.calls.is_empty() {
+            self.calls.write_calls(now, self.session.filter(|_| is_admitted), &mut frame, TARGET_FRAME_BYTES);
+        }
+        (!frame.is_empty()).then_some(frame)
     }
 
     /// Handles a frame of the node that has arrived before `now`. An error ends the connection.
     pub fn handle_frame(&mut self, now: Instant, mut frame: impl Buf) -> Result<(), OperationError> {
+        let result = self.handle_items(now, &mut frame);
+        // One pass drops the unread events of many releases.
+        if let Some(inbox) = self.inbox.as_mut().filter(|_| !self.unsent_releases.is_empty()) {
+            inbox.discard_events(|group| self.unsent_releases.contains(group));
+        }
+        result
+    }
+
+    fn handle_items(&mut self, now: Instant, frame: &mut impl Buf) -> Result<(), OperationError> {
         while frame.has_remaining() {
-            match binary::take_server_item(&mut frame)? {
-                ServerItem::Event(event) => self.push_item(InboxItem { event, is_confirmation: false }),
-                ServerItem::LeftConfirmed { group, event_id } => self.push_item(InboxItem {
-                    event: Event::Left { group, last_sequence: 0, event_id },
-                    is_confirmation: true,
-                }),
-                ServerItem::Release { group } => {
-                    if let Some(inbox) = &mut self.inbox {
-                        inbox.begin_release(group);
-                        // The next write starts the timeouts, in one pass for many releases.
-                        self.handover_deadline = Some(now);
-                    }
+            match (binary::take_server_item(frame)?, &mut self.inbox) {
+                (ServerItem::Event(event), Some(inbox)) => inbox.push_item(InboxItem::Event(event)),
+                (ServerItem::LeftConfirmed { group, event_id }, Some(inbox)) => {
+                    inbox.push_item(InboxItem::Confirmation(Event::Left { group, last_sequence: 0, event_id }))
                 }
-                ServerItem::Result { id, reply } => self.handle_result(now, id, Ok(reply))?,
-                ServerItem::Error { id, error } => self.handle_result(now, id, Err(error))?,
-                ServerItem::AckError { group, sequence, error } => self.acks.handle_refusal(&group, sequence, &error),
+                (ServerItem::Release { group }, Some(Inbox { phase: Phase::Active, .. })) => {
+                    if let Some(progress) = self.acks.groups.get_mut(&group) {
+                        (progress.cursor, progress.event_id, progress.is_released) = (None, 0, true);
+                    }
+                    self.unsent_releases.insert(group);
+                }
+                (ServerItem::Result { id, reply }, _) => self.handle_result(now, id, Ok(reply))?,
+                (ServerItem::Error { id, error }, _) => self.handle_result(now, id, Err(error))?,
+                (ServerItem::AckError { group, sequence, error }, _) => {
+                    let progress = self.acks.groups.get_mut(&group).filter(|progress| progress.ack.0 == sequence);
+                    progress.into_iter().for_each(|progress| progress.ack = (0, 0));
+                    self.record_ack_error(&error);
+                }
+                (ServerItem::Event(_) | ServerItem::LeftConfirmed { .. } | ServerItem::Release { .. }, _) => {}
             }
         }
         Ok(())
     }
 
-    fn push_item(&mut self, item: InboxItem) {
-        if let Some(inbox) = &mut self.inbox {
-            inbox.push_item(item);
-        }
+    fn record_ack_error(&mut self, error: &OperationError) {
+        tracing::error!(%error, "an ack was refused");
+        self.ack_error
+            .get_or_insert_with(|| OperationError::refused(error.code, format!("an ack was refused: {error}")));
+    }
+
+    fn are_acks_saved(&self) -> bool {
+        self.acks.saved_version == self.acks.version
+            && self.unsent_ack_requests.is_empty()
+            && self.ack_requests.is_empty()
     }
 
     fn set_connection_state(&mut self, new_state: ConnectionState) {
@@ -418,83 +443,92 @@ impl State {
 
     fn finish_close(&mut self) {
         let message = format!("the last acks may not be saved: {}", self.get_outage_cause());
-        let unsaved_error = (!self.acks.is_empty()).then(|| OperationError::unknown(ErrorCode::Unavailable, message));
-        self.close_result.get_or_insert(unsaved_error.or(self.acks.error.take()).map_or(Ok(()), Err));
+        let unsaved_error = (!self.are_acks_saved()).then(|| OperationError::unknown(ErrorCode::Unavailable, message));
+        self.close_result.get_or_insert(unsaved_error.or(self.ack_error.take()).map_or(Ok(()), Err));
         self.set_connection_state(ConnectionState::Closed);
     }
 
-    fn write_commands(&mut self, now: Instant, frame: &mut Vec<u8>) {
-        if self.handover_deadline.take_if(|deadline| *deadline <= now).is_some()
-            && let Some(inbox) = &mut self.inbox
-        {
-            self.handover_deadline = inbox.expire_handovers(now, HANDOVER_TIMEOUT);
-        }
-        if self.ack_window_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            self.acks.clear_window();
-            self.ack_deadline = Some(now);
-        }
-        let can_unsubscribe =
-            self.is_unsubscribe_due && self.inbox.as_ref().is_none_or(|inbox| inbox.draining_groups.is_empty());
-        // The acks go first: the next subscription resumes after them.
-        let ack_wait = ACK_WAIT_TIMEOUT.min(self.options.timeout / 2);
-        let inbox = self.inbox.as_mut().filter(|inbox| {
-            inbox.has_commands()
-                && (inbox.has_started
-                    || !self.acks.has_requests()
-                    || *self.ack_wait_deadline.get_or_insert(now + ack_wait) <= now)
-        });
-        if inbox.is_some()
+    /// Queues all commands but the calls, if any is due. The acks go first: releases and subscriptions resume after them.
+    fn queue_commands(&mut self, now: Instant) {
+        let inbox = self.inbox.as_mut().filter(|inbox| inbox.has_commands());
+        let is_due = inbox.is_some()
             || self.calls.has_writable()
-            || can_unsubscribe
-            || self.ack_deadline.is_some_and(|deadline| deadline <= now)
+            || self.is_unsubscribe_due
+            || !self.unsent_releases.is_empty()
+            || self.ack_deadline.is_some_and(|deadline| deadline <= now);
+        if !is_due {
+            return;
+        }
+        (self.ack_deadline, self.ack_write_time) = (None, now);
+        let mut write_command = |id, command: &Command| {
+            if self.queued_frames.back().is_none_or(|frame| frame.len() >= TARGET_FRAME_BYTES) {
+                self.queued_frames.push_back(Vec::new());
+            }
+            binary::encode_command(id, command, self.queued_frames.back_mut().expect("a frame was added"));
+        };
+        let absence_ack = std::mem::take(&mut self.is_absence_ack_due).then(|| (get_absence_ack_group(), 0, 0));
+        for (group, sequence, event_id) in std::iter::from_fn(|| self.acks.take_unsent_ack()).chain(absence_ack) {
+            write_command(binary::NO_ID, &Command::Ack { group, sequence, event_id });
+        }
+        for (group, sequence) in std::mem::take(&mut self.unsent_ack_requests) {
+            self.last_id += 1;
+            write_command(self.last_id, &Request::new(group.clone(), Operation::Ack { sequence, event_id: 0 }).into());
+            self.ack_requests.insert(self.last_id, (group, sequence));
+        }
+        for group in std::mem::take(&mut self.unsent_releases) {
+            let (sequence, event_id) =
+                self.acks.groups.get(&group).map_or((0, 0), |progress| progress.get_awaited_ack());
+            let release = Release { group, sequence, event_id, subscriber_id: Some(self.subscriber_id) };
+            write_command(binary::NO_ID, &Command::Release(release));
+        }
+        if std::mem::take(&mut self.is_unsubscribe_due) {
+            write_command(binary::NO_ID, &Command::Unsubscribe);
+        }
+        inbox.into_iter().for_each(|inbox| inbox.write_commands(&self.acks, &mut write_command));
+        if self.flush.is_none()
+            && (std::mem::take(&mut self.is_flush_due) || self.refusal.is_some())
+            && self.acks.saved_version < self.acks.version
         {
-            self.acks.is_flush_due |= self.refusal.is_some();
-            let is_complete = self.acks.write_commands(&mut self.last_id, frame, TARGET_FRAME_BYTES);
-            (self.ack_deadline, self.ack_write_time) = ((!is_complete).then_some(now), now);
-            if self.acks.is_window_full() {
-                self.ack_window_deadline.get_or_insert(now + ACK_WINDOW_TIMEOUT);
-            }
-            if !is_complete {
-                return;
-            }
-        }
-        if can_unsubscribe {
-            self.is_unsubscribe_due = false;
-            binary::encode_command(binary::NO_ID, &Command::Unsubscribe, frame);
-        }
-        if let Some(inbox) = inbox {
-            inbox.write_commands(frame, &mut self.queued_frames);
-        }
-        if self.queued_frames.is_empty() && !self.calls.is_empty() {
-            self.calls.write_calls(now, self.session, frame, TARGET_FRAME_BYTES);
+            // Other clients' acks may be for a silent shard.
+            let groups = Vec::from_iter(self.acks.iter_acknowledged_groups().take(MAX_FLUSH_GROUP_COUNT + 1).cloned());
+            let groups = Some(groups).filter(|groups| groups.len() <= MAX_FLUSH_GROUP_COUNT);
+            self.last_id += 1;
+            write_command(self.last_id, &Command::FlushAcks { timeout: DEFAULT_TIMEOUT, groups });
+            self.flush = Some((self.last_id, self.acks.version));
         }
     }
 
     fn handle_result(&mut self, now: Instant, id: u64, result: CallResult) -> Result<(), OperationError> {
-        if id == PROBE_ID {
-            self.handle_probe_result(now, result);
-        } else if id == START_COMMAND_ID {
-            if let (Some(inbox), Ok(Reply::Session { id, .. })) = (&mut self.inbox, result) {
-                inbox.handle_start_id(id);
-            }
-        } else if id == CLOCK_ID {
-            self.calls
-                .clock
-                .handle_answer(now, if let Ok(Reply::Clock(clock_us)) = result { Some(clock_us) } else { None });
+        if id == HELLO_ID {
+            return self.handle_hello(now, result);
         } else if let Some(inbox) = self.get_inbox(id) {
             match result {
-                Ok(_) => inbox.handle_started(),
+                Ok(Reply::Subscribed { start_id }) => inbox.handle_start(start_id),
+                Ok(_) => {}
                 // The node is stopping. The subscription resumes on the next connection.
                 Err(error) if error.code == ErrorCode::Unavailable => return Err(error),
                 Err(error) => inbox.handle_error(error),
             }
-        } else if self.acks.has_command(id) {
-            if let Some((group, sequence)) = self.acks.get_request(id).filter(|_| result.is_ok()) {
-                self.confirm_ack(&group, sequence);
-                self.ack_wait_deadline = None;
+        } else if let Some((_, version)) = self.flush.take_if(|(flush_id, _)| *flush_id == id) {
+            if result.is_ok() {
+                self.acks.confirm_flush(version);
+            } else {
+                // The node may have lost them.
+                self.acks.mark_all_unsent();
+                self.is_flush_due = true;
             }
-            let delay = if self.acks.handle_answer(id, result.err()) { Duration::ZERO } else { RETRY_DELAY };
-            self.schedule_acks(now + delay);
+            self.schedule_acks(if result.is_ok() { now } else { now + RETRY_DELAY });
+        } else if let Some((group, sequence)) = self.ack_requests.remove(&id) {
+            match result {
+                Ok(_) => self.confirm_ack(&group, sequence),
+                Err(OperationError { code: ErrorCode::Unavailable | ErrorCode::Overloaded, .. }) => {
+                    self.queue_ack_request(group, sequence);
+                    self.schedule_acks(now + RETRY_DELAY);
+                }
+                // The peer has no membership, and so nothing to acknowledge.
+                Err(OperationError { code: ErrorCode::NotMember | ErrorCode::GroupNotFound, .. }) => {}
+                Err(error) => self.record_ack_error(&error),
+            }
         } else {
             if let Ok(Reply::Response(Response::Acked { .. })) = result
                 && let Some((group, sequence)) = self.calls.get_ack(id)
@@ -506,18 +540,31 @@ impl State {
         Ok(())
     }
 
-    fn handle_probe_result(&mut self, now: Instant, result: CallResult) {
-        let Ok(Reply::Session { id, cluster_id }) = result else {
-            self.admission = Admission::ProbeAt(now + RETRY_DELAY);
-            return self.set_connecting(result.err().map(|error| error.message).unwrap_or_default());
-        };
+    fn handle_hello(&mut self, now: Instant, result: CallResult) -> Result<(), OperationError> {
+        match result {
+            Ok(Reply::Hello { session, cluster_id, clock_us }) => {
+                self.calls.clock.handle_answer(now, Some(clock_us));
+                self.admit_connection(session, cluster_id);
+            }
+            // The node is stopping.
+            Err(error) if matches!(self.admission, Admission::Admitted) => return Err(error),
+            result => {
+                self.calls.clock.handle_answer(now, None);
+                self.admission = Admission::ProbeAt(now + RETRY_DELAY);
+                self.set_connecting(result.err().map(|error| error.message).unwrap_or_default());
+            }
+        }
+        Ok(())
+    }
+
+    fn admit_connection(&mut self, session: SessionId, cluster_id: String) {
         let expected_id = self.cluster_id.get_or_insert_with(|| cluster_id.clone());
         if *expected_id != cluster_id {
             let message =
                 format!("the node is now in cluster {cluster_id}; the cursors belong to cluster {expected_id}");
             return self.fail_permanently(OperationError::refused(ErrorCode::InvalidRequest, message));
         }
-        self.session.get_or_insert(id);
+        self.session.get_or_insert(session);
         self.admission = Admission::Admitted;
         self.set_connection_state(ConnectionState::Connected);
     }

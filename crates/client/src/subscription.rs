@@ -2,9 +2,11 @@
 
 use crate::{
     Client,
+    inbox::{Inbox, Phase},
     state::{State, create_closed_error},
 };
-use listcast_group::{ErrorCode, Event, OperationError, Outcome, SubscribeOptions};
+use listcast_frames::Subscribe;
+use listcast_group::{ErrorCode, Event, OperationError, Outcome};
 use std::{
     future::poll_fn,
     task::Poll,
@@ -14,7 +16,7 @@ use std::{
 /// The longest time for which a backlog keeps the client's task from running on the same thread.
 const YIELD_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The events of all of the peer's groups. It resumes after reconnects. Dropping it unsubscribes. A shared one keeps
+/// The events of the peer's groups. It resumes after reconnects. Dropping it unsubscribes. A shared one keeps
 /// its groups until what it has returned is acknowledged, for at most 60 s.
 pub struct Subscription {
     client: Client,
@@ -25,16 +27,12 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub(crate) async fn start(
-        client: Client,
-        options: SubscribeOptions,
-        is_shared: bool,
-    ) -> Result<Self, OperationError> {
-        let id = client.shared().lock_state().open_inbox(options, is_shared)?;
+    pub(crate) async fn start(client: Client, request: Subscribe) -> Result<Self, OperationError> {
+        let id = client.shared().lock_state().open_inbox(request)?;
         let mut subscription = Self { client, id, yield_deadline: Instant::now(), has_expedited_acks: false };
         let client = subscription.client.clone();
         let shared = client.shared();
-        let started = subscription.wait_for_value(|state| state.get_inbox(id)?.has_started.then_some(()));
+        let started = subscription.wait_for_value(|state| state.get_inbox(id)?.has_started().then_some(()));
         let result = tokio::time::timeout(shared.options.timeout, started).await.unwrap_or_else(|_| {
             let message = format!("the subscription timed out: {}", shared.lock_state().get_outage_cause());
             Err(OperationError::refused(ErrorCode::Unavailable, message))
@@ -74,8 +72,8 @@ impl Subscription {
     pub fn abandon(self) {
         let mut state = self.client.shared().lock_state();
         state.end_subscription(self.id, create_closed_error());
-        if let Some(inbox) = state.get_inbox(self.id) {
-            inbox.abandon_handlers();
+        if state.get_inbox(self.id).is_some() {
+            state.abandon_handlers();
         }
     }
 
@@ -100,7 +98,11 @@ impl Subscription {
             self.has_expedited_acks = false;
             match (take_value(&mut state), state.get_inbox(self.id)) {
                 (Some(value), _) => Poll::Ready(Ok(value)),
-                (None, Some(inbox)) => inbox.poll_error(context.waker()).map(Err),
+                (None, Some(Inbox { phase: Phase::Ended(error), .. })) => Poll::Ready(Err(error.clone())),
+                (None, Some(inbox)) => {
+                    inbox.waker = Some(context.waker().clone());
+                    Poll::Pending
+                }
                 (None, None) => {
                     let message = "another subscription of this client took over";
                     Poll::Ready(Err(OperationError::refused(ErrorCode::TakenOver, message)))

@@ -7,7 +7,7 @@ use listcast_client::{
     Client, ClientOptions, ErrorCode, Event, GapReason, GroupName, Operation, OperationError, Outcome, PeerId,
     Response, SubscribeOptions, Subscription,
 };
-use listcast_frames::{Command, PEER_ID_HEADER, Reply, ServerItem, binary};
+use listcast_frames::{Command, PEER_ID_HEADER, Reply, ServerItem, Subscribe, binary};
 use listcast_group::{SessionId, SessionTag};
 use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
@@ -59,14 +59,11 @@ impl MockConnection {
         if self.input.is_empty() {
             self.input = self.socket.next().await.unwrap().unwrap().into_data();
         }
-        match binary::take_command(&mut self.input).unwrap() {
-            (_, Command::Clock) => Box::pin(self.read_command()).await,
-            command => command,
-        }
+        binary::take_command(&mut self.input).unwrap()
     }
 
     async fn read_session_tag(&mut self) -> (u64, SessionTag) {
-        let (id, Command::Request(request)) = self.read_command().await else { panic!("expected a request") };
+        let (id, Command::Request { request, .. }) = self.read_command().await else { panic!("expected a request") };
         (id, request.session.unwrap())
     }
 
@@ -81,10 +78,14 @@ impl MockConnection {
     }
 
     async fn issue_session(&mut self, incarnation: u64) {
-        let (id, Command::Session) = self.read_command().await else { panic!("expected a session command") };
+        let (id, Command::Hello) = self.read_command().await else { panic!("expected a hello") };
         self.write_items([ServerItem::Result {
             id,
-            reply: Reply::Session { id: SessionId { incarnation, number: 0 }, cluster_id: String::new() },
+            reply: Reply::Hello {
+                session: SessionId { incarnation, number: 0 },
+                cluster_id: String::new(),
+                clock_us: 0,
+            },
         }])
         .await;
     }
@@ -97,16 +98,13 @@ impl MockConnection {
     }
 
     async fn accept_subscription(&mut self, events: Vec<Event>) -> (SubscribeOptions, Option<u64>) {
-        let (id, options, subscriber_id) = loop {
-            match self.read_command().await {
-                (id, Command::Subscribe { options, subscriber_id, .. }) => break (id, options, subscriber_id),
-                (_, Command::Session | Command::Resume { .. }) => {}
-                command => panic!("expected a subscribe command, got {command:?}"),
-            }
+        let (id, Command::Subscribe(subscribe)) = self.read_command().await else {
+            panic!("expected a subscribe command")
         };
-        let result = ServerItem::Result { id, reply: Reply::Done };
+        let Subscribe { cursors, takeover, subscriber_id, .. } = *subscribe;
+        let result = ServerItem::Result { id, reply: Reply::Subscribed { start_id: SessionId::default() } };
         self.write_items([result].into_iter().chain(events.into_iter().map(ServerItem::Event))).await;
-        (options, subscriber_id)
+        (SubscribeOptions { cursors, takeover }, subscriber_id)
     }
 }
 

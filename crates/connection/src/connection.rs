@@ -8,9 +8,9 @@ use crate::window::RequestWindow;
 use crate::writer::{CommandId, Writer};
 use crate::{Identity, Protocol, Stream};
 use listcast_frames::Command;
-use listcast_group::{EventId, GroupName, OperationError, Sequence, SessionId};
+use listcast_group::{GroupName, OperationError, Sequence};
 use listcast_wire::{PeerId, Time};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use std::{io::ErrorKind, time::Duration};
 use tungstenite::protocol::frame::coding::CloseCode;
 
@@ -38,8 +38,6 @@ pub(crate) enum Step {
     Read,
     /// The stream has no more bytes for now.
     Idle,
-    /// The client has answered the ping with this number.
-    Pong(u64),
     Ended,
 }
 
@@ -61,18 +59,16 @@ pub(crate) struct Connection<S> {
     pub is_client_gone: bool,
     /// Whether a change was dropped because the client has gone. No later request may then take effect.
     pub has_dropped_change: bool,
-    /// Whether the peer has stopped with unsaved acks since the connection's last `flush_acks`.
+    /// Whether the node has lost an ack since the connection's last `flush_acks`.
     pub has_lost_acks: bool,
-    /// `listcast.binary.v1` cannot acknowledge a `left`. Each group's last one, and the number of the ping behind it.
-    pub unconfirmed_leaves: FxHashMap<GroupName, (EventId, u64)>,
-    pub ping_count: u64,
     /// The pages for the next subscription, or why one is missing.
     pub cursors: Result<Vec<(GroupName, Sequence)>, OperationError>,
-    /// The `start_id` and the `takeover` of the subscription that the next one continues.
-    pub resumption: Option<(SessionId, bool)>,
+    /// The ID of the `subscribe` of its subscription, and of the one that is being applied.
+    pub subscription_id: CommandId,
+    pub next_subscription_id: CommandId,
     /// Whether requests are left unanswered, because the client retries them on its next connection.
     pub is_interrupted: bool,
-    /// Whether the client has asked for a session, and so repeats its unanswered reads too.
+    /// Whether the client has said hello, and so repeats its unanswered reads too.
     pub has_session: bool,
     pub has_unflushed_acks: bool,
     pub heartbeat_timeout: Option<Duration>,
@@ -104,10 +100,9 @@ impl<S: Stream> Connection<S> {
             is_client_gone: false,
             has_dropped_change: false,
             has_lost_acks: false,
-            unconfirmed_leaves: FxHashMap::default(),
-            ping_count: 0,
             cursors: Ok(Vec::new()),
-            resumption: None,
+            subscription_id: CommandId::default(),
+            next_subscription_id: CommandId::default(),
             is_interrupted: false,
             has_session: false,
             has_unflushed_acks: false,
@@ -146,7 +141,6 @@ impl<S: Stream> Connection<S> {
                 self.writer.push_answer(malformed.id, Err(malformed.error));
             }
             Ok(Some(Input::Ping(payload))) => self.writer.push_pong(payload),
-            Ok(Some(Input::Pong(payload))) => return Step::Pong(payload.try_into().map_or(0, u64::from_le_bytes)),
             Ok(Some(Input::Skipped)) => {}
             Ok(Some(Input::Close)) => {
                 self.is_close_received = true;
@@ -231,7 +225,7 @@ impl<S: Stream> Connection<S> {
                 Step::Command(_, command) => has_ack = is_ack(&command),
                 Step::Read => read_count += 1,
                 Step::Idle | Step::Ended => return false,
-                Step::Close | Step::Continue | Step::Pong(_) => {}
+                Step::Close | Step::Continue => {}
             }
         }
         true

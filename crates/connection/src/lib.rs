@@ -1,50 +1,40 @@
-//! Everything between a peer and its applications: WebSocket framing, requests in flight, and the subscription.
+//! The adapters between `listcast_session` and applications: WebSocket connections, and callbacks for HTTP and embedding.
 //!
 //! A [`Dispatcher`] makes no system call and reads no clock. The node gives it sockets as [`Stream`]s, and a test gives
-//! it buffers. An embedded application's commands take the same path as those of a connection.
+//! it buffers.
 //!
 //! Invariants:
 //! - A connection's requests reach the peer in the order sent, and each gets at most one answer. Only acks without an ID,
-//!   credit and heartbeats overtake a request that waits.
+//!   credit, hellos and heartbeats overtake a request that waits.
 //! - A change whose client has gone does not follow another client's change of that group, and its `subscribe` displaces
 //!   no subscriber.
 //! - No request starts after its deadline.
 //! - Each connection has one output buffer, which the member writes events into, so nothing overtakes.
-//! - Writing an event confirms nothing. Only the application's ack does.
 //! - What the connections hold is counted against totals. A client that stops reading loses no event.
 //! - A connection that takes no more requests still takes acks, until its input ends.
 
-mod absence;
+mod clients;
 mod commands;
 mod connection;
 mod dispatcher;
-mod handover;
-mod lag;
-mod local_acks;
+mod local;
 mod order;
 mod reader;
-mod refused_acks;
 mod requests;
-mod reservations;
-mod sharing;
-mod subscription;
 mod usage;
 mod waiting;
 mod window;
 mod writer;
 
-pub use absence::{AbsenceDetector, CaughtUpMark};
+pub use clients::EventQueue;
 pub use dispatcher::Dispatcher;
-pub use handover::HandoverRecord;
-pub use listcast_session::Identity;
+pub use listcast_session::{AbsenceDetector, Ack, AckTable, CaughtUpMark, HandoverRecord, Identity};
 pub use order::MAX_INPUT_GAP;
-pub use refused_acks::{Ack, MAX_REFUSAL_COUNT, get_ack};
 pub use requests::{create_interrupted_error, is_change, reject_request};
-pub use subscription::EventQueue;
 
 use documented::DocumentedFields;
-use listcast_frames::{OperationKind, Reply, binary, binary_v1};
-use listcast_group::{OperationError, Response};
+use listcast_frames::{OperationKind, Reply, binary};
+use listcast_group::OperationError;
 use listcast_wire::Time;
 use std::{io, sync::Arc, time::Duration};
 
@@ -55,7 +45,7 @@ pub type CommandResult = Result<Reply, OperationError>;
 /// Receives the outcome of an embedded application's command.
 pub type Callback = Box<dyn FnOnce(CommandResult) + Send + Sync>;
 /// Receives the kind, the duration and the outcome of each request of a connection.
-pub type RequestObserver = Box<dyn Fn(OperationKind, Duration, &Result<Response, OperationError>) + Send + Sync>;
+pub type RequestObserver = Box<dyn Fn(OperationKind, Duration, Result<(), &OperationError>) + Send + Sync>;
 
 /// Returns whether the client of a request that did not come through a [`Stream`] has closed its connection.
 pub type ClientProbe = Arc<dyn Fn() -> bool + Send + Sync>;
@@ -98,16 +88,13 @@ pub trait Stream {
 pub enum Protocol {
     /// One JSON object per text message.
     Json,
-    /// `listcast.binary.v1`.
-    BinaryV1,
-    /// The current binary subprotocol.
+    /// The binary subprotocol.
     Binary,
 }
 
 impl Protocol {
     /// The values of `Sec-WebSocket-Protocol`, in order of preference.
-    pub const SUBPROTOCOLS: [(&str, Self); 2] =
-        [(binary::SUBPROTOCOL, Self::Binary), (binary_v1::SUBPROTOCOL, Self::BinaryV1)];
+    pub const SUBPROTOCOLS: [(&str, Self); 1] = [(binary::SUBPROTOCOL, Self::Binary)];
 }
 
 /// The counters of a [`Dispatcher`].

@@ -3,7 +3,7 @@
 use crate::Protocol;
 use crate::usage::measure_buffer;
 use crate::writer::CommandId;
-use listcast_frames::{Command, MAX_FRAME_BYTES, MalformedCommand, binary, binary_v1, json, refuse_invalid};
+use listcast_frames::{Command, MAX_FRAME_BYTES, MalformedCommand, binary, json, refuse_invalid};
 use listcast_wire::PeerId;
 use std::{io::Cursor, ops::Range};
 use tungstenite::protocol::frame::FrameHeader;
@@ -18,9 +18,8 @@ pub(crate) enum Input<'a> {
     Command(CommandId, Command),
     Malformed(MalformedCommand<CommandId>),
     Ping(&'a [u8]),
-    Pong(&'a [u8]),
     Close,
-    /// An empty message or a fragment.
+    /// A pong, an empty message or a fragment.
     Skipped,
 }
 
@@ -86,7 +85,7 @@ impl Reader {
         match (header.opcode, self.is_fragment_expected) {
             (OpCode::Control(Control::Ping), _) => return Ok(Some(Input::Ping(&self.buffer[payload]))),
             (OpCode::Control(Control::Close), _) => return Ok(Some(Input::Close)),
-            (OpCode::Control(_), _) => return Ok(Some(Input::Pong(&self.buffer[payload]))),
+            (OpCode::Control(_), _) => return Ok(Some(Input::Skipped)),
             (OpCode::Data(kind @ (Data::Text | Data::Binary)), false) => {
                 (self.message, self.is_text) = (payload, kind == Data::Text);
             }
@@ -131,7 +130,6 @@ impl Reader {
         let mut bytes = &self.buffer[self.message.clone()];
         let input = match self.protocol {
             Protocol::Binary => create_input(binary::take_command(&mut bytes)),
-            Protocol::BinaryV1 => create_input(binary_v1::take_command(&mut bytes)),
             Protocol::Json if self.is_text => {
                 let text = str::from_utf8(std::mem::take(&mut bytes));
                 let text = text.map_err(|_| FramingError(CloseCode::Invalid, "a text message is not UTF-8"))?;
@@ -180,7 +178,7 @@ mod tests {
                     Input::Command(_, command) => inputs.push(format!("{command:?}")),
                     Input::Ping(payload) => inputs.push(format!("ping {payload:?}")),
                     Input::Malformed(malformed) => inputs.push(malformed.error.message),
-                    Input::Pong(_) | Input::Close | Input::Skipped => {}
+                    Input::Close | Input::Skipped => {}
                 }
             }
         }
@@ -206,7 +204,7 @@ mod tests {
     fn fragments_around_a_ping_are_joined_at_every_read_size() {
         let bytes = encode_fragmented_input();
         for chunk_bytes in 1..=bytes.len() {
-            assert_eq!(read_inputs(&bytes, chunk_bytes).unwrap(), ["Status", "ping [7]", "Session", "Cluster"]);
+            assert_eq!(read_inputs(&bytes, chunk_bytes).unwrap(), ["Status", "ping [7]", "Hello", "Cluster"]);
         }
     }
 

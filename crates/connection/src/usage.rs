@@ -58,7 +58,8 @@ pub(crate) fn measure_buffer(buffer: &Vec<u8>) -> usize {
 
 impl<S: Stream> Dispatcher<S> {
     pub(crate) fn get_read_ahead_bytes(&self) -> usize {
-        (SHARED_READ_AHEAD_BYTES / self.connections.len().max(1)).clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES)
+        (SHARED_READ_AHEAD_BYTES / self.clients.connections.len().max(1))
+            .clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES)
     }
 
     /// Counts what connection `id` holds now, and enforces the totals.
@@ -70,7 +71,7 @@ impl<S: Stream> Dispatcher<S> {
     }
 
     fn count_usage(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.connections.get_mut(&id) {
+        if let Some(connection) = self.clients.connections.get_mut(&id) {
             let usage = Usage::measure_connection(connection);
             self.usage.replace_part(mem::replace(&mut connection.usage, usage), usage);
         }
@@ -78,7 +79,7 @@ impl<S: Stream> Dispatcher<S> {
 
     #[cold]
     fn reduce_usage(&mut self, now: Time) {
-        for connection in self.connections.values_mut() {
+        for connection in self.clients.connections.values_mut() {
             connection.reader.release_capacity();
             connection.writer.release_capacity();
             let usage = Usage::measure_connection(connection);
@@ -102,9 +103,9 @@ impl<S: Stream> Dispatcher<S> {
 
     /// `release_part` must make the part that `get_part` returns 0.
     fn reduce_largest(&mut self, get_part: fn(&Usage) -> usize, release_part: impl FnOnce(&mut Connection<S>)) {
-        let largest = self.connections.iter().max_by_key(|(_, connection)| get_part(&connection.usage));
+        let largest = self.clients.connections.iter().max_by_key(|(_, connection)| get_part(&connection.usage));
         let id = *largest.expect("a total is the sum of the connections' parts").0;
-        self.modify_connection(id).map(release_part);
+        self.clients.modify_connection(id).map(release_part);
         self.count_usage(id);
     }
 }

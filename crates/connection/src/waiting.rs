@@ -27,7 +27,7 @@ impl WaitingCommands {
 
     /// Returns whether the connection may read on. Nothing overtakes a `subscribe`: it would apply to the previous one.
     pub fn has_room(&self, max_bytes: usize) -> bool {
-        self.byte_count < max_bytes && !matches!(self.commands.back(), Some((_, Command::Subscribe { .. })))
+        self.byte_count < max_bytes && !matches!(self.commands.back(), Some((_, Command::Subscribe(_))))
     }
 
     pub fn has_ack(&self) -> bool {
@@ -39,11 +39,7 @@ impl WaitingCommands {
         self.is_empty()
             || matches!(
                 command,
-                Command::Ack { .. }
-                    | Command::AckPosition(_)
-                    | Command::Credit { .. }
-                    | Command::Heartbeat { .. }
-                    | Command::Clock
+                Command::Ack { .. } | Command::Credit { .. } | Command::Heartbeat { .. } | Command::Hello
             )
     }
 
@@ -71,7 +67,7 @@ impl WaitingCommands {
 pub(crate) fn is_ack(command: &Command) -> bool {
     match command.get_request() {
         Some(request) => matches!(request.operation, listcast_group::Operation::Ack { .. }),
-        None => matches!(command, Command::Ack { .. } | Command::AckPosition(_)),
+        None => matches!(command, Command::Ack { .. }),
     }
 }
 
@@ -85,9 +81,11 @@ fn estimate_command_bytes(command: &Command) -> usize {
     };
     let heap_bytes = match command {
         Command::Cursors(cursors) => estimate_cursors(cursors),
-        Command::FlushGroupAcks { groups, .. } => estimate_group_bytes(groups),
-        Command::Subscribe { options, cluster_id, .. } => {
-            estimate_cursors(&options.cursors) + cluster_id.as_ref().map_or(0, String::len)
+        Command::FlushAcks { groups: Some(groups), .. } => estimate_group_bytes(groups),
+        Command::Subscribe(subscribe) => {
+            estimate_cursors(&subscribe.cursors)
+                + subscribe.prefix.len()
+                + subscribe.cluster_id.as_ref().map_or(0, String::len)
         }
         _ => command.get_request().map_or(0, |request| request.operation.get_heap_bytes()),
     };

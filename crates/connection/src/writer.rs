@@ -2,7 +2,7 @@
 
 use crate::usage::measure_buffer;
 use crate::{CommandResult, Protocol};
-use listcast_frames::{MessageItem, ServerItem, binary, binary_v1, json};
+use listcast_frames::{MessageItem, ServerItem, binary, json};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
@@ -61,10 +61,6 @@ impl Writer {
         self.buffer.shrink_to_fit();
     }
 
-    pub fn get_protocol(&self) -> Protocol {
-        self.protocol
-    }
-
     pub fn is_closed(&self) -> bool {
         self.is_closed
     }
@@ -72,7 +68,6 @@ impl Writer {
     pub fn push_message(&mut self, message: &MessageItem) {
         self.push_encoded(|protocol, buffer| match protocol {
             Protocol::Json => json::write_message(message, buffer),
-            Protocol::BinaryV1 => binary_v1::encode_message(message, buffer),
             Protocol::Binary => binary::encode_message(message, buffer),
         });
     }
@@ -87,13 +82,8 @@ impl Writer {
     pub fn push_item(&mut self, item: ServerItem<CommandId>) {
         self.push_encoded(|protocol, buffer| match protocol {
             Protocol::Json => buffer.extend_from_slice(json::encode_server_item(item.map_id(|id| id.json)).as_bytes()),
-            Protocol::BinaryV1 => binary_v1::encode_server_item(&item.map_id(|id| id.binary), buffer),
             Protocol::Binary => binary::encode_server_item(&item.map_id(|id| id.binary), buffer),
         });
-    }
-
-    pub fn push_ping(&mut self, payload: &[u8]) {
-        self.push_control_frame(Control::Ping, payload);
     }
 
     pub fn push_pong(&mut self, payload: &[u8]) {
@@ -129,14 +119,8 @@ impl Writer {
         if self.is_closed {
             return;
         }
-        let previous_length = self.buffer.len();
         let frame_offset = self.open_frame_offset.unwrap_or_else(|| self.begin_frame());
-        let item_offset = self.buffer.len();
         encode(self.protocol, &mut self.buffer);
-        // An older protocol omits the items that it cannot express.
-        if self.buffer.len() == item_offset {
-            return self.buffer.truncate(previous_length);
-        }
         self.open_frame_offset = Some(frame_offset);
         if self.protocol == Protocol::Json || self.buffer.len() - frame_offset >= TARGET_FRAME_BYTES {
             self.end_open_frame();

@@ -4,18 +4,18 @@
 use crate::{Command, MalformedCommand, MessageItem, ServerItem, refuse_invalid};
 use bytes::Buf;
 use listcast_group::OperationError;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
 /// The value of `Sec-WebSocket-Protocol` that selects this codec.
-pub const SUBPROTOCOL: &str = "listcast.binary.v2";
+pub const SUBPROTOCOL: &str = "listcast.binary.v3";
 /// The ID of a command that is not answered, and of an error whose command had no readable ID.
 pub const NO_ID: u64 = 0;
 
 /// Room for the largest member list and as many admins. A decoded cursor is ten times as large as the shortest encoding.
 const MAX_COMMAND_BYTES: usize = 8 << 20;
-const CURSORS_VARIANT_INDEX: u32 = 9;
+const CURSORS_VARIANT_INDEX: u32 = 4;
 /// The variant indexes of `ServerItem::Event` and `Event::Message`.
-pub(crate) const MESSAGE_TAGS: (u8, u8) = (0, 0);
+const MESSAGE_TAGS: (u8, u8) = (0, 0);
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Appends a command to `frame`.
@@ -36,17 +36,10 @@ pub fn encode_message(message: &MessageItem, frame: &mut Vec<u8>) {
 
 /// Removes the first command from `frame`, which always becomes shorter unless it is empty.
 pub fn take_command(frame: &mut impl Buf) -> Result<(u64, Command), MalformedCommand<u64>> {
-    take_command_as(frame, MAX_COMMAND_BYTES)
-}
-
-pub(crate) fn take_command_as<T: DeserializeOwned>(
-    frame: &mut impl Buf,
-    max_bytes: usize,
-) -> Result<(u64, T), MalformedCommand<u64>> {
     let decode_item = |item: &[u8]| {
         let result = match item.len() {
-            length if length > max_bytes => {
-                Err(format!("a binary command has at most {max_bytes} bytes, got {length}"))
+            length if length > MAX_COMMAND_BYTES => {
+                Err(format!("a binary command has at most {MAX_COMMAND_BYTES} bytes, got {length}"))
             }
             _ => postcard::from_bytes(item).map_err(|error| format!("malformed binary command: {error}")),
         };
@@ -65,7 +58,7 @@ pub fn take_server_item(frame: &mut impl Buf) -> Result<ServerItem<u64>, Operati
         .map_err(|error| refuse_invalid(format!("malformed binary item: {error}")))
 }
 
-pub(crate) fn append_item(value: &impl Serialize, frame: &mut Vec<u8>) {
+fn append_item(value: &impl Serialize, frame: &mut Vec<u8>) {
     let start = frame.len();
     frame.extend_from_slice(&[0; LENGTH_BYTES]);
     listcast_wire::encode_into(value, frame);

@@ -1,8 +1,6 @@
 //! Commands and server items, independent of their encoding. The variant order is part of the binary subprotocol.
 
-use listcast_group::{
-    Event, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId, SubscribeOptions,
-};
+use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -12,8 +10,15 @@ const EVENT_OVERHEAD_BYTES: usize = 64;
 /// What a client asks of its node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
+    /// Asks for a new session, the cluster's ID and the node's clock. It is refused until the peer is admitted.
+    Hello,
     /// An operation on a group.
-    Request(Request),
+    Request {
+        /// The request.
+        request: Request,
+        /// The value of the node's clock from which the request is refused.
+        deadline_us: Option<u64>,
+    },
     /// A cumulative ack that is not answered.
     Ack {
         /// The group.
@@ -23,91 +28,83 @@ pub enum Command {
         /// The last processed membership event, or 0.
         event_id: u64,
     },
+    /// Waits until the acks that the node has received are replicated.
+    FlushAcks {
+        /// The time after which the command fails.
+        timeout: Duration,
+        /// At most [`crate::MAX_FLUSH_GROUP_COUNT`] groups, to wait for no other.
+        groups: Option<Vec<GroupName>>,
+    },
+    /// Adds a page of cursors to the connection's next [`Command::Subscribe`]. It is not answered.
+    Cursors(Vec<(GroupName, Sequence)>),
+    /// Starts the connection's subscription.
+    Subscribe(Box<Subscribe>),
+    /// Ends the connection's subscription.
+    Unsubscribe,
     /// Extends the credit of the connection's subscription. It is not answered.
     Credit {
         /// The amount, in units of [`get_event_cost`].
         byte_count: u64,
     },
-    /// Starts the peer's subscription on this connection.
-    Subscribe {
-        /// The cursors and the takeover flag.
-        options: SubscribeOptions,
-        /// A subscription with the same ID is replaced even without `takeover`.
-        subscriber_id: Option<u64>,
-        /// The initial credit. Events stop while the credit is exhausted. Without it, only the socket limits them.
-        credit: Option<u64>,
-        /// The cluster that the cursors belong to. A node of another cluster refuses the command.
-        cluster_id: Option<String>,
-        /// Whether the subscriber divides the groups with other shared ones.
-        is_shared: bool,
+    /// Gives up a group of a shared subscription. It is not answered.
+    Release(Release),
+    /// Shows that the client is alive, and is answered at once.
+    Heartbeat {
+        /// From now on, the node closes the connection after this long without input.
+        timeout: Option<Duration>,
     },
-    /// Ends the connection's subscription.
-    Unsubscribe,
-    /// Requests a new session ID. It is refused until the peer is admitted.
-    Session,
     /// Reads the peer's status.
     Status,
     /// Reads the cluster's status.
     Cluster,
     /// Traces the forwarding tree of a group.
     Trace(GroupName),
-    /// Adds a page of cursors to the connection's next [`Command::Subscribe`]. It is not answered.
-    Cursors(Vec<(GroupName, Sequence)>),
-    /// Waits until every ack that the node has received is replicated.
-    FlushAcks {
-        /// The time after which the command fails.
-        timeout: Duration,
-    },
-    /// Shows that the client is alive, and is answered at once.
-    Heartbeat {
-        /// From now on, the node closes the connection after this long without input.
-        timeout: Option<Duration>,
-    },
-    /// Answers [`ServerItem::Release`], after the acks of all processed events. It is not answered.
-    Release(GroupName),
-    /// Reads the node's clock, and is answered at once.
-    Clock,
-    /// A [`Command::Request`] that is refused unless it starts in time.
-    RequestWithDeadline {
-        /// The request.
-        request: Request,
-        /// The value of [`Reply::Clock`] from which the request is refused.
-        deadline_us: u64,
-    },
-    /// A command of release 0.3.0, which is answered with a constant.
-    History,
-    /// A command of release 0.3.0, which has no effect.
-    Position(RetiredPosition),
-    /// A command of release 0.3.0, which counts as a [`Command::Ack`].
-    AckPosition(RetiredPosition),
-    /// A command of release 0.3.0, which has no effect.
-    CursorPosition(RetiredPosition),
-    /// Says that the next [`Command::Subscribe`] continues a subscription of an earlier connection. It is not answered.
-    Resume {
-        /// The result of a [`Command::Session`] that directly preceded the subscription's start.
-        start_id: SessionId,
-        /// Whether it replaces the resumed subscriptions with a lower `start_id`.
-        takeover: bool,
-    },
-    /// A [`Command::FlushAcks`] that need not wait for the acks of other groups.
-    FlushGroupAcks {
-        /// The time after which the command fails.
-        timeout: Duration,
-        /// At most [`crate::MAX_FLUSH_GROUP_COUNT`] groups.
-        groups: Vec<GroupName>,
-    },
 }
 
-/// A group, a sequence, an event ID and the ID of a history. Sequences need no history, because none is used twice.
-pub type RetiredPosition = (GroupName, Sequence, u64, String);
+/// The parameters of [`Command::Subscribe`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscribe {
+    /// The subscription covers the groups whose names start with it.
+    pub prefix: String,
+    /// Each listed group resumes after the given sequence. Other groups resume after their last ack.
+    pub cursors: Vec<(GroupName, Sequence)>,
+    /// Whether to end the subscriptions with an overlapping prefix instead of being refused.
+    pub takeover: bool,
+    /// Whether the subscriber divides the groups with the other shared ones of its prefix.
+    pub is_shared: bool,
+    /// A subscription with the same ID is replaced even without `takeover`.
+    pub subscriber_id: Option<u64>,
+    /// The [`Reply::Subscribed`] of the subscription that this one resumes. It replaces the resumed ones that started earlier.
+    pub start_id: Option<SessionId>,
+    /// The initial credit. Events stop while the credit is exhausted. Without it, only the socket limits them.
+    pub credit: Option<u64>,
+    /// The cluster that the cursors belong to. A node of another cluster refuses the command.
+    pub cluster_id: Option<String>,
+}
+
+/// The parameters of [`Command::Release`]. The group moves once `sequence` and `event_id` are acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// The group.
+    pub group: GroupName,
+    /// The last message or gap that is still being processed, or 0.
+    pub sequence: Sequence,
+    /// The membership event behind it that is still being processed, or 0.
+    pub event_id: u64,
+    /// The ID with which the client has subscribed. With it, the group stays held through a reconnect.
+    pub subscriber_id: Option<u64>,
+}
+
+impl From<Request> for Command {
+    fn from(request: Request) -> Self {
+        Self::Request { request, deadline_us: None }
+    }
+}
 
 impl Command {
     /// Returns the command's operation on a group, if it has one.
     pub fn get_request(&self) -> Option<&Request> {
-        match self {
-            Self::Request(request) | Self::RequestWithDeadline { request, .. } => Some(request),
-            _ => None,
-        }
+        if let Self::Request { request, .. } = self { Some(request) } else { None }
     }
 }
 
@@ -116,21 +113,24 @@ impl Command {
 pub enum Reply {
     /// Answers [`Command::Request`].
     Response(Response),
-    /// Answers [`Command::Subscribe`], before the first event, and the other commands without a value.
+    /// Answers the commands without a value.
     Done,
-    /// Answers [`Command::Session`].
-    Session {
+    /// Answers [`Command::Hello`].
+    Hello {
         /// The new session.
-        id: SessionId,
+        session: SessionId,
         /// The cluster's permanent ID. Cursors, acks and sessions mean nothing in another cluster.
         cluster_id: String,
+        /// Monotonic microseconds, which have a meaning only on this connection.
+        clock_us: u64,
+    },
+    /// Answers [`Command::Subscribe`], before the first event.
+    Subscribed {
+        /// Orders this subscription's start among those of all subscriptions of the peer.
+        start_id: SessionId,
     },
     /// Answers [`Command::Status`], [`Command::Cluster`] and [`Command::Trace`] with an extensible JSON object.
     Document(String),
-    /// Answers [`Command::Clock`] with monotonic microseconds, which have a meaning only on this connection.
-    Clock(u64),
-    /// Answers [`Command::History`].
-    History(String),
 }
 
 /// What a node sends to a client. `Id` is the codec's type of command ID.

@@ -6,13 +6,13 @@
 //! - This crate does not depend on the node, so a client links none of it.
 
 pub mod binary;
-pub mod binary_v1;
 mod cursors;
 mod item;
 pub mod json;
 
 pub use item::{
-    Command, MalformedCommand, MessageItem, OperationKind, Reply, ServerItem, compute_event_cost, get_event_cost,
+    Command, MalformedCommand, MessageItem, OperationKind, Release, Reply, ServerItem, Subscribe, compute_event_cost,
+    get_event_cost,
 };
 
 use listcast_group::{ErrorCode, OperationError};

@@ -1,7 +1,7 @@
 //! The documented frames, and decoding of arbitrary input.
 
 use bytes::Bytes;
-use listcast_frames::{Command, MessageItem, Reply, ServerItem, binary, binary_v1, json};
+use listcast_frames::{Command, MessageItem, Reply, ServerItem, binary, json};
 use listcast_group::{ErrorCode, Event, GapReason, Operation, OperationError, Request, Response, SessionId};
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::{Value, json, value::to_raw_value};
@@ -17,7 +17,7 @@ fn encode_json(item: ServerItem<json::JsonId>) -> Value {
 }
 
 fn create_request(operation: Operation) -> Command {
-    Command::Request(Request::new("room".parse().unwrap(), operation))
+    Request::new("room".parse().unwrap(), operation).into()
 }
 
 fn create_config() -> ProptestConfig {
@@ -49,9 +49,7 @@ fn borrowed_message_has_the_encoding_of_its_event() {
     let (item, message) = (ServerItem::Event(event), MessageItem { group, sequence, sender, key, payload });
     let (mut actual, mut expected) = (Vec::new(), Vec::new());
     binary::encode_message(&message, &mut actual);
-    binary_v1::encode_message(&message, &mut actual);
     binary::encode_server_item(&item, &mut expected);
-    binary_v1::encode_server_item(&item, &mut expected);
     assert_eq!(actual, expected);
 }
 
@@ -67,11 +65,13 @@ fn malformed_page_of_cursors_is_recognized() {
 #[test]
 fn session_id_of_a_result_is_accepted_in_a_request() {
     let session = SessionId { incarnation: u64::MAX, number: 3 };
-    let result =
-        encode_json(ServerItem::Result { id: None, reply: Reply::Session { id: session, cluster_id: String::new() } });
+    let result = encode_json(ServerItem::Result {
+        id: None,
+        reply: Reply::Hello { session, cluster_id: String::new(), clock_us: 0 },
+    });
     let tag = json!({"id": result["session"], "counter": 7, "floor": 5, "retry": true});
     let command = decode_json(json!({"op": "send", "group": "room", "payload": "", "session": tag, "timeout_ms": 9}));
-    let Command::Request(Request { session: Some(tag), timeout, .. }) = command else { panic!("got {command:?}") };
+    let Some(Request { session: Some(tag), timeout, .. }) = command.get_request() else { panic!("got {command:?}") };
     assert_eq!((tag.id, tag.counter, tag.floor, tag.is_retry, timeout.as_millis()), (session, 7, 5, true, 9));
 }
 
@@ -96,10 +96,10 @@ fn server_items_have_the_documented_fields() {
 #[test]
 fn malformed_binary_item_keeps_its_id_and_the_next_item() {
     let mut frame = vec![2, 0, 0, 0, 9, 0x7f];
-    binary::encode_command(10, &Command::Session, &mut frame);
+    binary::encode_command(10, &Command::Hello, &mut frame);
     let mut frame = Bytes::from(frame);
     assert_eq!(binary::take_command(&mut frame).unwrap_err().id, 9);
-    assert_eq!(binary::take_command(&mut frame).unwrap(), (10, Command::Session));
+    assert_eq!(binary::take_command(&mut frame).unwrap(), (10, Command::Hello));
 }
 
 proptest! {

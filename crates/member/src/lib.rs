@@ -8,7 +8,6 @@
 //! - Within a subscription, a group's position only moves forward, and passes a sequence only if the message was
 //!   delivered, was reported in a gap, was acknowledged earlier, was not owed, or does not exist.
 
-mod ack_calls;
 mod calls;
 mod inbox;
 mod member;

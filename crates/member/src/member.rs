@@ -1,6 +1,5 @@
 //! The member state machine's inputs and outputs.
 
-use crate::ack_calls::AckCalls;
 use crate::calls::Calls;
 use crate::inbox::{AbsenceState, Inbox, Notice, Spool};
 use crate::outbox::{MemberOutput, Outbox};
@@ -11,7 +10,7 @@ use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{
     ErrorCode, EventId, EventSink, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId,
-    SubscribeOptions, SubscriberId,
+    SubscriberId,
 };
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, Time};
 use serde::{Deserialize, Serialize};
@@ -49,7 +48,6 @@ pub struct MemberStatistics {
 /// [`Member::poll_timeout`]; then drain the `poll_*` methods.
 pub struct Member {
     calls: Calls,
-    ack_calls: AckCalls,
     queries: Queries,
     inbox: Inbox,
     outbox: Outbox,
@@ -65,7 +63,6 @@ impl Member {
     pub fn new(random_seed: u64) -> Self {
         Self {
             calls: Calls::default(),
-            ack_calls: AckCalls::default(),
             queries: Queries::default(),
             inbox: Inbox::new(random_seed),
             outbox: Outbox::default(),
@@ -88,14 +85,11 @@ impl Member {
 
     /// Starts an operation. [`Member::poll_completion`] returns its result with `token`, within its timeout.
     /// `token` must differ from that of every unresolved operation.
-    pub fn submit_request(&mut self, context: &Context, token: u64, mut request: Request) {
+    pub fn submit_request(&mut self, context: &Context, token: u64, request: Request) {
         self.outbox.statistics.call_count += 1;
-        if let Operation::Ack { sequence, event_id } = &mut request.operation {
-            // A session's retry must equal its first attempt.
-            if request.session.is_none() {
-                *sequence = self.inbox.extend_ack(&request.group, *sequence, *event_id);
-            }
-            self.ack_calls.add_call(token, request.group.clone(), (*sequence, *event_id));
+        if let Operation::Ack { sequence, event_id } = request.operation {
+            let deadline = context.now + request.timeout;
+            return self.inbox.ack_durably(context, token, deadline, &request.group, (sequence, event_id));
         }
         if let Some(request) = self.queries.submit_request(context.now, token, request) {
             self.calls.submit_request(context, &mut self.outbox, token, request);
@@ -129,10 +123,10 @@ impl Member {
         self.queries.cancel_query(token);
     }
 
-    /// Starts the subscription of `subscriber` and ends the previous one. The caller enforces `options.takeover`.
-    pub fn subscribe(&mut self, subscriber: SubscriberId, options: SubscribeOptions) {
-        self.inbox.subscribe(subscriber, options.cursors);
-        self.ack_calls.hold_all_groups(&mut self.inbox);
+    /// Delivers the groups that start with `prefix` to `subscriber`, after `cursors` or else their acks. If that subscriber
+    /// exists, its other groups go on. The sink refuses the events of the groups that nobody reads.
+    pub fn subscribe(&mut self, subscriber: SubscriberId, prefix: &str, cursors: Vec<(GroupName, Sequence)>) {
+        self.inbox.subscribe(subscriber, prefix, cursors);
     }
 
     /// Takes the last sequences that the shared subscriber `worker` has read, which it drops as repeats. They are checked
@@ -154,7 +148,6 @@ impl Member {
     /// Lets a group deliver again that the sink has paused. If `should_rewind`, it repeats the events after its last ack.
     pub fn resume_group(&mut self, group: &GroupName, should_rewind: bool) {
         self.inbox.resume_group(group.as_str(), should_rewind);
-        self.ack_calls.hold_group(&mut self.inbox, group, should_rewind);
     }
 
     /// Returns whether a subscription exists.
@@ -176,14 +169,10 @@ impl Member {
         self.inbox.ack(context, subscriber, group, (sequence, event_id));
     }
 
-    /// Has every earlier ack replicated. [`Member::poll_notice`] returns the result with `token`, within `timeout`.
-    pub fn flush_acks(&mut self, context: &Context, token: u64, timeout: Duration) {
-        self.ack_calls.flush_acks(&mut self.inbox, token, context.now + timeout);
-    }
-
-    /// Like [`Member::flush_acks`], for the acks of `groups` and of `long_absence`.
-    pub fn flush_group_acks(&mut self, context: &Context, token: u64, timeout: Duration, groups: Vec<GroupName>) {
-        self.ack_calls.flush_group_acks(&mut self.inbox, token, context.now + timeout, groups);
+    /// Has the earlier acks of `groups`, or of all groups, replicated, and that of `long_absence`. [`Member::poll_notice`]
+    /// returns the result with `token`, within `timeout`.
+    pub fn flush_acks(&mut self, context: &Context, token: u64, timeout: Duration, groups: Option<&[GroupName]>) {
+        self.inbox.flush_acks(token, context.now + timeout, groups);
     }
 
     /// Returns a session ID that is greater than every earlier one of this peer.
@@ -218,8 +207,8 @@ impl Member {
                     fan_out.as_ref().map_or(0, |fan_out| fan_out.destinations.version()),
                 );
                 let call = self.calls.handle_reply(context, &mut self.outbox, counter, result, fan_out, credit);
-                if let Some((group, Operation::Ack { sequence, event_id })) = call.filter(|_| is_saved) {
-                    self.inbox.handle_saved_ack(context, &group, (sequence, event_id));
+                if let Some((group, Operation::Ack { .. })) = call.filter(|_| is_saved) {
+                    self.inbox.handle_void_ack(&group);
                 }
             }
             ToMember::Redirect { group, primary, directory_version } => {
@@ -268,7 +257,9 @@ impl Member {
     pub fn flush(&mut self, context: &Context, sink: &mut dyn EventSink) {
         self.calls.run_timers(context, &mut self.outbox);
         self.queries.flush(context, &mut self.outbox, &mut self.calls);
-        self.ack_calls.take_results(context, &self.calls, &mut self.inbox);
+        while let Some((token, request)) = self.inbox.poll_void_ack() {
+            self.calls.submit_request(context, &mut self.outbox, token, request);
+        }
         self.inbox.flush(context, &mut self.outbox, sink);
         while let Some((_, token, group)) = self.destination_requests.pop_front_if(|request| request.0 <= context.now) {
             let message = format!("the shard of group {group:?} did not answer within {DESTINATIONS_TIMEOUT:?}");
@@ -283,11 +274,7 @@ impl Member {
 
     /// Returns the next finished operation.
     pub fn poll_completion(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
-        // The result of an ack stays until a flush has noted it.
-        if self.calls.completions.front().is_some_and(|(token, _)| self.ack_calls.has_token(*token)) {
-            return None;
-        }
-        self.queries.poll_completion(&mut self.calls)
+        self.queries.poll_completion(&mut self.calls).or_else(|| self.inbox.poll_ack_result())
     }
 
     /// Returns the next result of an ack or a subscription.
@@ -311,7 +298,6 @@ impl Member {
         [self.calls.poll_timeout(), self.queries.poll_timeout(), self.inbox.poll_timeout(), destinations_timeout]
             .into_iter()
             .flatten()
-            .chain(self.ack_calls.poll_timeout())
             .min()
     }
 
@@ -327,19 +313,12 @@ impl Member {
 
     /// Returns whether an ack is not known to be replicated.
     pub fn has_unsaved_acks(&self) -> bool {
-        self.inbox.has_unsaved_acks() || !self.ack_calls.is_empty()
+        self.inbox.has_unsaved_acks()
     }
 
-    /// Returns the acks that are not known to be replicated. It omits a call beyond the last known message, which later
-    /// sends could make valid.
+    /// Returns the acks that are not known to be replicated, other than that of `long_absence`.
     pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
-        let calls = self.ack_calls.iter_acks().filter(|(group, sequence, _)| self.inbox.has_sequence(group, *sequence));
-        self.inbox.list_unsaved_acks().into_iter().chain(calls).collect()
-    }
-
-    /// Returns the unresolved ack calls that [`Self::list_unsaved_acks`] omits.
-    pub fn list_unverified_ack_calls(&self) -> Vec<(GroupName, Sequence, EventId)> {
-        self.ack_calls.iter_acks().filter(|(group, sequence, _)| !self.inbox.has_sequence(group, *sequence)).collect()
+        self.inbox.list_unsaved_acks()
     }
 
     /// Returns the state of `long_absence`, which the driver writes to the subscribers.

@@ -71,14 +71,15 @@ impl EventLoop<'_> {
                 let (identity, request) = *request;
                 dispatcher.submit_for_client(peer, now, &identity, request, callback, probe)
             }
-            Command::Ack { group, sequence, event_id } => dispatcher.ack_locally(peer, now, &group, sequence, event_id),
             Command::FlushAcks(timeout, callback) => dispatcher.flush_acks_locally(peer, now, timeout, callback),
             Command::Subscribe(options, queue, reply) => {
                 let id = dispatcher.allocate_id();
                 queue.set_id(id);
                 drop(reply.send(dispatcher.subscribe_locally(peer, now, id, Box::new(queue), options)));
             }
-            Command::Unsubscribe(state) => state.id.get().into_iter().for_each(|&id| dispatcher.unsubscribe(peer, id)),
+            Command::Unsubscribe(state) => {
+                state.id.get().into_iter().for_each(|&id| dispatcher.unsubscribe_locally(peer, now, id))
+            }
             Command::AddConnection(connection) => self.add_connection(now, connection),
             Command::SetHooks(hooks) => {
                 dispatcher.set_observer(hooks.observe_request);

@@ -14,6 +14,7 @@ use crate::inbox::{ACK_DEFERRAL, Command, StopMode};
 use crate::moderation::Moderator;
 use crate::receive_batch::{RECEIVE_BATCH, ReceiveBatch};
 use crate::supervisor::{PeerInstance, PollSummary, Supervisor};
+use listcast_connection::AckTable;
 use listcast_peer::{FatalError, Peer};
 use listcast_wire::{Time, prefetch_value};
 use std::task::{Context, Poll};
@@ -53,6 +54,7 @@ pub(crate) struct EventLoop<'a> {
     hint_deadline: Option<Time>,
     absence: AbsenceTracker,
     command_batch: Vec<Command>,
+    ack_batch: AckTable,
     drain_deadline: Option<Time>,
     /// Until this time, an ack does not wake the loop.
     ack_deadline: Option<Time>,
@@ -79,6 +81,7 @@ impl<'a> EventLoop<'a> {
             has_lost_readiness: false,
             new_address: None,
             command_batch: Vec::new(),
+            ack_batch: AckTable::default(),
             hint_deadline: None,
             drain_deadline: None,
             ack_deadline: None,
@@ -97,7 +100,7 @@ impl<'a> EventLoop<'a> {
             self.run_as_task().await
         };
         self.supervisor.lifecycle.send_replace(Lifecycle::NotReady);
-        self.supervisor.dispatcher.handle_peer_stopped(&self.instance.peer, self.supervisor.poller.get_time());
+        self.supervisor.dispatcher.handle_peer_stopped(&mut self.instance.peer, self.supervisor.poller.get_time());
         drop(self.callers);
         self.hint_writer.finish(&mut self.instance.peer).await;
         self.absence.finish().await;
@@ -229,13 +232,13 @@ impl<'a> EventLoop<'a> {
     #[inline(never)]
     fn apply_commands(&mut self, now: Time) -> Option<StopMode> {
         let mut batch = std::mem::take(&mut self.command_batch);
-        let state = self.supervisor.inbox.take_commands(now, &mut batch, MAX_BATCH_COMMANDS);
+        let state = self.supervisor.inbox.take_commands(now, &mut batch, &mut self.ack_batch, MAX_BATCH_COMMANDS);
         self.has_more_work |= self.supervisor.inbox.is_woken();
         // The deadline moves in steps, because each move may cost a system call.
         let kept_deadline = self.ack_deadline.filter(|&deadline| deadline - now >= ACK_DEFERRAL / 2);
         self.ack_deadline = state.are_acks_deferred.then(|| kept_deadline.unwrap_or(now + ACK_DEFERRAL));
-        self.input_count += batch.len();
-        state.refused_acks.into_iter().for_each(|ack| self.supervisor.dispatcher.record_local_refusal(ack));
+        self.input_count += batch.len() + self.ack_batch.count_groups();
+        self.ack_batch.drain_acks(|ack| self.supervisor.dispatcher.ack_locally(&mut self.instance.peer, now, ack));
         batch.drain(..).for_each(|command| self.apply_command(now, command));
         self.command_batch = batch;
         state.stop_mode

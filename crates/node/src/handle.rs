@@ -186,8 +186,7 @@ impl Node {
         )
     }
 
-    /// Completes once every earlier ack is replicated. It fails if one was refused or lost since the previous call, and
-    /// while an ack request that was refused as `unavailable` or `overloaded` has not been repeated.
+    /// Completes once every earlier ack is replicated. It fails if one was refused or lost since the previous call.
     pub async fn flush_acks(&self) -> Result<(), OperationError> {
         let result = self.start_command(|callback| Command::FlushAcks(listcast_group::DEFAULT_TIMEOUT, callback));
         result.await.unwrap_or_else(|_| Err(create_interrupted_error())).map(drop)
@@ -203,10 +202,14 @@ impl Node {
         self.submit(Request::new(group, operation))
     }
 
-    /// Reports that the application has processed `group` up to `sequence`. An ack that is lost in a crash or under
-    /// overload only causes redelivery to a later subscription without cursors, and the next ack replaces it.
+    /// Reports that the application has processed `group` up to `sequence`. An ack that is lost in a crash
+    /// only causes redelivery to a later subscription without cursors, and the next ack replaces it.
     pub fn ack(&self, group: &GroupName, sequence: Sequence) {
-        self.push_command(Command::Ack { group: group.clone(), sequence, event_id: 0 });
+        self.record_ack(group, sequence, 0);
+    }
+
+    pub(crate) fn record_ack(&self, group: &GroupName, sequence: Sequence, event_id: u64) {
+        self.0.inbox.record_ack(group, sequence, event_id);
     }
 
     /// Issues a session ID, under which a client library numbers its requests.

@@ -3,6 +3,7 @@
 use crate::Node;
 use crate::inbox::Command;
 use listcast_connection::EventQueue;
+use listcast_frames::Subscribe;
 use listcast_group::{ErrorCode, Event, OperationError, SubscribeOptions, SubscriberId};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -11,7 +12,7 @@ use std::task::{Context, Poll, Waker};
 
 const BUFFERED_EVENT_COUNT: usize = 1024;
 
-/// The events of all of a peer's groups. Dropping it unsubscribes.
+/// The events of a peer's groups. Dropping it unsubscribes.
 ///
 /// It ends with `taken_over` when another subscription takes over, and with `unavailable` when the node stops or has to
 /// be admitted again. To continue without repeats, subscribe with the cursors of the processed messages.
@@ -41,6 +42,17 @@ struct Buffer {
 impl Node {
     /// Subscribes to all of this peer's groups. A second subscription is refused unless `options.takeover` is set.
     pub async fn subscribe(&self, options: SubscribeOptions) -> Result<Subscription, OperationError> {
+        self.subscribe_prefix("", options).await
+    }
+
+    /// Subscribes to the groups whose names start with `prefix`. Only a subscription whose prefix overlaps conflicts with it.
+    pub async fn subscribe_prefix(
+        &self,
+        prefix: &str,
+        options: SubscribeOptions,
+    ) -> Result<Subscription, OperationError> {
+        let SubscribeOptions { cursors, takeover } = options;
+        let options = Box::new(Subscribe { prefix: prefix.into(), cursors, takeover, ..Subscribe::default() });
         // It exists before the call, so that cancelling the call unsubscribes too.
         let subscription = Subscription { state: Arc::default(), node: self.clone() };
         self.call(|reply| Command::Subscribe(options, SubscriptionQueue(subscription.state.clone()), reply)).await?;
@@ -77,13 +89,9 @@ impl Subscription {
         }
         for event in buffer.events.drain(..event_count) {
             if let Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } = &event {
-                self.node.push_command(Command::Ack { group: group.clone(), sequence: 0, event_id: *event_id });
+                self.node.record_ack(group, 0, *event_id);
             } else if event == Event::LongAbsence {
-                self.node.push_command(Command::Ack {
-                    group: listcast_group::get_absence_ack_group(),
-                    sequence: 0,
-                    event_id: 0,
-                });
+                self.node.record_ack(&listcast_group::get_absence_ack_group(), 0, 0);
             }
             accept(event);
         }

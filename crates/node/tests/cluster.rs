@@ -285,22 +285,21 @@ async fn shutdown_reports_a_durable_ack_that_the_command_queue_has_refused() {
 }
 
 #[tokio::test]
-async fn flushes_fail_until_a_durable_ack_that_the_full_command_queue_has_refused_is_repeated() {
+async fn durable_ack_takes_effect_although_the_command_queue_is_full() {
     let cluster = TestCluster::start(3).await;
     let group = cluster.create_group("room").await;
     send_messages(&cluster.nodes[0], &group, 1..=1).await;
     for node in &cluster.nodes[..2] {
         // The node runs on this thread, so the send fills the queue until the next `await`.
         let send = node.send(&group, vec![0; 32 << 20]);
-        assert_eq!(node.ack_durably(&group, 1).await.unwrap_err().code, ErrorCode::Overloaded);
+        let error = node.ack_durably(&group, 1).await.unwrap_err();
+        assert_eq!((error.code, error.outcome), (ErrorCode::Overloaded, listcast_node::Outcome::Unknown));
         run_with_timeout(send).await.unwrap_err();
-        for _ in 0..2 {
-            assert_eq!(run_with_timeout(node.flush_acks()).await.unwrap_err().code, ErrorCode::InvalidRequest);
-        }
     }
-    run_with_timeout(cluster.nodes[0].ack_durably(&group, 1)).await.unwrap();
     run_with_timeout(cluster.nodes[0].flush_acks()).await.unwrap();
-    assert!(matches!(run_with_timeout(cluster.nodes[1].shutdown()).await, Err(listcast_node::NodeError::UnsavedAcks)));
+    run_with_timeout(cluster.nodes[1].shutdown()).await.unwrap();
+    let page = run_with_timeout(cluster.nodes[0].list_members(&group, None, 10)).await.unwrap();
+    assert_eq!(page.members.iter().filter(|member| member.cursor == 1).count(), 2);
 }
 
 #[tokio::test]

@@ -219,7 +219,7 @@ impl Cluster {
         let now = self.get_time();
         for Node { peer, application, .. } in &mut self.nodes {
             application.session = peer.create_session(now).expect("the peer is ready");
-            peer.add_subscriber(now, SubscriberId::default(), Default::default()).expect("the peer is ready");
+            peer.add_subscriber(SubscriberId::default(), "", Vec::new());
         }
         for group in 0..workload.group_count() {
             let roster = workload.get_roster(group);

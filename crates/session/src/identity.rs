@@ -26,13 +26,10 @@ impl Identity {
     /// Refuses as `forbidden` unless the caller may give `command`.
     pub fn authorize(&self, command: &Command) -> Result<(), OperationError> {
         match command {
-            Command::Request(request) | Command::RequestWithDeadline { request, .. } => self.authorize_request(request),
-            Command::Session
-            | Command::Clock
-            | Command::History
-            | Command::Heartbeat { .. }
-            | Command::Status
-            | Command::Cluster => self.role.require(Role::Monitor),
+            Command::Request { request, .. } => self.authorize_request(request),
+            Command::Hello | Command::Heartbeat { .. } | Command::Status | Command::Cluster => {
+                self.role.require(Role::Monitor)
+            }
             Command::Trace(_) => self.role.require(Role::Dashboard),
             _ => self.role.require(Role::Application),
         }

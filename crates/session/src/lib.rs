@@ -1,27 +1,30 @@
-//! What a peer does for its applications, whatever their transport. It has no socket and reads no clock.
+//! What a peer does for its applications, whatever their transport: requests, acks and subscriptions.
+//!
+//! [`Sessions`] has no socket and reads no clock. An *adapter*, such as the WebSocket server, passes it the commands of its
+//! clients, and takes their events through [`Adapter`].
 //!
 //! Invariants:
-//! - Every request reaches the peer through [`submit`], which checks it against the caller's [`Identity`].
+//! - Every command passes [`Sessions::submit`], which checks it against the caller's [`Identity`].
+//! - An ack is state. It is never refused for an outage or an overload, and it outlives the peer instance until it is saved.
+//! - Writing an event confirms nothing. Only the application's ack does.
+//! - No two subscriptions cover one group, and a group has at most one worker at a time.
 
+mod absence;
+mod acks;
+mod adapter;
+mod delivery;
+mod handover;
+mod holds;
 mod identity;
+mod lag;
+mod sessions;
+mod sharing;
+mod subscriptions;
 
+pub use absence::{AbsenceDetector, CaughtUpMark};
+pub use acks::{Ack, AckTable};
+pub use adapter::{Adapter, Caller, CallerId, Output, Progress};
+pub use handover::HandoverRecord;
 pub use identity::Identity;
-
-use listcast_group::{OperationError, Request, SubscriberId};
-use listcast_peer::Peer;
-use listcast_wire::Time;
-
-/// Starts `request` for the session `source`. `Peer::poll_completion` returns the result with `token`.
-pub fn submit(
-    peer: &mut Peer,
-    now: Time,
-    source: SubscriberId,
-    identity: &Identity,
-    token: u64,
-    mut request: Request,
-) -> Result<(), OperationError> {
-    identity.authorize_request(&request)?;
-    (request.source, request.is_operator) = (source, identity.is_operator());
-    peer.submit_request(now, token, request);
-    Ok(())
-}
+pub use sessions::{SessionStatistics, Sessions};
+pub use subscriptions::create_taken_over_error;

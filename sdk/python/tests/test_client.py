@@ -15,8 +15,8 @@ from unittest import mock
 
 import listcast
 import pytest
-from listcast._clock import CLOCK_ID
-from listcast._inbox import START_COMMAND_ID, Inbox
+from listcast._acks import AckTable
+from listcast._inbox import Inbox
 from websockets.asyncio.server import serve
 from websockets.exceptions import ConnectionClosedError
 from websockets.utils import accept_key
@@ -41,8 +41,7 @@ class ScriptedNode:
         self.connection = connection
         try:
             async for text in connection:
-                if (command := json.loads(text)).get("id") not in (CLOCK_ID, START_COMMAND_ID):
-                    self.commands.put_nowait(command)
+                self.commands.put_nowait(json.loads(text))
         except ConnectionClosedError:
             pass
         self.closed_connection_peer_ids.put_nowait(connection.peer_id)
@@ -87,8 +86,8 @@ def run_with_node(run_test):
 async def test_calls_wait_for_admission_and_survive_cancellation(node, client):
     client.send("room", memoryview(b"\x01\x02")).cancel()
     sequence = client.send("room", "")
-    await node.refuse_command("session", "unavailable")
-    await node.accept_command("session", session="1-1")
+    await node.refuse_command("hello", "unavailable")
+    await node.accept_command("hello", session="1-1")
     assert (await node.accept_command("send", sequence=6))["payload"] == "AQI="
     await node.accept_command("send", sequence=7)
     assert await sequence == 7
@@ -97,10 +96,10 @@ async def test_calls_wait_for_admission_and_survive_cancellation(node, client):
 @run_with_node
 async def test_overloaded_retry_is_unknown(node, client):
     sequence = client.send("room", b"")
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     first_attempt = await node.read_command("send")
     node.connection.transport.abort()
-    await node.accept_command("session", session="2-1")
+    await node.accept_command("hello", session="2-1")
     retry = await node.refuse_command("send", "overloaded")
     assert retry["session"] == first_attempt["session"] | {"retry": True}
     with pytest.raises(listcast.UnknownOutcomeError, match="overloaded"):
@@ -109,7 +108,7 @@ async def test_overloaded_retry_is_unknown(node, client):
 
 @run_with_node
 async def test_another_peer_at_the_same_address_receives_no_call(node, client):
-    await node.read_command("session")
+    await node.read_command("hello")
     node.peer_id = "b" * 32
     node.connection.transport.abort()
     assert [(await node.closed_connection_peer_ids.get())[0] for _ in range(2)] == ["a", "b"]
@@ -120,7 +119,7 @@ async def test_another_peer_at_the_same_address_receives_no_call(node, client):
 @run_with_node
 async def test_unknown_frames_are_ignored_and_a_malformed_one_causes_a_reconnect(node, client):
     subscribing = asyncio.create_task(client.subscribe(cursors={"other": 4}, takeover=True))
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     await node.accept_command("subscribe")
     subscription = await subscribing
     with pytest.raises(TimeoutError):
@@ -133,7 +132,7 @@ async def test_unknown_frames_are_ignored_and_a_malformed_one_causes_a_reconnect
     assert await subscription.receive() == listcast.Message("room", 9, "a", b"hi")
 
     await node.write_frame(type="message", group="room")
-    await node.accept_command("session", session="1-2")
+    await node.accept_command("hello", session="1-2")
     command = await node.refuse_command("subscribe", "subscriber_exists")
     assert (command["cursors"], command["takeover"]) == ({"other": 4, "room": 9}, False)
     with pytest.raises(listcast.RefusedError, match="taken_over"):
@@ -141,9 +140,19 @@ async def test_unknown_frames_are_ignored_and_a_malformed_one_causes_a_reconnect
 
 
 @run_with_node
+async def test_results_may_have_unknown_fields_and_lack_optional_ones(node, client):
+    results = asyncio.gather(client.describe_group("room"), client.list_members("room"))
+    await node.accept_command("hello", session="1-1", future=1)
+    await node.accept_command("show", member_count=2, last_sequence=3, future={})
+    await node.accept_command("members", members=[{"peer_id": "a", "first_sequence": 1, "cursor": 2, "future": 1}])
+    group, page = await results
+    assert (group.member_count, group.backlog_holders, page.members[0].cursor, page.next_after) == (2, [], 2, None)
+
+
+@run_with_node
 async def test_close_ends_the_iteration_and_writes_the_last_ack(node, client):
     subscribing = asyncio.create_task(client.subscribe())
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     await node.accept_command("subscribe")
     next_event = asyncio.ensure_future(anext(await subscribing, None))
     for sequence in (1, 3, 2):
@@ -181,7 +190,7 @@ async def test_wrong_types_are_refused_at_the_call(node, client):
         with pytest.raises(TypeError, match="must be"):
             call()
     sequence = client.send("room", bytearray(b"hi"))
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     assert (await node.accept_command("send", sequence=1))["payload"] == "aGk="
     assert await sequence == 1
 
@@ -189,7 +198,7 @@ async def test_wrong_types_are_refused_at_the_call(node, client):
 @run_with_node
 async def test_operations_work_with_tasks_and_threads(node, client):
     loop = asyncio.get_running_loop()
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     async with asyncio.TaskGroup() as group:
         for start_task in [
             lambda: asyncio.create_task(client.send("room", b"")),
@@ -222,7 +231,7 @@ async def test_subscription_is_released_when_its_loop_is_left(node, client):
         async for _ in await start_subscription(is_retained):
             raise KeyError
 
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     for index, is_retained in enumerate([False, True, False]):
         consumer = asyncio.create_task(consume_events(is_retained))
         if index > 0:
@@ -237,18 +246,21 @@ async def test_subscription_is_released_when_its_loop_is_left(node, client):
 @run_with_node
 async def test_long_absence_reaches_the_application_through_a_reconnect(node, client):
     subscribing = asyncio.create_task(client.subscribe())
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     await node.accept_command("subscribe")
     await node.write_frame(type="long_absence")
     await node.connection.close()
-    await node.accept_command("session", session="1-2")
+    await node.accept_command("hello", session="1-2")
     await node.accept_command("subscribe")
     assert await (await subscribing).receive() == listcast.LongAbsence()
     # A reconnect writes the acks without their delay.
     await node.connection.close()
-    await node.accept_command("session", session="1-3")
+    await node.accept_command("hello", session="1-3")
     assert await node.read_command("ack") == {"op": "ack", "group": "long_absence", "sequence": 0, "event_id": 0}
     await node.accept_command("subscribe")
+    closing = asyncio.create_task(client.close())
+    await node.accept_command("flush_acks")
+    await closing
 
 
 def test_timed_out_connect_closes_its_socket():
@@ -276,7 +288,7 @@ async def test_calls_of_two_threads_keep_their_order(node, client):
     thread.start()
     thread.join()
     sequence = client.send("room", b"\x02")
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     assert [(await node.accept_command("send", sequence=1))["payload"] for _ in range(2)] == ["AQ==", "Ag=="]
     await sequence
 
@@ -308,7 +320,7 @@ async def test_another_event_loop_gets_the_outcome_of_its_call(node, client):
     async def send_message(await_result):
         return await await_result(client.send("room", b""), client_loop)
 
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     for await_result in [await_directly, await_with_gather, await_with_timeout, await_as_task, await_in_client_loop]:
         sequence = client_loop.run_in_executor(None, asyncio.run, send_message(await_result))
         await node.accept_command("send", sequence=7)
@@ -321,7 +333,7 @@ async def test_another_event_loop_gets_the_outcome_of_its_call(node, client):
 
 @run_with_node
 async def test_subscribe_and_close_in_another_event_loop_have_no_effect(node, client):
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     for coroutine in (client.subscribe(), client.close()):
         with pytest.raises(listcast.RefusedError, match="event loop of `connect`"):
             await asyncio.to_thread(asyncio.run, coroutine)
@@ -336,7 +348,7 @@ async def test_call_of_another_event_loop_times_out_while_the_clients_loop_is_bl
         with pytest.raises(listcast.UnknownOutcomeError, match="stopped or blocked"):
             await client.send("room", b"late", timeout=0.1)
 
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     with ThreadPoolExecutor() as executor:
         executor.submit(asyncio.run, send_message()).result(30)
     sequence = client.send("room", b"\x01")
@@ -358,9 +370,9 @@ async def test_call_is_refused_while_the_clients_loop_is_stopped_or_closed(node,
         asyncio.run(send_refused_message())
         asyncio.run(other_client.close())
 
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     thread = asyncio.create_task(asyncio.to_thread(use_stopped_loop))
-    await node.accept_command("session", session="1-2")
+    await node.accept_command("hello", session="1-2")
     assert (await node.accept_command("send", sequence=1))["payload"] == "AQ=="
     await thread
 
@@ -375,11 +387,12 @@ def test_many_releases_scan_the_buffered_events_once():
             return "room"
 
     event = CountingEvent()
-    inbox = Inbox(1, {}, {"shared": True}, listcast.Limits(), None, None)
-    inbox.handle_started()
+    inbox = Inbox(1, {"shared": True}, listcast.Limits(), AckTable(iter(())))
+    inbox.write_commands(mock.Mock())
+    inbox.handle_start("1-1")
     inbox.handle_event(event)
     for group in [*map(str, range(100)), "room"]:
-        inbox.begin_release(group)
+        inbox.handle_release(group)
     assert inbox.take_event() is None
     assert event.read_count < 10
 
@@ -387,7 +400,7 @@ def test_many_releases_scan_the_buffered_events_once():
 @run_with_node
 async def test_ack_after_a_long_handler_is_written_before_the_next_event_is_returned(node, client):
     subscribing = asyncio.create_task(client.subscribe())
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     await node.accept_command("subscribe")
     subscription = await subscribing
     for sequence in (1, 2):
@@ -421,7 +434,7 @@ async def test_each_close_reports_unsaved_acks(_node, client):
 @run_with_node
 async def test_client_reconnects_between_long_handlers(node, client):
     subscribing = asyncio.create_task(client.subscribe())
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     await node.accept_command("subscribe")
     subscription = await subscribing
     for sequence in range(1, 5):
@@ -429,7 +442,7 @@ async def test_client_reconnects_between_long_handlers(node, client):
     await subscription.receive()
 
     async def accept_reconnect():
-        await node.accept_command("session", session="2-1")
+        await node.accept_command("hello", session="2-1")
         await node.accept_command("subscribe")
         await node.write_frame(type="message", group="reconnected", sequence=1, sender="a", payload="")
 
@@ -447,7 +460,7 @@ async def test_client_reconnects_between_long_handlers(node, client):
 @run_with_node
 async def test_buffered_event_takes_one_iteration_of_busy_event_loop(node, client):
     subscribing = asyncio.create_task(client.subscribe())
-    await node.accept_command("session", session="1-1")
+    await node.accept_command("hello", session="1-1")
     await node.accept_command("subscribe")
     subscription = await subscribing
     for sequence in (1, 2):

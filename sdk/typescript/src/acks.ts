@@ -1,162 +1,198 @@
+import { randomInt } from "node:crypto";
 import type { Connection } from "./connection.js";
 import { RefusedError } from "./errors.js";
 import type { AnswerFrame, ErrorFrame } from "./frames.js";
+import { GroupProgress } from "./progress.js";
 
-const MAX_ACK_REQUESTS = 1024;
 const MAX_FLUSH_GROUP_COUNT = 10_000;
-const RETRYABLE_CODES = new Set(["unavailable", "overloaded"]);
 
-interface Ack {
-  sequence: number;
-  eventId: number;
-  /** The number of `flush_acks` commands that were written before it. */
-  flushCount: number;
-}
-
-/**
- * The highest ack of each group, until the node confirms that it is replicated.
- *
- * An ack of what the subscription has delivered is not answered, and is repeated after a reconnect. Any other ack may
- * be beyond the group's last sequence, so it is a request, which is not repeated once the shard has decided it.
- */
+/** An ack is state: it only rises, and each connection gets it again until a flush has confirmed it. */
 export class AckTable {
+  readonly groups = new Map<string, GroupProgress>();
+  /** Lets the node tell this client's own dead connection from another subscriber. */
+  readonly subscriberId = randomInt(2 ** 48 - 1);
   /** The first refusal of an ack. */
   error: RefusedError | undefined;
   isFlushDue = false;
-  readonly #allocateId: () => number;
-  readonly #acks = new Map<string, Ack>();
-  #unsentAcks = new Map<string, Ack>();
+  #unsentGroups = new Set<string>();
+  #unsentReleases = new Set<string>();
+  #isAbsenceAckDue = false;
+  /** The acks beyond what the client has read. They may be invalid, so they count only once they are answered. */
   readonly #unsentRequests = new Map<string, number>();
-  readonly #requests = new Map<number, [group: string, sequence: number]>();
-  /** The requests that count toward `MAX_ACK_REQUESTS`. A refused one stays, which limits the rate of retries. */
-  readonly #windowIds = new Set<number>();
-  #flushId: number | undefined;
-  #flushCount = 0;
+  readonly #requests = new Map<number, [string, number]>();
+  /** The number of times that an ack has risen, and that number at the start of the last successful flush. */
+  #version = 0;
+  #savedVersion = 0;
+  #flush: { id: number; version: number } | undefined;
+  readonly #allocateId: () => number;
 
   constructor(allocateId: () => number) {
     this.#allocateId = allocateId;
   }
 
-  get hasRequests(): boolean {
-    return this.#unsentRequests.size + this.#requests.size > 0;
+  get isSaved(): boolean {
+    return this.#savedVersion === this.#version && this.#unsentRequests.size + this.#requests.size === 0;
   }
 
   get hasUnsent(): boolean {
-    return this.#unsentAcks.size + this.#unsentRequests.size > 0;
+    return this.#unsentGroups.size + this.#unsentRequests.size > 0;
   }
 
-  get isEmpty(): boolean {
-    return this.#acks.size === 0 && !this.hasRequests;
+  /** Returns the groups that have left a shared subscription and still have handlers. */
+  listHeldGroups(): string[] {
+    return this.#listGroups((progress) => progress.isReleased && progress.hasHandlers);
   }
 
-  get isWindowFull(): boolean {
-    return this.#windowIds.size >= MAX_ACK_REQUESTS;
+  getProgress(group: string): GroupProgress {
+    let progress = this.groups.get(group);
+    if (progress === undefined) {
+      progress = new GroupProgress();
+      this.groups.set(group, progress);
+    }
+    return progress;
   }
 
-  clearWindow(): void {
-    this.#windowIds.clear();
+  /** Returns false, without an effect, if the client has not read the range. */
+  markProcessed(group: string, firstSequence: number, lastSequence: number): boolean {
+    const progress = this.groups.get(group);
+    if (progress === undefined || lastSequence < 1 || lastSequence > progress.lastSequence) return false;
+    progress.removeRange(firstSequence, lastSequence);
+    const sequence = (progress.unprocessed[0]?.first ?? progress.lastSequence + 1) - 1;
+    if (sequence >= lastSequence && sequence > progress.ackedSequence) {
+      progress.ackedSequence = sequence;
+      this.#unsentGroups.add(group);
+      this.#version++;
+    }
+    return true;
   }
 
-  recordAck(group: string, sequence: number, eventId = 0): void {
-    const ack = this.#acks.get(group) ?? { sequence: 0, eventId: 0, flushCount: 0 };
-    if (sequence <= ack.sequence && eventId <= ack.eventId && this.#acks.has(group)) return;
-    ack.sequence = Math.max(sequence, ack.sequence);
-    ack.eventId = Math.max(eventId, ack.eventId);
-    this.#acks.set(group, ack);
-    this.#unsentAcks.set(group, ack);
+  /** `long_absence` has no group. Its ack is never repeated, because it could confirm a later notice. */
+  ackEvent(group: string | undefined, eventId: number): void {
+    this.#version++;
+    this.#isAbsenceAckDue ||= group === undefined;
+    if (group === undefined) return;
+    const progress = this.getProgress(group);
+    progress.ackedEventId = Math.max(progress.ackedEventId, eventId);
+    if (eventId >= progress.unprocessedEventId) progress.unprocessedEventId = 0;
+    this.#unsentGroups.add(group);
   }
 
-  recordRequest(group: string, sequence: number): void {
-    if (sequence > (this.#unsentRequests.get(group) ?? 0)) this.#unsentRequests.set(group, sequence);
+  requestAck(group: string, sequence: number): void {
+    this.#unsentRequests.set(group, Math.max(sequence, this.#unsentRequests.get(group) ?? 0));
   }
 
-  removeGroup(group: string): void {
-    this.#acks.delete(group);
-    this.#unsentAcks.delete(group);
+  /** Marks everything up to an ack that the shard has saved, including the events that are still unread. */
+  confirmAck(group: string, sequence: number): void {
+    const progress = this.getProgress(group);
+    progress.lastSequence = Math.max(progress.lastSequence, sequence);
+    progress.ackedSequence = Math.max(progress.ackedSequence, sequence);
+    this.markProcessed(group, 0, sequence);
+  }
+
+  /** Ends the current subscription. A shared one releases the groups of its running handlers. */
+  forgetCursors(isShared: boolean): void {
+    for (const [group, progress] of this.groups) {
+      if (isShared && (progress.cursor || progress.eventId) && progress.hasHandlers) this.releaseGroup(group);
+      progress.cursor = undefined;
+      progress.eventId = 0;
+    }
+  }
+
+  releaseGroup(group: string): void {
+    Object.assign(this.groups.get(group) ?? {}, { cursor: undefined, eventId: 0, isReleased: true });
+    this.#unsentReleases.add(group);
   }
 
   handleDisconnect(): void {
-    this.#unsentAcks = new Map(this.#acks);
-    for (const request of this.#requests.values()) this.recordRequest(...request);
+    this.#unsentGroups = new Set(this.#listAckedGroups());
+    this.#unsentReleases = new Set(this.listHeldGroups());
+    for (const request of this.#requests.values()) this.requestAck(...request);
     this.#requests.clear();
-    this.clearWindow();
-    this.isFlushDue ||= this.#flushId !== undefined;
-    this.#flushId = undefined;
+    this.isFlushDue ||= this.#flush !== undefined;
+    this.#flush = undefined;
   }
 
   writeCommands(connection: Connection): void {
-    for (const [group, ack] of this.#unsentAcks) {
-      ack.flushCount = this.#flushCount;
-      const command = { op: "ack", group, sequence: ack.sequence, event_id: ack.eventId };
-      connection.writeFrame(JSON.stringify(command));
-      // The ack of `long_absence` is never repeated, because it could confirm a later notice.
-      if (ack.sequence === 0 && ack.eventId === 0) this.#acks.delete(group);
+    const writeCommand = (command: object) => connection.writeFrame(JSON.stringify(command));
+    for (const group of this.#unsentGroups) {
+      const progress = this.groups.get(group);
+      if (progress)
+        writeCommand({ op: "ack", group, sequence: progress.ackedSequence, event_id: progress.ackedEventId });
     }
-    this.#unsentAcks.clear();
+    if (this.#isAbsenceAckDue) writeCommand({ op: "ack", group: "long_absence", sequence: 0, event_id: 0 });
     for (const [group, sequence] of this.#unsentRequests) {
-      if (this.isWindowFull) break;
       const id = this.#allocateId();
-      this.#unsentRequests.delete(group);
       this.#requests.set(id, [group, sequence]);
-      this.#windowIds.add(id);
-      connection.writeFrame(JSON.stringify({ op: "ack", id, group, sequence }));
+      writeCommand({ op: "ack", id, group, sequence });
     }
-    if (this.isFlushDue && this.#flushId === undefined) {
-      this.isFlushDue = false;
-      if (this.#acks.size === 0) return;
-      this.#flushId = this.#allocateId();
-      this.#flushCount++;
-      // Other clients' acks may be for a silent shard.
-      const groups = this.#acks.size <= MAX_FLUSH_GROUP_COUNT ? [...this.#acks.keys()] : undefined;
-      connection.writeFrame(JSON.stringify({ op: "flush_acks", id: this.#flushId, groups }));
+    for (const group of this.#unsentReleases) {
+      const progress = this.groups.get(group);
+      const position = { sequence: progress?.unprocessed.at(-1)?.last, event_id: progress?.unprocessedEventId };
+      writeCommand({ op: "release", group, ...position, subscriber_id: this.subscriberId });
     }
+    for (const unsent of [this.#unsentGroups, this.#unsentRequests, this.#unsentReleases])
+      if (unsent.size) unsent.clear();
+    this.#isAbsenceAckDue = false;
+    if (!this.isFlushDue || this.#flush !== undefined) return;
+    this.isFlushDue = false;
+    if (this.#savedVersion === this.#version) return;
+    this.#flush = { id: this.#allocateId(), version: this.#version };
+    // Other clients' acks may be for a silent shard.
+    const groups = this.#listAckedGroups();
+    writeCommand({
+      op: "flush_acks",
+      id: this.#flush.id,
+      groups: groups.length > MAX_FLUSH_GROUP_COUNT ? null : groups,
+    });
   }
 
   hasCommand(id: number): boolean {
-    return id === this.#flushId || this.#requests.has(id);
-  }
-
-  getRequest(id: number): [group: string, sequence: number] | undefined {
-    return this.#requests.get(id);
+    return id === this.#flush?.id || this.#requests.has(id);
   }
 
   /** Returns false if the command has to be retried after a delay. */
   handleAnswer(frame: AnswerFrame): boolean {
     const request = this.#requests.get(frame.id);
-    if (request === undefined) return this.#handleFlushAnswer(frame);
     this.#requests.delete(frame.id);
-    if (frame.type === "error" && RETRYABLE_CODES.has(frame.code)) {
-      this.recordRequest(...request);
+    if (request === undefined) return this.#handleFlushAnswer(frame.type === "result");
+    if (frame.type === "result") this.confirmAck(...request);
+    else if (frame.code === "unavailable" || frame.code === "overloaded") {
+      this.requestAck(...request);
       return false;
     }
-    this.#windowIds.delete(frame.id);
-    // After any other refusal, the peer has no membership and so nothing to acknowledge.
-    if (frame.type === "error" && frame.code === "invalid_request") this.#recordError(frame);
+    // After these two refusals, the peer has no membership and so nothing to acknowledge.
+    else if (frame.code !== "not_member" && frame.code !== "group_not_found") this.handleRefusal(frame);
     return true;
   }
 
-  /** Handles the refusal of an ack of `group` that had no ID. */
-  handleRefusal(group: string, frame: ErrorFrame): void {
-    if (this.#acks.get(group)?.sequence === frame.sequence) this.removeGroup(group);
-    this.#recordError(frame);
-  }
-
-  #handleFlushAnswer(frame: AnswerFrame): boolean {
-    this.#flushId = undefined;
-    // After `invalid_request`, only a refused call is unsaved, which has its own result.
-    if (frame.type === "error" && !(frame.code === "invalid_request" && frame.outcome === "unknown")) {
-      this.isFlushDue = true;
-      return false;
-    }
-    for (const [group, ack] of this.#acks) {
-      if (ack.flushCount < this.#flushCount && !this.#unsentAcks.has(group)) this.#acks.delete(group);
-    }
-    return true;
-  }
-
-  #recordError(frame: ErrorFrame): void {
-    const error = new RefusedError(frame.code, `an ack was refused: ${frame.message}`);
-    process.emitWarning(error);
+  handleRefusal({ group = "", sequence, code, message }: ErrorFrame): void {
+    const progress = this.groups.get(group);
+    if (progress && progress.ackedSequence === sequence) progress.ackedSequence = progress.ackedEventId = 0;
+    const error = new RefusedError(code, `an ack was refused: ${message}`);
     this.error ??= error;
+    process.emitWarning(error);
+  }
+
+  #handleFlushAnswer(isSaved: boolean): boolean {
+    if (isSaved && this.#flush) this.#savedVersion = this.#flush.version;
+    this.#flush = undefined;
+    if (!isSaved) {
+      // The node may have lost them.
+      this.#unsentGroups = new Set(this.#listAckedGroups());
+      this.isFlushDue = true;
+    } else if (this.#savedVersion === this.#version) {
+      const isUnused = (progress: GroupProgress) =>
+        progress.cursor === undefined && !progress.eventId && !progress.hasHandlers;
+      for (const group of this.#listGroups(isUnused)) this.groups.delete(group);
+    }
+    return isSaved;
+  }
+
+  #listAckedGroups(): string[] {
+    return this.#listGroups((progress) => progress.ackedSequence + progress.ackedEventId > 0);
+  }
+
+  #listGroups(isSelected: (progress: GroupProgress) => boolean): string[] {
+    return [...this.groups].filter(([, progress]) => isSelected(progress)).map(([group]) => group);
   }
 }

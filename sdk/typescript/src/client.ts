@@ -28,7 +28,12 @@ import type {
   UpdateOptions,
 } from "./types.js";
 
-const SEND_TYPES = { idempotencyKey: "a string", key: "a string", expectedSequence: "an integer" } as const;
+const SEND_TYPES = {
+  idempotencyKey: "a string",
+  key: "a string",
+  expectedSequence: "an integer",
+  leased: "a boolean",
+} as const;
 const UPDATE_TYPES = {
   retentionMs: "an integer or null",
   maxBytes: "an integer or null",
@@ -181,7 +186,12 @@ export class Client {
     if (options.shared && [...entries].length > 0) {
       throw new TypeError("a shared subscription takes no cursors: each group resumes after its last ack");
     }
-    const fields = convertOptions(options, { takeover: "a boolean", shared: "a boolean", clusterId: "a string" });
+    const fields = convertOptions(options, {
+      prefix: "a string",
+      takeover: "a boolean",
+      shared: "a boolean",
+      clusterId: "a string",
+    });
     return new Subscription(this.#driver, await this.#driver.startSubscription(entries, fields));
   }
 
@@ -195,7 +205,7 @@ export class Client {
     if (event.type === "gap") this.#driver.recordProcessed(event.group, event.firstSequence, event.lastSequence);
     if (this.#driver.limits.acksMembershipEvents) return;
     if (event.type === "joined" || event.type === "left") this.#driver.ackEvent(event.group, event.eventId);
-    if (event.type === "long_absence") this.#driver.ackEvent("long_absence", 0);
+    if (event.type === "long_absence") this.#driver.ackEvent(undefined, 0);
   }
 
   /**

@@ -1,6 +1,6 @@
 import type { Connection } from "./connection.js";
 
-export const CLOCK_ID = 2;
+export const HELLO_ID = 1;
 /** The two clocks' rates differ by at most this fraction. chrony may slew each by one twelfth, in opposite directions. */
 const MAX_DRIFT = 0.2;
 /**
@@ -25,7 +25,7 @@ function measureMaxAge({ monotonic, wall }: Timestamp, now: number): number {
 
 /** Bounds the clock of one connection's node, so that the node can refuse a change that has timed out at the client. */
 export class NodeClock {
-  /** The lowest and the highest value in milliseconds that the clock can have had at `time`. An older node gives none. */
+  /** The lowest and the highest value in milliseconds that the clock can have had at `time`. */
   #sample: (Bounds & { time: Timestamp }) | undefined;
   #requestTime = createTimestamp(0);
   #isRequested = false;
@@ -33,7 +33,7 @@ export class NodeClock {
   requestSample(now: number, connection: Connection): void {
     if (this.#isRequested) return;
     [this.#isRequested, this.#requestTime] = [true, createTimestamp(now)];
-    connection.writeFrame(`{"op":"clock","id":${CLOCK_ID}}`);
+    connection.writeFrame(`{"op":"hello","id":${HELLO_ID}}`);
   }
 
   /** Requests a sample if one is due. Returns false if a change with `timeoutMs` has to wait for it. */

@@ -1,23 +1,15 @@
 import { setTimeout as sleep, setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { AckTable } from "./acks.js";
 import { type CallRequest, CallTable, RETRY_DELAY_MS } from "./calls.js";
-import { CLOCK_ID } from "./clock.js";
+import { HELLO_ID } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
 import { type AnswerFrame, decodeEvent, type EventFrame, type ReleaseFrame, type ResultFrame } from "./frames.js";
 import { openNextConnection } from "./handshake.js";
-import { Inbox, START_COMMAND_ID } from "./inbox.js";
+import { Inbox } from "./inbox.js";
 import type { ClientOptions, Limits } from "./options.js";
-import type { GroupProgress } from "./progress.js";
 import type { ConnectionState } from "./types.js";
 
-const PROBE_ID = 1;
-/** A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered. */
-const ACK_WAIT_TIMEOUT_MS = 1000;
-/** A full window of ack requests is emptied after this time, because they may all be for a silent shard. */
-const ACK_WINDOW_TIMEOUT_MS = 250;
-/** The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers. */
-const HANDOVER_TIMEOUT_MS = 60_000;
 /** The iterations of the event loop within which the end of a socket reaches the driver. */
 const DISCONNECT_ITERATION_COUNT = 16;
 /** Those iterations also run other tasks, so they end after this fraction of the handler's duration. */
@@ -44,20 +36,16 @@ export class Driver {
   readonly #finished = new AbortController();
   readonly #stopped: Promise<void>;
   #connection: Connection | undefined;
-  /** The last subscription. After its end, handlers may still acknowledge its messages. */
+  /** The last subscription. */
   #inbox: Inbox | undefined;
   /** The first session that the node issued, as JSON. It outlives connections and restarts of the node. */
   #session: string | undefined;
-  #lastId = START_COMMAND_ID;
+  #lastId = HELLO_ID;
   #probeTimer: NodeJS.Timeout | undefined;
   #ackTimer: NodeJS.Timeout | undefined;
   #closeTimer: NodeJS.Timeout | undefined;
-  #handoverTimer: NodeJS.Timeout | undefined;
-  #ackWaitTimer: NodeJS.Timeout | undefined;
-  #ackWindowTimer: NodeJS.Timeout | undefined;
   /** Counts the changes of `state`, and the failed attempts that leave it at `connecting`. */
   #stateReportCount = 0;
-  #isAckWaitOver = false;
   #isFlushScheduled = false;
   #flushTime = performance.now();
   #isUnsubscribeDue = false;
@@ -90,28 +78,24 @@ export class Driver {
   /** Marks a range of sequences as processed. A cumulative ack has `firstSequence` 0. */
   recordProcessed(group: string, firstSequence: number, lastSequence: number): void {
     if (this.#finished.signal.aborted) throw this.#refusal;
-    if (!this.#markDelivered(group, firstSequence, lastSequence) && firstSequence === 0) {
-      this.#acks.recordRequest(group, lastSequence);
+    if (this.#acks.markProcessed(group, firstSequence, lastSequence)) this.#scheduleAck(group);
+    else if (firstSequence === 0 && lastSequence > 0) {
+      this.#acks.requestAck(group, lastSequence);
       this.scheduleFlush();
     }
   }
 
   startDurableAck(group: string, sequence: number, timeoutMs: number | undefined): Promise<void> {
     const fields = JSON.stringify({ op: "ack", group, sequence }).slice(1, -1);
-    const handleQueued = () => this.#markDelivered(group, 0, sequence);
+    const handleQueued = () => this.#acks.markProcessed(group, 0, sequence);
     const request = { kind: "idempotent", group, fields, handleQueued } as const;
     return this.startCall(request, timeoutMs, () => this.#confirmAck(group, sequence));
   }
 
-  ackEvent(group: string, eventId: number): void {
+  ackEvent(group: string | undefined, eventId: number): void {
     if (this.#finished.signal.aborted) throw this.#refusal;
-    const progress = this.#inbox?.ackedGroups.get(group);
-    this.#acks.recordAck(group, 0, eventId);
-    this.startAckTimer();
-    if (!this.#inbox || !progress) return;
-    progress.hasUnprocessedEvent &&= eventId < progress.eventId;
-    progress.ackedEventId = Math.max(progress.ackedEventId, Math.min(eventId, progress.eventId));
-    this.#advanceHandover(this.#inbox, group, progress);
+    this.#acks.ackEvent(group, eventId);
+    this.#scheduleAck(group);
   }
 
   startAckTimer(): void {
@@ -152,37 +136,32 @@ export class Driver {
     if (this.#refusal) throw this.#refusal;
     if (this.#inbox !== undefined && this.#inbox.error === undefined) {
       if (!fields.takeover) throw new RefusedError("subscriber_exists", "this client has a subscription");
-      this.#inbox.beginDrain();
-      this.#inbox.handleError(new RefusedError("taken_over", "another subscription of this client took over"));
-      // The node would keep the previous subscriber if it refuses the new one.
-      this.#isUnsubscribeDue = true;
+      this.endSubscription(
+        this.#inbox,
+        new RefusedError("taken_over", "another subscription of this client took over"),
+      );
     }
-    // Without an `unsubscribe`, the node asks the new subscription to release the groups of the running handlers.
-    const hasHandlers = Boolean(fields.shared && this.#inbox?.drainingGroups.size);
-    this.#isUnsubscribeDue &&= !hasHandlers;
-    const inbox = new Inbox(++this.#lastId, cursors, fields, this.limits, this.#acks, this.#inbox);
+    this.#acks.forgetCursors(false);
+    for (const [group, cursor] of cursors) this.#acks.getProgress(group).cursor = cursor;
+    const inbox = new Inbox(++this.#lastId, fields, this.limits, this.#acks);
     this.#inbox = inbox;
-    this.#resetAckWait();
     this.scheduleFlush();
     await inbox.waitForChange(AbortSignal.timeout(Math.ceil(this.limits.timeoutMs)));
     if (inbox.hasStarted) return inbox;
     const error = inbox.error;
     this.endSubscription(inbox);
-    // The node keeps the previous subscriber if it refuses the new one.
-    this.#isUnsubscribeDue ||= hasHandlers && this.#inbox === inbox;
-    this.scheduleFlush();
     if (error !== undefined && error.code !== "unavailable") throw error;
     const message = error?.message ?? `the subscription timed out: ${this.#calls.describeOutage()}`;
     throw new (inbox.hasRequestedTakeover ? UnknownOutcomeError : RefusedError)("unavailable", message);
   }
 
-  endSubscription(inbox: Inbox): void {
-    const isActive = this.#inbox === inbox && inbox.error === undefined;
-    inbox.close();
-    if (!isActive) return;
+  endSubscription(inbox: Inbox, error?: RefusedError): void {
+    if (inbox.error !== undefined) return;
+    inbox.isClosed = error === undefined;
+    inbox.handleError(error ?? new RefusedError("unavailable", "the subscription is closed"));
+    this.#acks.forgetCursors(inbox.isShared);
     this.#isUnsubscribeDue = this.#acks.isFlushDue = true;
     this.scheduleFlush();
-    if (inbox.drainingGroups.size > 0) this.#expireHandovers();
   }
 
   async close(): Promise<void> {
@@ -206,74 +185,15 @@ export class Driver {
     queueMicrotask(() => process.nextTick(() => this.#flush()));
   }
 
-  /** Marks a range as processed. Returns false, without an effect, if the subscription has not delivered it. */
-  #markDelivered(group: string, firstSequence: number, lastSequence: number): boolean {
-    const inbox = this.#inbox;
-    const earlier = inbox?.earlierGroups.get(group);
-    const progress = earlier?.hasDelivered(lastSequence) ? earlier : inbox?.ackedGroups.get(group);
-    if (!inbox || !progress?.hasDelivered(lastSequence)) return false;
-    if (progress.markProcessed(firstSequence, lastSequence)) {
-      // The node refuses an ack without an ID beyond the messages that it has received.
-      this.#acks.recordAck(
-        group,
-        Math.min(progress.processedSequence, progress.deliveredSequence),
-        progress.ackedEventId,
-      );
-      this.startAckTimer();
-    }
-    this.#advanceHandover(inbox, group, progress);
-    return true;
+  #scheduleAck(group: string | undefined): void {
+    // Another worker waits for the last ack of a released group.
+    if (this.#refusal || (group !== undefined && this.#acks.getProgress(group).isReleased)) this.scheduleFlush();
+    else this.startAckTimer();
   }
 
-  #advanceHandover(inbox: Inbox, group: string, progress: GroupProgress): void {
-    if (progress.isProcessed && (inbox.drainingGroups.delete(group) || inbox.releasingGroups.has(group))) {
-      this.scheduleFlush();
-    }
-  }
-
-  /** Marks everything up to an ack that the shard has accepted, including the events that are still unread. */
   #confirmAck(group: string, sequence: number): void {
-    const inbox = this.#inbox;
-    inbox?.earlierGroups.get(group)?.markProcessed(0, sequence);
-    const progress = inbox?.hasStarted ? inbox.getOrCreateProgress(group) : inbox?.ackedGroups.get(group);
-    if (progress !== undefined && sequence > progress.processedSequence) {
-      progress.markProcessed(0, sequence);
-      this.#markDelivered(group, 0, Math.min(sequence, progress.verifiedSequence));
-    }
-  }
-
-  #startHandoverTimer(delayMs: number): void {
-    clearTimeout(this.#handoverTimer);
-    this.#handoverTimer = setTimeout(() => this.#expireHandovers(), delayMs).unref();
-  }
-
-  #expireHandovers(): void {
-    const now = performance.now();
-    const deadline = this.#inbox?.expireHandovers(now, HANDOVER_TIMEOUT_MS) ?? Infinity;
-    if (deadline < Infinity) this.#startHandoverTimer(deadline - now);
-    this.scheduleFlush();
-  }
-
-  #resetAckWait(): void {
-    clearTimeout(this.#ackWaitTimer);
-    this.#ackWaitTimer = undefined;
-    this.#isAckWaitOver = false;
-  }
-
-  #startAckWait(): void {
-    const endWait = () => {
-      this.#isAckWaitOver = true;
-      this.scheduleFlush();
-    };
-    this.#ackWaitTimer ??= setTimeout(endWait, Math.min(ACK_WAIT_TIMEOUT_MS, this.limits.timeoutMs / 2)).unref();
-  }
-
-  #startAckWindowTimer(): void {
-    this.#ackWindowTimer ??= setTimeout(() => {
-      this.#ackWindowTimer = undefined;
-      this.#acks.clearWindow();
-      this.scheduleFlush();
-    }, ACK_WINDOW_TIMEOUT_MS);
+    this.#acks.confirmAck(group, sequence);
+    this.startAckTimer();
   }
 
   /** Yields those of the operations that wait for the node, including a `subscribe` or a `close`. */
@@ -294,7 +214,7 @@ export class Driver {
     const connection = this.#connection;
     connection?.expectAnswer();
     if (connection?.isWritable) connection.writeBatch(() => this.#writeCommands(connection));
-    if (awaitsOnlyAcks && this.#acks.isEmpty && !this.#inbox?.drainingGroups.size) this.#finishClose();
+    if (awaitsOnlyAcks && this.#acks.isSaved && this.#acks.listHeldGroups().length === 0) this.#finishClose();
   }
 
   #writeCommands(connection: Connection): void {
@@ -305,19 +225,14 @@ export class Driver {
     }
     // The acks go first: the next subscription resumes after them.
     this.#acks.writeCommands(connection);
-    if (this.#acks.isWindowFull) this.#startAckWindowTimer();
-    const inbox = this.#inbox;
-    if (this.#isUnsubscribeDue && !inbox?.drainingGroups.size) {
-      this.#isUnsubscribeDue = false;
-      connection.writeFrame('{"op":"unsubscribe"}');
-    }
-    if (!inbox || inbox.hasStarted || !this.#acks.hasRequests || this.#isAckWaitOver) inbox?.writeCommands(connection);
-    else this.#startAckWait();
+    if (this.#isUnsubscribeDue) connection.writeFrame('{"op":"unsubscribe"}');
+    this.#isUnsubscribeDue = false;
+    this.#inbox?.writeCommands(connection);
     this.#calls.writeCalls(connection, this.#session);
   }
 
   #finishClose(): void {
-    this.#closeError = this.#acks.isEmpty
+    this.#closeError = this.#acks.isSaved
       ? this.#acks.error
       : new UnknownOutcomeError("unavailable", `the last acks may not be saved: ${this.#calls.describeOutage()}`);
     clearTimeout(this.#closeTimer);
@@ -373,55 +288,42 @@ export class Driver {
   #handleDisconnect(cause: string): void {
     this.#setState("connecting", cause);
     this.#connection = undefined;
-    this.#isUnsubscribeDue = Boolean(this.#inbox?.drainingGroups.size);
+    this.#isUnsubscribeDue = false;
     this.#calls.markAllUnsent();
     this.#acks.handleDisconnect();
     this.#inbox?.handleDisconnect();
   }
 
   #writeProbe(): void {
-    if (this.#connection === undefined) return;
-    // Its answer precedes that of the probe, and so any change.
-    this.#calls.clock.requestSample(performance.now(), this.#connection);
-    this.#connection.writeFrame(`{"op":"session","id":${PROBE_ID}}`);
+    if (this.#connection) this.#calls.clock.requestSample(performance.now(), this.#connection);
   }
 
   #handleFrame(frame: EventFrame | ReleaseFrame | AnswerFrame): void {
     if (this.#finished.signal.aborted) return;
     if (frame.type === "release") {
-      this.#inbox?.beginRelease(frame.group);
-      // The timer starts the timeouts, in one pass for many releases.
-      this.#startHandoverTimer(0);
+      this.#inbox?.handleRelease(frame.group);
       this.scheduleFlush();
     } else if (frame.type !== "result" && frame.type !== "error") {
       const event = decodeEvent(frame);
       if (event !== undefined) this.#inbox?.handleEvent(event);
     } else if (frame.type === "error" && frame.op === "ack" && frame.group !== undefined) {
-      this.#acks.handleRefusal(frame.group, frame);
-    } else if (frame.id === START_COMMAND_ID) {
-      if (frame.type === "result") this.#inbox?.handleStartId(frame.session as string);
-    } else if (frame.id === CLOCK_ID) {
-      const clockUs = frame.type === "result" ? (frame.clock_us as number) : undefined;
-      this.#calls.clock.handleAnswer(performance.now(), clockUs);
-      if (this.#calls.hasUnsentCalls) this.scheduleFlush();
+      this.#acks.handleRefusal(frame);
     } else if (frame.id !== undefined && this.#acks.hasCommand(frame.id)) {
-      const request = this.#acks.getRequest(frame.id);
-      if (request !== undefined && frame.type === "result") {
-        this.#confirmAck(...request);
-        this.#resetAckWait();
-      }
       if (this.#acks.handleAnswer(frame)) this.scheduleFlush();
       else setTimeout(() => this.scheduleFlush(), RETRY_DELAY_MS);
     } else {
-      if (frame.id === PROBE_ID) this.#handleProbeAnswer(frame);
+      if (frame.id === HELLO_ID) this.#handleHelloAnswer(frame);
       else if (this.#inbox && frame.id === this.#inbox.id) this.#handleSubscribeAnswer(this.#inbox, frame);
       else this.#calls.resolveCall(frame);
       if (this.#refusal || this.#calls.hasUnsentCalls) this.scheduleFlush();
     }
   }
 
-  #handleProbeAnswer(frame: AnswerFrame): void {
+  #handleHelloAnswer(frame: AnswerFrame): void {
+    this.#calls.clock.handleAnswer(performance.now(), frame.type === "result" ? (frame.clock_us as number) : undefined);
     if (frame.type === "error") {
+      // The node is stopping.
+      if (this.state === "connected") this.#connection?.abort(frame.message);
       this.#setState("connecting", frame.message);
       this.#probeTimer = setTimeout(() => this.#writeProbe(), RETRY_DELAY_MS);
       return;
@@ -438,7 +340,7 @@ export class Driver {
   }
 
   #handleSubscribeAnswer(inbox: Inbox, frame: AnswerFrame): void {
-    if (frame.type === "result") inbox.handleStarted();
+    if (frame.type === "result") inbox.handleStart(frame.start_id);
     // The node is stopping. The subscription resumes on the next connection.
     else if (frame.code === "unavailable") this.#connection?.abort(frame.message);
     else inbox.handleError(new RefusedError(frame.code, frame.message));

@@ -1,83 +1,61 @@
-import { RangeHeap } from "./range-heap.js";
+type Range = { first: number; last: number };
 
-/** How far the application has read and processed one group. */
+/** What the application has read and processed of one group. It outlives subscriptions, as their handlers do. */
 export class GroupProgress {
-  /** The last membership event that the application has read. */
+  /** The last message or gap that the current subscription has read, or the cursor that it was given. */
+  cursor: number | undefined;
+  /** The last membership event that it has read, and that event while it is unacknowledged and the last one. */
   eventId = 0;
-  /** The last one that it has acknowledged. Each ack repeats it: a node saves it only with the messages before it. */
+  unprocessedEventId = 0;
+  /** Whether the group has left a shared subscription, and has not returned. */
+  isReleased = false;
+  /** The highest sequence that an event or a result has shown to exist. */
+  lastSequence = 0;
+  /** The sorted ranges of the sequences that were read and are not processed. */
+  readonly unprocessed: Range[] = [];
+  /** The highest ack. Its event ID is always repeated, because a node saves that only with the messages before it. */
+  ackedSequence = 0;
   ackedEventId = 0;
-  /** The highest sequence that an event has shown to exist. */
-  verifiedSequence = 0;
-  /** No delivered message up to this sequence is unprocessed. */
-  processedSequence = 0;
-  /** The last sequence that an earlier subscription has delivered, if it was unprocessed when this one first delivered. */
-  earlierSequence = 0;
-  /** Whether the last event that the application has read is a membership event, and is unacknowledged. */
-  hasUnprocessedEvent = false;
-  /** Whether it is that of an earlier shared subscription's running handlers, which only delay the group's release. */
-  isInherited = false;
-  /** When a release or an `unsubscribe` stops waiting for the handlers. Later subscriptions inherit it. */
-  handoverDeadline: number | undefined;
-  /** The processed ranges behind an unprocessed message. */
-  #ranges: RangeHeap | undefined;
-
-  /** @param cursor The last message or gap that the application has read, or the cursor that it gave. */
-  constructor(public cursor?: number) {}
 
   get hasHandlers(): boolean {
-    return this.processedSequence < this.verifiedSequence;
+    return this.unprocessed.length > 0 || this.unprocessedEventId > 0;
   }
 
-  /** Unlike `hasHandlers`, includes those of earlier subscriptions. */
-  get hasUnprocessedMessages(): boolean {
-    return this.processedSequence < this.deliveredSequence;
+  recordDelivery(firstSequence: number, last: number): void {
+    // The subscription has passed these sequences, so a handler of an earlier one need not finish them.
+    this.removeRange((this.cursor ?? 0) + 1, last);
+    this.cursor = last;
+    this.unprocessedEventId = 0;
+    this.lastSequence = Math.max(this.lastSequence, last);
+    if (last <= this.ackedSequence) return;
+    const first = Math.max(firstSequence, this.ackedSequence + 1);
+    const index = this.#findIndex(first);
+    const previous = index > 0 ? this.unprocessed[index - 1] : undefined;
+    if (previous?.last === first - 1) previous.last = last;
+    else this.unprocessed.splice(index, 0, { first, last });
   }
 
-  get deliveredSequence(): number {
-    return Math.max(this.verifiedSequence, this.earlierSequence);
-  }
-
-  get isProcessed(): boolean {
-    return !this.hasHandlers && !this.hasUnprocessedEvent;
-  }
-
-  /** Exceeds `verifiedSequence` only for a cursor that the application gave. */
-  get readSequence(): number {
-    return this.cursor ?? 0;
-  }
-
-  /** Returns whether an ack of `sequence` belongs to a message or gap that was delivered. */
-  hasDelivered(sequence: number): boolean {
-    return sequence > 0 && sequence <= this.deliveredSequence;
-  }
-
-  /** Must precede the first delivery. What `earlier` has delivered and the cursor skips still needs its ack. */
-  adoptHandlers(earlier: GroupProgress): void {
-    [this.earlierSequence, this.#ranges] = [earlier.deliveredSequence, earlier.#ranges];
-    this.verifiedSequence = Math.max(this.verifiedSequence, Math.min(this.readSequence, this.earlierSequence));
-    this.markProcessed(0, earlier.processedSequence);
-  }
-
-  recordDelivery(firstSequence: number, lastSequence: number): void {
-    // The subscription does not deliver the sequences in between, so no handler marks them.
-    if (firstSequence > this.verifiedSequence + 1) this.markProcessed(this.verifiedSequence + 1, firstSequence - 1);
-    // The ack of a message covers the earlier membership events.
-    this.hasUnprocessedEvent = false;
-    this.cursor = this.verifiedSequence = lastSequence;
-  }
-
-  /** Returns whether `processedSequence` now covers the range. A cumulative ack has `firstSequence` 0. */
-  markProcessed(firstSequence: number, lastSequence: number): boolean {
-    if (firstSequence > this.processedSequence + 1) {
-      this.#ranges ??= new RangeHeap();
-      this.#ranges.pushRange([firstSequence, lastSequence]);
-      return false;
+  /** Marks a range as processed. */
+  removeRange(first: number, last: number): void {
+    for (let index = this.#findIndex(first); ;) {
+      const range = this.unprocessed[index];
+      if (range === undefined || range.first > last) return;
+      const remainders = [];
+      if (range.first < first) remainders.push({ first: range.first, last: first - 1 });
+      if (range.last > last) remainders.push({ first: last + 1, last: range.last });
+      this.unprocessed.splice(index, 1, ...remainders);
+      index += remainders.length;
     }
-    this.processedSequence = Math.max(this.processedSequence, lastSequence);
-    for (;;) {
-      const range = this.#ranges?.popRange(this.processedSequence + 1);
-      if (range === undefined) return true;
-      this.processedSequence = Math.max(this.processedSequence, range[1]);
+  }
+
+  /** Returns the index of the first range that ends at or after `sequence`. */
+  #findIndex(sequence: number): number {
+    let low = 0;
+    for (let high = this.unprocessed.length; low < high;) {
+      const middle = (low + high) >>> 1;
+      if ((this.unprocessed[middle] as Range).last < sequence) low = middle + 1;
+      else high = middle;
     }
+    return low;
   }
 }

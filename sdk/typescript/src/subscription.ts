@@ -9,7 +9,7 @@ const YIELD_INTERVAL_MS = 5;
 const LONG_HANDLER_DURATION_MS = 20;
 
 /**
- * The events of all of the peer's groups. It resumes after reconnects. A `for await` loop ends when the subscription
+ * The events of the peer's groups. It resumes after reconnects. A `for await` loop ends when the subscription
  * or the client is closed, and leaving the loop closes the subscription.
  */
 export class Subscription implements AsyncIterableIterator<GroupEvent> {

@@ -153,6 +153,8 @@ export interface SendOptions extends CallOptions {
   key?: string;
   /** The send is refused as `sequence_conflict` unless this is the group's last sequence plus 1. */
   expectedSequence?: number;
+  /** Whether `key` is removed when this peer leaves the group. */
+  leased?: boolean;
 }
 
 /** The settings that an admin can change. Null restores a default. */
@@ -214,9 +216,11 @@ export interface ListOptions extends PageOptions {
 }
 
 export interface SubscribeOptions {
+  /** The subscription covers the groups whose names start with it. Default: all groups. */
+  prefix?: string;
   /** Each listed group resumes after the given sequence. Other groups resume after their last ack. */
   cursors?: ReadonlyMap<string, number> | Readonly<Record<string, number>>;
-  /** Whether to end an existing subscription instead of being refused. Default: false. */
+  /** Whether to end the subscriptions whose prefixes overlap instead of being refused. Default: false. */
   takeover?: boolean;
   /** The cluster that `cursors` came from. The subscription is refused in any other cluster. */
   clusterId?: string;

@@ -7,8 +7,6 @@ import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
 import { Client, type ClientOptions } from "listcast";
 import { type WebSocket, WebSocketServer } from "ws";
-import { CLOCK_ID } from "../src/clock.js";
-import { START_COMMAND_ID } from "../src/inbox.js";
 
 class ScriptedNode {
   peerId = "a".repeat(32);
@@ -29,10 +27,7 @@ class ScriptedNode {
     });
     this.server.on("connection", (socket) => {
       this.socket = socket;
-      socket.on("message", (data) => {
-        if (![CLOCK_ID, START_COMMAND_ID].includes(JSON.parse(data.toString()).id))
-          this.server.emit("command", data.toString());
-      });
+      socket.on("message", (data) => this.server.emit("command", data.toString()));
     });
   }
 
@@ -74,8 +69,8 @@ async function connectClient(context: TestContext, limits: Partial<ClientOptions
 test("calls wait for admission", async (context) => {
   const { node, client } = await connectClient(context);
   const sequence = client.send("room", new Uint8Array([0, 1, 2, 3]).subarray(1, 3));
-  await node.refuseCommand("session", "unavailable");
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.refuseCommand("hello", "unavailable");
+  await node.acceptCommand("hello", { session: "1-1" });
   assert.equal((await node.acceptCommand("send", { sequence: 7 })).payload, "AQI=");
   assert.equal(await sequence, 7);
 });
@@ -83,10 +78,10 @@ test("calls wait for admission", async (context) => {
 test("an overloaded retry is unknown", async (context) => {
   const { node, client } = await connectClient(context);
   const rejection = assert.rejects(client.send("room", ""), { name: "UnknownOutcomeError", code: "overloaded" });
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("hello", { session: "1-1" });
   const firstAttempt = await node.readCommand("send");
   node.socket.terminate();
-  await node.acceptCommand("session", { session: "2-1" });
+  await node.acceptCommand("hello", { session: "2-1" });
   const retry = await node.refuseCommand("send", "overloaded");
   assert.deepEqual(retry.session, { ...firstAttempt.session, retry: true });
   await rejection;
@@ -94,7 +89,7 @@ test("an overloaded retry is unknown", async (context) => {
 
 test("another peer at the same address receives no call", async (context) => {
   const { node, client } = await connectClient(context);
-  await node.readCommand("session");
+  await node.readCommand("hello");
   node.peerId = "b".repeat(32);
   node.socket.terminate();
   await once(node.server, "connection");
@@ -108,7 +103,7 @@ test("another peer at the same address receives no call", async (context) => {
 test("unknown frames are ignored, and a malformed one causes a reconnect", async (context) => {
   const { node, client } = await connectClient(context);
   const subscribing = client.subscribe({ cursors: new Map([["__proto__", 4]]), takeover: true });
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("hello", { session: "1-1" });
   await node.acceptCommand("subscribe");
   const subscription = await subscribing;
   await assert.rejects(subscription.receive({ signal: AbortSignal.timeout(1) }), { name: "TimeoutError" });
@@ -118,7 +113,7 @@ test("unknown frames are ignored, and a malformed one causes a reconnect", async
   assert.deepEqual(await subscription.receive(), expectedEvent);
 
   node.socket.send("{");
-  await node.acceptCommand("session", { session: "1-2" });
+  await node.acceptCommand("hello", { session: "1-2" });
   const command = await node.refuseCommand("subscribe", "subscriber_exists");
   assert.deepEqual(command.cursors, JSON.parse('{"__proto__": 4, "room": 9}'));
   assert.equal(command.takeover, false);
@@ -128,7 +123,7 @@ test("unknown frames are ignored, and a malformed one causes a reconnect", async
 test("close ends the iteration and writes the last ack", async (context) => {
   const { node, client } = await connectClient(context, { ackDelayMs: 60_000 });
   const subscribing = client.subscribe();
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("hello", { session: "1-1" });
   await node.acceptCommand("subscribe");
   const nextEvent = (await subscribing).next();
   for (const sequence of [1, 3, 2]) client.ack("room", sequence);
@@ -142,7 +137,7 @@ test("close ends the iteration and writes the last ack", async (context) => {
 test("a payload shares its memory with no other message", async (context) => {
   const { node, client } = await connectClient(context);
   const subscribing = client.subscribe();
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("hello", { session: "1-1" });
   await node.acceptCommand("subscribe");
   for (const group of ["private", "public"]) {
     node.writeFrame({ type: "message", group, sequence: 1, sender: "a", payload: btoa(group) });
@@ -153,6 +148,7 @@ test("a payload shares its memory with no other message", async (context) => {
   node.writeFrame({ type: "long_absence" });
   assert.deepEqual(await (await subscribing).receive(), { type: "long_absence" });
   assert.deepEqual(await node.readCommand("ack"), { op: "ack", group: "long_absence", sequence: 0, event_id: 0 });
+  await Promise.all([client.close(), node.acceptCommand("flush_acks")]);
 });
 
 test("wrong types and unknown options are refused at the call", async (context) => {
@@ -174,9 +170,9 @@ test("wrong types and unknown options are refused at the call", async (context) 
 test("each change of the connection's state is reported", async (context) => {
   const states: string[] = [];
   const { node, client } = await connectClient(context, { onStateChange: (state) => states.push(state) });
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("hello", { session: "1-1" });
   node.socket.close();
-  await node.readCommand("session");
+  await node.readCommand("hello");
   await client.close();
   assert.deepEqual(states, ["connected", "connecting", "closed"]);
 });
@@ -198,7 +194,7 @@ test("connect refuses unknown options and wrong types", async () => {
 test("an ack after a long handler is written before the next event is returned", async (context) => {
   const { node, client } = await connectClient(context, { ackDelayMs: 60_000 });
   const subscribing = client.subscribe();
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("hello", { session: "1-1" });
   await node.acceptCommand("subscribe");
   const subscription = await subscribing;
   for (const sequence of [1, 2]) node.writeFrame({ type: "message", group: "a", sequence, sender: "a", payload: "" });
@@ -226,14 +222,14 @@ test("each close reports unsaved acks", async (context) => {
 test("the client reconnects between long handlers", async (context) => {
   const { node, client } = await connectClient(context);
   const subscribing = client.subscribe();
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("hello", { session: "1-1" });
   await node.acceptCommand("subscribe");
   const subscription = await subscribing;
   const message = { type: "message", group: "room", sender: "a", payload: "" };
   for (const sequence of [1, 2, 3, 4]) node.writeFrame({ ...message, sequence });
   let event = await subscription.receive();
   const acceptReconnect = async () => {
-    await node.acceptCommand("session", { session: "2-1" });
+    await node.acceptCommand("hello", { session: "2-1" });
     await node.acceptCommand("subscribe");
     node.writeFrame({ ...message, group: "reconnected", sequence: 1 });
   };
@@ -253,7 +249,7 @@ test("the client reconnects between long handlers", async (context) => {
 test("a buffered event takes one iteration of a busy event loop", async (context) => {
   const { node, client } = await connectClient(context);
   const subscribing = client.subscribe();
-  await node.acceptCommand("session", { session: "1-1" });
+  await node.acceptCommand("hello", { session: "1-1" });
   await node.acceptCommand("subscribe");
   const subscription = await subscribing;
   const message = { type: "message", group: "room", sender: "a", payload: "" };

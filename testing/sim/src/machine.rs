@@ -236,6 +236,7 @@ impl Process {
         if self.checks_invariants {
             self.peer.check_member_invariants();
             self.peer.check_controller_invariants();
+            self.dispatcher.check_invariants();
         }
         self.absence.update_mark(&mut self.peer, now, || wall_time);
         self.dispatcher.write_streams(now);

@@ -316,26 +316,3 @@ async fn idle_application_of_the_client_library_gets_one_long_absence() {
     JsonSocket::connect(&cluster, 0).await.call_ok(create).await;
     assert_eq!(socket.read_frame().await["type"], "joined");
 }
-
-#[tokio::test]
-async fn client_of_the_first_binary_subprotocol_sends_and_receives() {
-    let cluster = start_cluster(1).await;
-    let (node, peer_id) = (cluster.get_node(0).unwrap(), cluster.get_peer_id(0).await.unwrap());
-    JsonSocket::connect(&cluster, 0).await.call_ok(json!({"op": "create", "group": "g", "members": [peer_id]})).await;
-    let request = ClientRequestBuilder::new(format!("ws://{}/v1/stream", node.api_address).parse().unwrap())
-        .with_header("Authorization", format!("Bearer {}", node.api_token))
-        .with_sub_protocol("listcast.binary.v1");
-    let mut socket = tokio_tungstenite::connect_async(request).await.unwrap().0;
-    let add_length = |item: &[u8]| [&(item.len() as u32).to_le_bytes(), item].concat();
-    let (subscribe, send) = ([1, 3, 0, 0, 0, 0], [2, 0, 1, b'g', 5, 1, b'x', 0, 0, 50, 0]);
-    let (subscribed, joined, sent) = (vec![1, 1, 1], vec![0, 2, 1, b'g', 1], vec![1, 2, 0, 5, 1]);
-    let message = [&[0, 0, 1, b'g', 1][..], &peer_id.0, &[1, b'x']].concat();
-    for (command, items) in [(&subscribe[..], [subscribed, joined]), (&send, [message, sent])] {
-        socket.send(Message::binary(add_length(command))).await.unwrap();
-        let ([first, second], mut received) = (items.map(|item| add_length(&item)), Vec::new());
-        while received.len() < first.len() + second.len() {
-            received.extend(await_in_time(socket.next()).await.unwrap().unwrap().into_data());
-        }
-        assert!([[&first[..], &second].concat(), [second, first].concat()].contains(&received), "{received:?}");
-    }
-}

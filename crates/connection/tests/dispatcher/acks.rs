@@ -1,13 +1,10 @@
 //! What confirms an ack, and what an ack covers.
 
 use crate::harness::{Client, Node, SECOND, create_ack, create_ack_with_id};
-use listcast_auth::Role;
-use listcast_connection::Protocol;
 use listcast_group::{Operation, Request};
 use serde_json::{Value, json};
 use std::sync::mpsc;
 use tungstenite::protocol::frame::Frame;
-use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 fn start_with_stalled_disk() -> (Node, Client) {
     let mut node = Node::start();
@@ -63,7 +60,7 @@ fn subscription_starts_after_an_earlier_ack_with_an_id() {
 fn close_code_at_a_stop_reports_an_unread_ack() {
     let (mut node, acknowledging) = start_with_stalled_disk();
     let other = node.connect();
-    node.dispatcher.handle_peer_stopped(&node.peer, node.now);
+    node.dispatcher.handle_peer_stopped(&mut node.peer, node.now);
     acknowledging.write_command(create_ack("room", 3));
     other.write_command(json!({"op": "heartbeat"}));
     assert!(node.dispatcher.shut_down(node.now));
@@ -72,13 +69,27 @@ fn close_code_at_a_stop_reports_an_unread_ack() {
 }
 
 #[test]
-fn each_next_flush_reports_the_acks_that_a_restart_of_the_peer_has_discarded() {
+fn acks_of_a_connection_outlast_a_restart_of_the_peer() {
+    let (mut node, acknowledging) = start_with_stalled_disk();
+    let other = node.connect();
+    acknowledging.write_command(create_ack("room", 2));
+    node.run_step();
+    node.restart_peer();
+    assert!(node.dispatcher.has_unreported_ack_error());
+    node.run_for(10 * SECOND);
+    assert_eq!(node.call(&other, json!({"op": "flush_acks"}))["type"], "result");
+    assert_eq!(read_saved_cursor(&mut node), 2);
+}
+
+#[test]
+fn each_next_flush_reports_the_acks_that_belong_to_another_peer() {
     let (mut node, acknowledging) = start_with_stalled_disk();
     let other = node.connect();
     acknowledging.write_command(create_ack("room", 3));
     node.run_step();
-    node.dispatcher.handle_peer_stopped(&node.peer, node.now);
-    node.peer = Node::start().peer;
+    node.dispatcher.handle_peer_stopped(&mut node.peer, node.now);
+    node.peer = Node::start_with_identity(1).peer;
+    node.run_step();
     assert!(node.dispatcher.has_unreported_ack_error());
     for is_saved in [false, true] {
         let (sender, receiver) = mpsc::channel();
@@ -94,7 +105,7 @@ fn repeated_local_flush_succeeds_only_with_the_acks_from_before_an_admission() {
     for (restart_count_before, restart_count_after) in [(0, 1), (0, 2), (1, 0), (1, 1)] {
         let (mut node, _client) = start_with_stalled_disk();
         (0..restart_count_before).for_each(|_| node.restart_peer());
-        node.dispatcher.ack_locally(&mut node.peer, node.now, &"room".parse().unwrap(), 2, 0);
+        node.dispatcher.ack_locally(&mut node.peer, node.now, ("room".parse().unwrap(), 2, 0));
         (0..restart_count_after).for_each(|_| node.restart_peer());
         let is_flushed = retry_local_flush(&mut node);
         assert!(is_flushed && !node.dispatcher.has_unreported_ack_error());
@@ -137,26 +148,6 @@ fn acknowledged_left_repeats_only_behind_a_repeated_message() {
 }
 
 #[test]
-fn left_is_acknowledged_once_a_client_of_the_first_subprotocol_has_read_it() {
-    let mut node = Node::start();
-    node.create_group("room", 0);
-    node.call_ok(json!({"op": "leave", "group": "room"}));
-    for answers_ping in [false, true] {
-        let client = node.connect_with(Protocol::BinaryV1, Role::Application);
-        let subscribe = vec![6, 0, 0, 0, 1, 3, 0, 1, 0, 0];
-        client.write_frame(Frame::message(subscribe, OpCode::Data(Data::Binary), true));
-        node.run_for(SECOND);
-        for (opcode, payload) in client.take_frames() {
-            if opcode == OpCode::Control(Control::Ping) && answers_ping {
-                client.write_frame(Frame::pong(payload));
-            }
-        }
-        node.run_for(SECOND);
-        assert_eq!(node.subscribe(json!({"takeover": true})).take_fields("left", "group").is_empty(), answers_ping);
-    }
-}
-
-#[test]
 fn invalid_cursor_does_not_end_the_next_subscription() {
     // One of the delays lets the second `subscribe` be read in the iteration that finds the cursor invalid.
     for step_count in 1..6 {
@@ -195,87 +186,81 @@ fn cursor_of_a_deleted_group_is_confirmed() {
     assert_eq!(node.subscribe(json!({"cursors": {"room": 3}})).take_fields("left_confirmed", "group"), ["room"]);
 }
 
-#[test]
-fn flush_fails_after_a_refused_ack_with_an_id_unless_it_was_repeated() {
-    for (is_repeated, expected_type) in [(false, "error"), (true, "result")] {
-        let (mut node, client) = start_with_stalled_disk();
-        // The peer holds back the calls of a shard that has left one unanswered.
-        client.write_command(json!({"op": "send", "group": "room", "payload": "", "timeout_ms": 60_000}));
-        node.run_for(20 * SECOND);
-        let ack = json!({"op": "ack", "group": "room", "sequence": 3, "timeout_ms": 300});
-        assert_eq!(node.call(&client, ack)["outcome"], "refused");
-        node.is_disk_stalled = false;
-        node.run_for(10 * SECOND);
-        if is_repeated {
-            client.write_command(create_ack("room", 3));
-        }
-        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
-    }
+fn read_saved_cursor(node: &mut Node) -> Value {
+    node.call_ok(json!({"op": "members", "group": "room"}))["members"][0]["cursor"].take()
+}
+
+/// Asserts that the ack of sequence 3, whose confirmation has failed, fails each flush until it is saved.
+fn assert_ack_is_saved_later(mut node: Node, client: &Client) {
+    assert!(node.peer.has_unsaved_acks());
+    node.is_disk_stalled = false;
+    node.run_for(10 * SECOND);
+    assert_eq!(node.call(client, json!({"op": "flush_acks"}))["type"], "result");
+    assert_eq!(read_saved_cursor(&mut node), 3);
 }
 
 #[test]
-fn flush_fails_after_an_ack_whose_deadline_had_passed_unless_it_was_repeated() {
-    for (is_repeated, expected_type) in [(false, "error"), (true, "result")] {
-        let (mut node, client) = start_with_stalled_disk();
-        node.is_disk_stalled = false;
-        let ack = json!({"op": "ack", "group": "room", "sequence": 3, "deadline_us": 1});
-        assert_eq!(node.call(&client, ack)["code"], "unavailable");
-        if is_repeated {
-            assert_eq!(node.call(&client, create_ack("room", 3))["type"], "result");
-        }
-        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
-    }
+fn ack_with_an_id_outlasts_its_timeout_behind_an_unanswered_call() {
+    let (mut node, client) = start_with_stalled_disk();
+    client.write_command(json!({"op": "send", "group": "room", "payload": "", "timeout_ms": 60_000}));
+    node.run_for(20 * SECOND);
+    let ack = json!({"op": "ack", "group": "room", "sequence": 3, "timeout_ms": 300});
+    assert_eq!(node.call(&client, ack)["outcome"], "unknown");
+    assert_ack_is_saved_later(node, &client);
+}
+
+fn write_late_ack(node: &mut Node, client: &Client, sequence: u64) {
+    let ack = json!({"op": "ack", "group": "room", "sequence": sequence, "deadline_us": 1});
+    assert_eq!(node.call(client, ack)["outcome"], "unknown");
 }
 
 #[test]
-fn flush_fails_after_an_ack_that_a_full_window_has_refused() {
+fn ack_whose_deadline_has_passed_takes_effect() {
+    let (mut node, client) = start_with_stalled_disk();
+    write_late_ack(&mut node, &client, 3);
+    assert_eq!(node.call(&client, json!({"op": "flush_acks", "timeout_ms": 300}))["outcome"], "unknown");
+    assert_ack_is_saved_later(node, &client);
+}
+
+#[test]
+fn ack_takes_effect_although_the_window_is_full() {
     let (mut node, client) = start_with_stalled_disk();
     // Each takes 1 KiB of the window.
     (0..18_000).for_each(|_| client.write_command(json!({"op": "join", "group": "room", "timeout_ms": 60_000})));
     node.run_for(10 * SECOND);
     let answer = node.call(&client, create_ack("room", 3));
     assert!(answer["message"].as_str().unwrap().contains("this connection has too many requests"), "{answer}");
-    node.is_disk_stalled = false;
-    node.run_for(10 * SECOND);
-    assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["outcome"], "unknown");
-}
-
-fn refuse_ack(node: &mut Node, client: &Client, sequence: u64) {
-    let ack = json!({"op": "ack", "group": "room", "sequence": sequence, "deadline_us": 1});
-    assert_eq!(node.call(client, ack)["code"], "unavailable");
+    assert_eq!(answer["outcome"], "unknown");
+    assert_ack_is_saved_later(node, &client);
 }
 
 #[test]
-fn each_flush_saves_the_other_acks_and_fails_until_any_connection_covers_a_refused_ack() {
+fn invalid_acks_have_no_effect_and_lose_no_valid_one() {
     let (mut node, client) = start_with_stalled_disk();
-    refuse_ack(&mut node, &client, 3);
-    client.write_command(create_ack("room", 2));
-    assert_eq!(node.call(&client, json!({"op": "flush_acks", "timeout_ms": 300}))["code"], "unavailable");
     node.is_disk_stalled = false;
-    for _ in 0..2 {
-        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["code"], "invalid_request");
-        assert!(!node.peer.has_unsaved_acks());
-    }
-    node.call_ok(create_ack("room", 3));
-    assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], "result");
+    [9, 2, 10, 11].into_iter().for_each(|sequence| client.write_command(create_ack_with_id("room", sequence)));
+    node.run_for(SECOND);
+    let mut codes = Vec::from_iter(client.take_items().iter().map(|answer| answer["code"].to_string()));
+    codes.sort();
+    assert_eq!(codes, ["\"invalid_request\"", "\"invalid_request\"", "\"invalid_request\"", "null"]);
+    assert_eq!(read_saved_cursor(&mut node), 2);
 }
 
 #[test]
-fn invalid_repetition_ends_only_the_refusal_of_that_ack() {
-    let (mut node, client) = start_with_stalled_disk();
-    node.is_disk_stalled = false;
-    [3, 9].into_iter().for_each(|sequence| refuse_ack(&mut node, &client, sequence));
-    for (sequence, expected_type) in [(9, "error"), (3, "result")] {
-        assert_eq!(node.call(&client, create_ack("room", sequence))["type"], expected_type);
-        assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
+fn ack_with_an_id_names_the_cause_if_this_peer_is_owed_nothing() {
+    let mut node = Node::start();
+    node.call_ok(json!({"op": "create", "group": "room", "members": [], "open": true}));
+    let client = node.connect();
+    for (group, expected_code) in [("room", "not_member"), ("absent", "group_not_found")] {
+        assert_eq!(node.call(&client, create_ack(group, u64::from(group == "absent")))["code"], expected_code);
     }
 }
 
 #[test]
-fn close_code_at_a_stop_reports_a_refused_ack() {
+fn close_code_at_a_stop_reports_an_ack_whose_confirmation_has_failed() {
     let (mut node, client) = start_with_stalled_disk();
-    refuse_ack(&mut node, &client, 3);
-    node.dispatcher.handle_peer_stopped(&node.peer, node.now);
+    write_late_ack(&mut node, &client, 3);
+    node.dispatcher.handle_peer_stopped(&mut node.peer, node.now);
     assert!(node.dispatcher.shut_down(node.now));
     assert_eq!(client.take_fields("close", "code"), [1011]);
 }
@@ -291,19 +276,6 @@ fn flush_of_groups_waits_only_for_their_acks() {
         node.is_disk_stalled = false;
         assert_eq!(node.call(&client, create_flush("room"))["type"], "result");
         assert!(!node.peer.has_unsaved_acks());
-    }
-}
-
-#[test]
-fn pipelined_flush_follows_the_result_of_the_ack_that_covers_a_refused_one() {
-    for create_command in [create_ack, create_ack_with_id] {
-        for (sequence, expected_type) in [(3, "result"), (9, "error")] {
-            let (mut node, client) = start_with_stalled_disk();
-            node.is_disk_stalled = false;
-            refuse_ack(&mut node, &client, 2);
-            client.write_command(create_command("room", sequence));
-            assert_eq!(node.call(&client, json!({"op": "flush_acks"}))["type"], expected_type);
-        }
     }
 }
 
@@ -334,7 +306,7 @@ fn local_flush_saves_an_ack_request_that_a_restart_has_interrupted() {
 }
 
 #[test]
-fn local_flushes_fail_until_an_interrupted_ack_request_without_a_status_is_repeated() {
+fn local_flush_saves_an_interrupted_ack_request_without_a_status() {
     let mut node = Node::start();
     node.create_group("room", 3);
     node.restart_peer();
@@ -343,20 +315,17 @@ fn local_flushes_fail_until_an_interrupted_ack_request_without_a_status_is_repea
         node.run_step();
     }
     interrupt_local_ack_request(&mut node, 2);
-    assert!(!retry_local_flush(&mut node));
-    node.dispatcher.ack_locally(&mut node.peer, node.now, &"room".parse().unwrap(), 2, 0);
     assert!(retry_local_flush(&mut node));
+    assert_eq!(read_saved_cursor(&mut node), 2);
 }
 
 #[test]
-fn local_flushes_fail_until_an_ack_beyond_the_limit_before_an_admission_is_repeated() {
+fn local_flush_saves_any_number_of_acks_from_before_an_admission() {
     let (mut node, _client) = start_with_stalled_disk();
-    let room = "room".parse().unwrap();
     node.restart_peer();
     for sequence in std::iter::repeat_n(1, 1 << 18).chain([2]) {
-        node.dispatcher.ack_locally(&mut node.peer, node.now, &room, sequence, 0);
+        node.dispatcher.ack_locally(&mut node.peer, node.now, ("room".parse().unwrap(), sequence, 0));
     }
-    assert!(!retry_local_flush(&mut node));
-    node.dispatcher.ack_locally(&mut node.peer, node.now, &room, 2, 0);
     assert!(retry_local_flush(&mut node));
+    assert_eq!(read_saved_cursor(&mut node), 2);
 }

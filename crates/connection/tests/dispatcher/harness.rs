@@ -131,10 +131,14 @@ pub struct Node {
 
 impl Node {
     pub fn start() -> Self {
+        Self::start_with_identity(0)
+    }
+
+    pub fn start_with_identity(seed: u8) -> Self {
         let settings =
             ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..Default::default() };
         let options = PeerOptions {
-            identity_seed: [0; 32],
+            identity_seed: [seed; 32],
             secret: b"the secret of the test cluster".to_vec(),
             advertised_address: ([192, 0, 2, 1], 7000).into(),
             site: "main".into(),
@@ -171,7 +175,7 @@ impl Node {
 
     /// Stops the node with what its disks have synced, and starts it again with its handover record.
     pub fn restart(&mut self) {
-        self.dispatcher.handle_peer_stopped(&self.peer, self.now);
+        self.dispatcher.handle_peer_stopped(&mut self.peer, self.now);
         let record = self.dispatcher.take_handover_record();
         let [shards, controller] =
             [&self.disk, &self.controller_disk].map(|disk| disk.capture_image(CrashOutcome::default()));
@@ -181,7 +185,7 @@ impl Node {
 
     /// Replaces the peer with one that has what the disks have synced, and is not admitted yet. The dispatcher stays.
     pub fn restart_peer(&mut self) {
-        self.dispatcher.handle_peer_stopped(&self.peer, self.now);
+        self.dispatcher.handle_peer_stopped(&mut self.peer, self.now);
         let shards = MemoryStorage::open(self.disk.capture_image(CrashOutcome::default()));
         let controller = MemoryStorage::open_automatic(self.controller_disk.capture_image(CrashOutcome::default()));
         (self.disk, self.controller_disk, self.is_disk_stalled) = (shards.get_disk(), controller.get_disk(), false);
@@ -207,6 +211,8 @@ impl Node {
         }
         self.dispatcher.flush(&mut self.peer, self.now);
         self.dispatcher.write_streams(self.now);
+        self.dispatcher.check_invariants();
+        self.peer.check_member_invariants();
     }
 
     /// Lets the peer handle its shard's answers before the dispatcher's next turn, as it does with a datagram.

@@ -204,13 +204,8 @@ fn pages_of_cursors_have_a_total() {
         node.run_for(SECOND);
         client
     });
-    let (options, subscriber_id, credit, cluster_id, is_shared) = Default::default();
     let mut subscribe = Vec::new();
-    binary::encode_command(
-        1,
-        &Command::Subscribe { options, subscriber_id, credit, cluster_id, is_shared },
-        &mut subscribe,
-    );
+    binary::encode_command(1, &Command::Subscribe(Box::default()), &mut subscribe);
     clients[0].write_frame(Frame::message(subscribe, OpCode::Data(Data::Binary), true));
     node.run_step();
     let answer = binary::take_server_item(&mut &clients[0].take_frames()[0].1[..]).unwrap();

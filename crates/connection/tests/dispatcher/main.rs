@@ -4,5 +4,6 @@ mod acks;
 mod harness;
 mod limits;
 mod order;
+mod prefixes;
 mod sharing;
 mod sharing_properties;

@@ -140,19 +140,15 @@ fn client_that_has_acknowledged_an_answer_since_the_last_change_gets_no_probe() 
 #[test]
 fn resumed_takeover_replaces_only_subscriptions_that_have_started_earlier() {
     let cases = [
-        (Some("1-9"), true, "result"),
-        (Some("1-9"), false, "error"),
-        (Some("2-2"), true, "error"),
-        (None, true, "error"),
+        (Some("1-9"), Some("2-1"), "result"),
+        (Some("1-9"), None, "error"),
+        (Some("2-2"), Some("2-1"), "error"),
+        (None, Some("2-1"), "error"),
     ];
-    for (holder_start_id, takeover, expected_type) in cases {
+    for (holder_start_id, start_id, expected_type) in cases {
         let mut node = Node::start();
         let (holder, client) = (node.connect(), node.connect());
-        if let Some(start_id) = holder_start_id {
-            holder.write_command(json!({"op": "resume", "start_id": start_id}));
-        }
-        assert_eq!(node.call(&holder, json!({"op": "subscribe"}))["type"], "result");
-        client.write_command(json!({"op": "resume", "start_id": "2-1", "takeover": takeover}));
-        assert_eq!(node.call(&client, json!({"op": "subscribe"}))["type"], expected_type);
+        assert_eq!(node.call(&holder, json!({"op": "subscribe", "start_id": holder_start_id}))["type"], "result");
+        assert_eq!(node.call(&client, json!({"op": "subscribe", "start_id": start_id}))["type"], expected_type);
     }
 }

@@ -96,18 +96,35 @@ fn groups_of_a_broken_connection_wait_briefly_for_its_subscriber() {
     }
 }
 
+fn create_release_at(group: &str, sequence: u64) -> Value {
+    json!({"op": "release", "group": group, "sequence": sequence, "subscriber_id": 1})
+}
+
 #[test]
-fn next_subscription_of_a_connection_is_asked_to_release_all_its_groups() {
+fn released_group_moves_once_its_position_is_acknowledged() {
     let (mut node, holder) = start_holder();
     let (successor, group) = add_worker(&mut node, &holder);
-    holder.write_command(json!({"op": "subscribe", "shared": true, "subscriber_id": 2}));
-    node.run_for(SECOND);
-    assert_eq!(holder.take_fields("release", "group").len(), 2);
+    holder.write_command(create_release_at(&group, 2));
+    holder.write_command(create_ack(&group, 1));
+    node.run_for(50 * SECOND);
     assert!(successor.take_fields("message", "sequence").is_empty());
     holder.write_command(create_ack(&group, 2));
-    holder.write_command(create_release(&group));
     node.run_for(SECOND);
     assert_eq!([holder, successor].map(|worker| worker.take_fields("message", "sequence")).concat(), [3]);
+}
+
+#[test]
+fn timeout_of_a_released_group_outlasts_reconnects_and_later_subscriptions() {
+    let (mut node, mut holder) = start_holder();
+    holder.write_command(create_ack("b", 3));
+    for round in 0..3 {
+        holder.write_command(create_release_at("a", 3));
+        holder.write_command(json!({"op": "subscribe", "shared": true, "subscriber_id": 1}));
+        node.run_for(25 * SECOND);
+        assert_eq!(holder.take_fields("message", "sequence").len(), if round == 2 { 3 } else { 0 });
+        holder.socket.borrow_mut().has_ended = true;
+        holder = node.connect();
+    }
 }
 
 #[test]
@@ -164,7 +181,7 @@ fn stopping_node_refuses_requests_after_the_release_timeout() {
 fn groups_wait_after_a_start_for_the_acks_of_other_workers() {
     let mut node = Node::start();
     node.create_group("a", 3);
-    node.dispatcher.handle_peer_stopped(&node.peer, node.now);
+    node.dispatcher.handle_peer_stopped(&mut node.peer, node.now);
     let first = node.subscribe(json!({"shared": true}));
     node.connect().write_command(create_ack("a", 2));
     node.run_for(SECOND);
@@ -198,25 +215,23 @@ fn groups_wait_for_their_holder_while_no_other_worker_is_subscribed() {
 }
 
 #[test]
-fn worker_without_credit_is_asked_for_its_groups_and_gets_none_until_it_grants_some() {
+fn closed_worker_keeps_only_the_groups_of_its_running_handlers() {
     for does_reconnect in [false, true] {
         let (mut node, mut holder) = start_holder();
         if does_reconnect {
             holder.socket.borrow_mut().has_ended = true;
             holder = node.connect();
         }
-        holder.write_command(json!({"op": "subscribe", "shared": true, "subscriber_id": 1, "credit": 0}));
+        ["a", "b"].into_iter().for_each(|group| holder.write_command(create_release_at(group, 2)));
+        holder.write_command(json!({"op": "unsubscribe"}));
         let other = node.subscribe(json!({"shared": true}));
-        assert_eq!(holder.take_fields("release", "group").len(), 2);
         holder.write_command(create_ack("a", 2));
-        holder.write_command(create_release("a"));
         node.create_group("c", 1);
-        node.run_for(SECOND);
+        node.run_for(10 * SECOND);
         assert_eq!(other.take_fields("message", "sequence"), [3, 1]);
-        holder.write_command(json!({"op": "credit", "credit": 1 << 20}));
-        holder.write_command(create_release("b"));
-        node.run_for(SECOND);
-        assert_eq!(holder.take_fields("message", "group"), ["b"; 3]);
+        holder.socket.borrow_mut().has_ended = true;
+        node.run_for(3 * SECOND);
+        assert_eq!(other.take_fields("message", "group"), ["b"; 3]);
     }
 }
 
@@ -253,8 +268,7 @@ fn group_that_found_no_holder_resumes_after_a_hung_worker_has_gone() {
     let (mut node, hung_worker) = start_holder();
     let closed_worker = node.subscribe(json!({"shared": true, "subscriber_id": 2}));
     node.run_for(70 * SECOND);
-    closed_worker.write_command(json!({"op": "subscribe", "shared": true, "subscriber_id": 2, "credit": 0}));
-    closed_worker.write_command(create_release(hung_worker.take_fields("release", "group")[0].as_str().unwrap()));
+    closed_worker.write_command(json!({"op": "unsubscribe"}));
     node.run_for(SECOND);
     hung_worker.socket.borrow_mut().has_ended = true;
     let successor = node.subscribe(json!({"shared": true}));

@@ -30,7 +30,9 @@ struct Worker {
     is_hung: bool,
     /// The last message of each group whose handlers run.
     handlers: BTreeMap<usize, u64>,
+    /// The groups that it has been asked to release, and those that it has released with running handlers.
     releasing_groups: BTreeSet<usize>,
+    released_groups: BTreeSet<usize>,
 }
 
 struct Scenario {
@@ -41,14 +43,29 @@ struct Scenario {
 }
 
 impl Worker {
-    fn write_subscribe(&self) {
-        let credit = if self.is_closed { 0 } else { CREDIT };
+    fn write_release(&mut self, index: usize) {
+        let sequence = self.handlers.get(&index);
+        self.released_groups.extend(sequence.map(|_| index));
         self.client.write_command(
-            json!({"op": "subscribe", "shared": true, "subscriber_id": self.subscriber_id, "credit": credit}),
+            json!({"op": "release", "group": index.to_string(), "sequence": sequence, "subscriber_id": self.subscriber_id}),
         );
     }
 
+    fn write_subscribe(&self) {
+        self.client.write_command(
+            json!({"op": "subscribe", "shared": true, "subscriber_id": self.subscriber_id, "credit": CREDIT}),
+        );
+    }
+
+    fn close_subscription(&mut self) {
+        Vec::from_iter(self.handlers.keys().copied()).into_iter().for_each(|index| self.write_release(index));
+        self.client.write_command(json!({"op": "unsubscribe"}));
+        self.releasing_groups.clear();
+        self.is_closed = true;
+    }
+
     fn finish_handlers(&mut self, groups: &mut [Group]) {
+        self.released_groups.clear();
         for (index, sequence) in std::mem::take(&mut self.handlers) {
             self.client.write_command(create_ack(&index.to_string(), sequence));
             groups[index].acked_sequence = groups[index].acked_sequence.max(sequence);
@@ -67,8 +84,9 @@ impl Worker {
             let Some(index) = item["group"].as_str().map(|name| name.parse::<usize>().unwrap()) else { continue };
             if item["type"] == "release" {
                 self.releasing_groups.insert(index);
-            } else if let Some(sequence) =
-                item["sequence"].as_u64().filter(|next| Some(next) > self.handlers.get(&index))
+            } else if let Some(sequence) = item["sequence"]
+                .as_u64()
+                .filter(|next| self.released_groups.contains(&index) || Some(next) > self.handlers.get(&index))
             {
                 let group = &mut groups[index];
                 assert!(!self.is_closed && !self.releasing_groups.contains(&index), "seed {seed}: {item}");
@@ -79,10 +97,13 @@ impl Worker {
                 );
                 group.delivered_sequence = group.delivered_sequence.max(sequence);
                 self.handlers.insert(index, sequence);
+                self.released_groups.remove(&index);
             }
         }
-        for index in self.releasing_groups.extract_if(.., |index| !self.is_hung && !self.handlers.contains_key(index)) {
-            self.client.write_command(json!({"op": "release", "group": index.to_string()}));
+        while !self.is_hung
+            && let Some(index) = self.releasing_groups.pop_first()
+        {
+            self.write_release(index);
         }
     }
 }
@@ -90,9 +111,16 @@ impl Worker {
 impl Scenario {
     fn add_worker(&mut self) {
         let client = self.node.connect();
-        let (is_closed, is_hung, handlers, releasing_groups) = Default::default();
-        let worker =
-            Worker { subscriber_id: client.id.0.into(), client, is_closed, is_hung, handlers, releasing_groups };
+        let (is_closed, is_hung, handlers, releasing_groups, released_groups) = Default::default();
+        let worker = Worker {
+            subscriber_id: client.id.0.into(),
+            client,
+            is_closed,
+            is_hung,
+            handlers,
+            releasing_groups,
+            released_groups,
+        };
         worker.write_subscribe();
         self.workers.push(worker);
     }
@@ -120,7 +148,9 @@ impl Scenario {
             }
             (3, _) => {
                 for worker in &self.workers {
-                    worker.allow_repeats(&mut self.groups, |index| worker.releasing_groups.contains(index));
+                    worker.allow_repeats(&mut self.groups, |index| {
+                        worker.releasing_groups.contains(index) || worker.released_groups.contains(index)
+                    });
                 }
                 self.run_seconds(61);
             }
@@ -132,11 +162,9 @@ impl Scenario {
                 self.workers.remove(worker_index).client.socket.borrow_mut().has_ended = true;
             }
             (_, Some(worker)) if worker.is_hung => {}
-            (6 | 7, Some(worker)) if !worker.is_closed => {
-                worker.is_closed = true;
-                worker.write_subscribe();
-            }
+            (6 | 7, Some(worker)) if !worker.is_closed => worker.close_subscription(),
             (8, Some(worker)) => {
+                worker.close_subscription();
                 worker.is_closed = false;
                 worker.write_subscribe();
             }
@@ -145,7 +173,10 @@ impl Scenario {
                 std::mem::replace(&mut worker.client, self.node.connect()).socket.borrow_mut().has_ended =
                     random.random();
                 worker.releasing_groups.clear();
-                worker.write_subscribe();
+                worker.released_groups.clone().into_iter().for_each(|index| worker.write_release(index));
+                if !worker.is_closed {
+                    worker.write_subscribe();
+                }
             }
             (_, Some(worker)) => worker.finish_handlers(&mut self.groups),
         }
@@ -161,7 +192,6 @@ fn every_message_reaches_an_active_worker_in_order_and_repeats_only_after_a_fail
         let (sender, mut random) = (node.connect(), SmallRng::seed_from_u64(seed));
         let mut scenario = Scenario { seed, node, workers: Vec::new(), groups: Default::default() };
         (0..ACTION_COUNT).for_each(|_| scenario.apply_action(&mut random, &sender));
-        // The closed workers stay subscribed, because the end of the last subscription would reset the state.
         scenario.add_worker();
         for _ in 0..5 {
             scenario.run_seconds(1);

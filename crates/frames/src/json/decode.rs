@@ -5,11 +5,10 @@ use super::{
     fields::{Fields, OperationName, SessionFields, deserialize_id},
     payload::decode_payload,
 };
-use crate::item::RetiredPosition;
-use crate::{Command, MalformedCommand, refuse_invalid, validate_timeout};
+use crate::{Command, MalformedCommand, Release, Subscribe, refuse_invalid, validate_timeout};
 use listcast_group::{
     CreateOptions, DEFAULT_TIMEOUT, GroupQuery, GroupSettings, GroupUpdate, Operation, OperationError, Request,
-    SendOptions, SessionId, SessionTag, SubscribeOptions,
+    SendOptions, SessionId, SessionTag,
 };
 use listcast_wire::PeerId;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -87,13 +86,7 @@ pub fn create_send(payload: bytes::Bytes, options: SendOptions) -> Operation {
 
 impl Fields<'_> {
     fn into_command(mut self, local_id: PeerId) -> Result<Command, OperationError> {
-        let command = match (self.take_command(local_id)?, self.deadline_us) {
-            (Command::Request(request), Some(deadline_us)) => {
-                self.deadline_us = None;
-                Command::RequestWithDeadline { request, deadline_us }
-            }
-            (command, _) => command,
-        };
+        let command = self.take_command(local_id)?;
         match self.find_unused_field() {
             Some(name) => Err(refuse_invalid(format!("the field {name:?} does not apply to this \"op\""))),
             None => Ok(command),
@@ -103,36 +96,26 @@ impl Fields<'_> {
     /// Takes each field that it uses, so that the remaining ones can be refused.
     fn take_command(&mut self, local_id: PeerId) -> Result<Command, OperationError> {
         let operation = match self.op {
-            OperationName::Subscribe => return Ok(self.take_subscribe()),
-            OperationName::Resume => {
-                let start_id = parse_session_id(&take_field(&mut self.start_id, "start_id")?, "start_id")?;
-                return Ok(Command::Resume { start_id, takeover: self.takeover.take().unwrap_or(false) });
-            }
+            OperationName::Subscribe => return self.take_subscribe(),
             OperationName::Unsubscribe => return Ok(Command::Unsubscribe),
             OperationName::Credit => {
                 return Ok(Command::Credit { byte_count: take_field(&mut self.credit, "credit")? });
             }
-            OperationName::Release => return Ok(Command::Release(take_field(&mut self.group, "group")?)),
-            OperationName::Session => return Ok(Command::Session),
-            OperationName::Clock => return Ok(Command::Clock),
-            OperationName::History => return Ok(Command::History),
-            OperationName::Position => {
-                self.cursor.take();
-                return Ok(Command::Position(self.take_position()?));
+            OperationName::Release => {
+                return Ok(Command::Release(Release {
+                    group: take_field(&mut self.group, "group")?,
+                    sequence: self.sequence.take().unwrap_or(0),
+                    event_id: self.event_id.take().unwrap_or(0),
+                    subscriber_id: self.subscriber_id.take(),
+                }));
             }
-            OperationName::Ack if self.id.is_none() && self.history_id.is_some() => {
-                return Ok(Command::AckPosition(self.take_position()?));
-            }
+            OperationName::Hello => return Ok(Command::Hello),
             OperationName::Status => return Ok(Command::Status),
             OperationName::Cluster => return Ok(Command::Cluster),
             OperationName::Trace => return Ok(Command::Trace(take_field(&mut self.group, "group")?)),
             OperationName::Cursors => return Ok(Command::Cursors(take_field(&mut self.cursors, "cursors")?.0)),
             OperationName::FlushAcks => {
-                let timeout = parse_timeout(self.timeout_ms)?;
-                return Ok(self
-                    .groups
-                    .take()
-                    .map_or(Command::FlushAcks { timeout }, |groups| Command::FlushGroupAcks { timeout, groups }));
+                return Ok(Command::FlushAcks { timeout: parse_timeout(self.timeout_ms)?, groups: self.groups.take() });
             }
             OperationName::Heartbeat => {
                 let timeout = self.timeout_ms.map(Duration::from_millis).map(validate_timeout).transpose()?;
@@ -178,34 +161,32 @@ impl Fields<'_> {
             },
             OperationName::Groups => {
                 let request = Request::list_groups(self.take_group_query(local_id)?);
-                return Ok(Command::Request(Request { timeout: parse_timeout(self.timeout_ms)?, ..request }));
+                let request = Request { timeout: parse_timeout(self.timeout_ms)?, ..request };
+                return Ok(Command::Request { request, deadline_us: self.deadline_us.take() });
             }
         };
-        Ok(Command::Request(Request {
+        let request = Request {
             is_operator: false,
             source: Default::default(),
             group: take_field(&mut self.group, "group")?,
             operation,
             session: self.session.as_ref().map(parse_session).transpose()?,
             timeout: parse_timeout(self.timeout_ms)?,
-        }))
+        };
+        Ok(Command::Request { request, deadline_us: self.deadline_us.take() })
     }
 
-    fn take_position(&mut self) -> Result<RetiredPosition, OperationError> {
-        let (group, sequence) = (take_field(&mut self.group, "group")?, take_field(&mut self.sequence, "sequence")?);
-        Ok((group, sequence, self.event_id.take().unwrap_or(0), take_field(&mut self.history_id, "history_id")?))
-    }
-
-    fn take_subscribe(&mut self) -> Command {
-        let cursors = self.cursors.take().unwrap_or_default().0;
-        let options = SubscribeOptions { cursors, takeover: self.takeover.take().unwrap_or(false) };
-        Command::Subscribe {
-            options,
+    fn take_subscribe(&mut self) -> Result<Command, OperationError> {
+        Ok(Command::Subscribe(Box::new(Subscribe {
+            prefix: self.prefix.take().unwrap_or_default(),
+            cursors: self.cursors.take().unwrap_or_default().0,
+            takeover: self.takeover.take().unwrap_or(false),
+            is_shared: self.shared.take().unwrap_or(false),
             subscriber_id: self.subscriber_id.take(),
+            start_id: self.start_id.take().map(|text| parse_session_id(&text, "start_id")).transpose()?,
             credit: self.credit.take(),
             cluster_id: self.cluster_id.take(),
-            is_shared: self.shared.take().unwrap_or(false),
-        }
+        })))
     }
 
     fn take_send(&mut self) -> Result<Operation, OperationError> {
@@ -216,6 +197,9 @@ impl Fields<'_> {
             key: self.key.take(),
             expected_sequence: self.expected_sequence.take(),
         };
+        if self.leased.take().unwrap_or(false) {
+            return Ok(Operation::SendLeased { payload: payload.into(), options: options.into() });
+        }
         Ok(create_send(payload.into(), options))
     }
 
@@ -274,7 +258,7 @@ fn parse_session_id(text: &str, field_name: &str) -> Result<SessionId, Operation
         let (incarnation, number) = text.split_once('-')?;
         Some(SessionId { incarnation: incarnation.parse().ok()?, number: number.parse().ok()? })
     };
-    parse_id().ok_or_else(|| refuse_invalid(format!("{field_name:?} must be the result of a \"session\" command")))
+    parse_id().ok_or_else(|| refuse_invalid(format!("{field_name:?} must be an ID that the node has issued")))
 }
 
 fn parse_session(fields: &SessionFields) -> Result<SessionTag, OperationError> {

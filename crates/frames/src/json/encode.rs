@@ -2,7 +2,7 @@
 
 use super::{EmptyBody, ErrorBody, JsonId, ResponseBody, payload::append_payload};
 use crate::{MessageItem, Reply, ServerItem};
-use listcast_group::{Event, EventId, GapReason, GroupName, Sequence};
+use listcast_group::{Event, EventId, GapReason, GroupName, Sequence, SessionId};
 use listcast_wire::PeerId;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
@@ -69,13 +69,14 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
         ServerItem::Result { id, reply } => match reply {
             Reply::Response(response) => encode_answer("result", id, ResponseBody::from(response)),
             Reply::Done => encode_answer("result", id, EmptyBody {}),
-            // A string, because JavaScript numbers cannot hold 64 bits.
-            Reply::Session { id: session, cluster_id } => {
-                let session = format!("{}-{}", session.incarnation, session.number);
-                encode_answer("result", id, json!({ "session": session, "cluster_id": cluster_id }))
+            Reply::Hello { session, cluster_id, clock_us } => {
+                let body =
+                    json!({ "session": format_session_id(session), "cluster_id": cluster_id, "clock_us": clock_us });
+                encode_answer("result", id, body)
             }
-            Reply::Clock(clock_us) => encode_answer("result", id, json!({ "clock_us": clock_us })),
-            Reply::History(history_id) => encode_answer("result", id, json!({ "history_id": history_id })),
+            Reply::Subscribed { start_id } => {
+                encode_answer("result", id, json!({ "start_id": format_session_id(start_id) }))
+            }
             Reply::Document(text) => {
                 encode_answer("result", id, serde_json::from_str::<Map<String, Value>>(&text).unwrap_or_default())
             }
@@ -112,6 +113,11 @@ pub fn write_message(message: &MessageItem, text: &mut Vec<u8>) {
     text.extend_from_slice(br#","payload":""#);
     append_payload(payload, text);
     text.extend_from_slice(br#""}"#);
+}
+
+/// A string, because JavaScript numbers cannot hold 64 bits.
+fn format_session_id(SessionId { incarnation, number }: SessionId) -> String {
+    format!("{incarnation}-{number}")
 }
 
 fn encode_answer(r#type: &'static str, id: JsonId, body: impl Serialize) -> String {

@@ -89,7 +89,8 @@ impl AbsenceState {
         }
     }
 
-    pub(super) fn has_unsaved_acks(&self) -> bool {
+    /// Returns whether a shard has yet to save the ack of its notice.
+    pub fn has_unsaved_acks(&self) -> bool {
         self.retry_time.is_some()
     }
 

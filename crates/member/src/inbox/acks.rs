@@ -1,13 +1,11 @@
-//! Takes the application's acks, refuses those beyond the last message, and has them confirmed on request.
+//! Takes the application's acks, and refuses those beyond the last message. An ack is state: it raises its membership's
+//! `acknowledged`, and `saved` follows once a status shows that.
 
 use super::membership::Membership;
 use super::table::Key;
 use super::{Inbox, Notice};
 use listcast_directory::Context;
-use listcast_group::{
-    ABSENCE_ACK_GROUP, ErrorCode, EventId, GroupName, OperationError, Position, Sequence, SubscriberId,
-    get_absence_ack_group,
-};
+use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Position, Sequence, SubscriberId};
 use listcast_wire::{Time, Timers};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
@@ -17,12 +15,14 @@ const MAX_UNVERIFIED_GROUP_COUNT: usize = 1 << 22;
 /// A late ack is confirmed if its group has had no further report for this time.
 const LATE_ACK_DELAY: Duration = Duration::from_secs(2);
 
-/// The acks of a group that has no status yet.
+/// The source of an ack whose refusal its caller gets as a result.
+pub(super) const NO_SUBSCRIBER: SubscriberId = SubscriberId(u32::MAX);
+
+/// The acks of a group that has no current status yet.
 #[derive(Default)]
 struct UnverifiedAcks {
-    subscriber: SubscriberId,
-    /// The two highest sequences, so that the refusal of one does not lose the ack before it.
-    sequences: [Sequence; 2],
+    /// The two highest sequences and their sources, so that the refusal of one does not lose the ack before it.
+    sequences: [(Sequence, SubscriberId); 2],
     event_id: EventId,
 }
 
@@ -30,42 +30,26 @@ struct UnverifiedAcks {
 #[derive(Default)]
 pub(super) struct UnsavedAcks {
     /// The number of memberships with `is_unsaved`.
-    group_count: usize,
+    pub unsaved_group_count: usize,
     unverified: FxHashMap<Key, UnverifiedAcks>,
-    /// The positions that the current round has yet to save. A flush waits for the first round that starts after it.
-    targets: FxHashMap<Key, Position>,
     /// The ended memberships that are wholly acknowledged, and can be removed once that is saved.
     ended_groups: FxHashSet<Key>,
     /// The groups whose late ack has been reported, and then the positions that are being confirmed.
     late_timers: Timers<Key>,
     late_targets: FxHashMap<Key, Position>,
-    /// For each waiting token, whether its round has started.
-    flushes: FxHashMap<u64, bool>,
-    /// For each token of a flush of some groups, the positions that it waits for. That of unverified acks is unknown.
-    group_flushes: FxHashMap<u64, Vec<(Key, Option<Position>)>>,
-    /// The groups of those flushes, while they have an unsaved ack.
-    flushed_groups: FxHashSet<Key>,
-    deadlines: Timers<u64>,
     pub is_draining: bool,
 }
 
 impl UnsavedAcks {
     fn set_unsaved(&mut self, membership: &mut Membership, is_unsaved: bool) {
         if std::mem::replace(&mut membership.is_unsaved, is_unsaved) != is_unsaved {
-            self.group_count = if is_unsaved { self.group_count + 1 } else { self.group_count - 1 };
+            self.unsaved_group_count =
+                if is_unsaved { self.unsaved_group_count + 1 } else { self.unsaved_group_count - 1 };
         }
     }
 
-    pub fn is_flushing(&self) -> bool {
-        self.is_draining || !self.flushes.is_empty() || !self.group_flushes.is_empty()
-    }
-
-    /// Returns whether the group's ack must be sent with a fetch, so that the answer confirms it.
-    pub fn needs_confirmation(&self, key: Key) -> bool {
-        self.targets.contains_key(&key)
-            || self.flushed_groups.contains(&key)
-            || self.ended_groups.contains(&key)
-            || self.late_targets.contains_key(&key)
+    pub fn is_verified(&self, key: Key) -> bool {
+        !self.unverified.contains_key(&key)
     }
 
     pub fn confirm_end(&mut self, key: Key) {
@@ -73,7 +57,7 @@ impl UnsavedAcks {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.deadlines.get_earliest().into_iter().chain(self.late_timers.get_earliest()).min()
+        self.late_timers.get_earliest()
     }
 
     /// Must follow each report. The primary soon asks for a lost ack of a recent message, but ever more seldom for that
@@ -92,10 +76,14 @@ pub(super) fn refuse_sequence(kind: &str, group: &GroupName, sequence: Sequence,
 }
 
 impl Inbox {
+    /// Returns whether the group's ack must be sent with a fetch, so that the answer confirms it.
+    pub(super) fn needs_confirmation(&self, key: Key) -> bool {
+        self.waits.has_target(key) || self.acks.ended_groups.contains(&key) || self.acks.late_targets.contains_key(&key)
+    }
+
     #[inline]
     pub fn ack(&mut self, context: &Context, subscriber: SubscriberId, group: &str, ack: (Sequence, EventId)) {
         match self.table.find_key(group) {
-            _ if ack == (0, 0) && group == ABSENCE_ACK_GROUP => self.absence.confirm_event(),
             Some(key) => {
                 let membership = &mut self.table.entries[key];
                 let ack = (membership.resolve_sequence(ack.0), ack.1);
@@ -109,7 +97,7 @@ impl Inbox {
         }
     }
 
-    fn apply_ack(&mut self, context: &Context, key: Key, (sequence, event_id): (Sequence, EventId)) {
+    pub(super) fn apply_ack(&mut self, context: &Context, key: Key, (sequence, event_id): (Sequence, EventId)) {
         let membership = &mut self.table.entries[key];
         if !membership.apply_ack(context.now, sequence, event_id) {
             return;
@@ -152,44 +140,33 @@ impl Inbox {
         self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
     }
 
-    /// Ends the subscription, whose cursor of the group `key` is beyond `head`.
+    /// Pauses a group whose cursor is beyond `head`, until the driver has ended its subscription.
     pub(super) fn refuse_cursor(&mut self, key: Key, head: Sequence) {
-        if let Some(subscriber) = self.subscriber {
-            let membership = &self.table.entries[key];
-            let error = refuse_sequence("cursor", &membership.name, membership.delivered.sequence, head);
-            self.notices.push_back(Notice::SubscriptionFailed { subscriber: subscriber.id, error });
-            self.replace_subscriber(None);
-        }
+        let (Some(subscriber), membership) = (self.subscriber, &mut self.table.entries[key]) else { return };
+        let error = refuse_sequence("cursor", &membership.name, membership.delivered.sequence, head);
+        self.notices.push_back(Notice::SubscriptionFailed {
+            subscriber: subscriber.id,
+            group: membership.name.clone(),
+            error,
+        });
+        membership.rewind(None);
+        membership.update_rare_fields(|fields| fields.is_paused = true);
     }
 
     /// Keeps an ack for [`Self::verify_acks`].
-    fn defer_ack(&mut self, subscriber: SubscriberId, key: Key, (sequence, event_id): (Sequence, EventId)) {
+    pub(super) fn defer_ack(&mut self, subscriber: SubscriberId, key: Key, (sequence, event_id): (Sequence, EventId)) {
         let acks = self.acks.unverified.entry(key).or_default();
-        if sequence != acks.sequences[1] {
-            acks.sequences[0] = acks.sequences[0].max(sequence);
-            acks.sequences.sort_unstable();
+        if sequence > acks.sequences[0].0 && sequence != acks.sequences[1].0 {
+            acks.sequences[0] = (sequence, subscriber);
+            acks.sequences.sort_unstable_by_key(|(sequence, _)| *sequence);
         }
-        (acks.subscriber, acks.event_id) = (subscriber, acks.event_id.max(event_id));
+        acks.event_id = acks.event_id.max(event_id);
         self.acks.set_unsaved(&mut self.table.entries[key], true);
     }
 
-    /// Records an ack call that the shard has replicated.
-    pub fn handle_saved_ack(
-        &mut self,
-        context: &Context,
-        group: &GroupName,
-        (sequence, event_id): (Sequence, EventId),
-    ) {
-        let key = self.table.find_or_insert_key(group);
-        let membership = &mut self.table.entries[key];
-        let sequence = membership.resolve_sequence(sequence);
-        if membership.has_status() && sequence <= membership.head {
-            self.apply_ack(context, key, (sequence, event_id));
-            self.table.entries[key].mark_ack_saved(sequence, event_id);
-            self.verify_acks(context, key);
-        } else {
-            self.require_current_status(key);
-        }
+    /// Follows a shard's success for an ack of a group in which this peer was owed nothing. It may have joined since.
+    pub fn handle_void_ack(&mut self, group: &GroupName) {
+        self.table.find_key(group.as_str()).into_iter().for_each(|key| self.require_current_status(key));
     }
 
     /// Applies or refuses the acks that have waited for a status, and notes those that are saved.
@@ -197,26 +174,24 @@ impl Inbox {
         if !self.table.entries[key].has_status() || self.table.entries[key].is_outdated() {
             return;
         }
-        if let Some(UnverifiedAcks { subscriber, sequences, event_id }) = self.acks.unverified.remove(&key) {
-            for sequence in sequences {
+        if let Some(UnverifiedAcks { sequences, event_id }) = self.acks.unverified.remove(&key) {
+            for (sequence, subscriber) in sequences {
                 let membership = &mut self.table.entries[key];
                 let sequence = membership.resolve_sequence(sequence);
                 if sequence <= membership.head {
                     self.apply_ack(context, key, (sequence, event_id));
-                } else if sequence > membership.get_sequence_bound() {
+                } else if sequence > membership.get_sequence_bound() && subscriber != NO_SUBSCRIBER {
                     let group = membership.name.clone();
                     let error = refuse_sequence("ack", &group, sequence, membership.get_sequence_bound());
                     self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
                 }
             }
-            self.acks.targets.entry(key).and_modify(|target| *target = self.table.entries[key].acknowledged);
+            self.verify_durable_acks(context, key);
         }
+        self.remove_saved_targets(key);
         let membership = &self.table.entries[key];
         // A skip lowers the acks of undone events.
         let is_saved = |target: &Position| membership.acknowledged.min(*target) <= membership.saved;
-        if self.acks.targets.get(&key).is_some_and(is_saved) {
-            self.acks.targets.remove(&key);
-        }
         if self.acks.late_targets.get(&key).is_some_and(is_saved) {
             self.acks.late_targets.remove(&key);
         }
@@ -224,10 +199,7 @@ impl Inbox {
         {
             self.acks.ended_groups.remove(&key);
         }
-        let is_unsaved = membership.saved < membership.acknowledged;
-        if !is_unsaved {
-            self.acks.flushed_groups.remove(&key);
-        }
+        let is_unsaved = membership.saved < membership.acknowledged || !self.acks.is_verified(key);
         self.acks.set_unsaved(&mut self.table.entries[key], is_unsaved);
     }
 
@@ -246,52 +218,6 @@ impl Inbox {
         }
     }
 
-    pub fn flush_acks(&mut self, token: u64, deadline: Time) {
-        self.acks.flushes.insert(token, false);
-        self.acks.deadlines.set(token, deadline);
-    }
-
-    /// Waits for the present acks of `groups`, independently of the rounds and of later flushes.
-    pub fn flush_group_acks(&mut self, token: u64, deadline: Time, groups: &[GroupName]) {
-        let mut targets = Vec::new();
-        for group in groups {
-            if let Some(key) = self.table.find_key(group.as_str()).filter(|&key| self.table.entries[key].is_unsaved) {
-                targets.push((
-                    key,
-                    (!self.acks.unverified.contains_key(&key)).then_some(self.table.entries[key].acknowledged),
-                ));
-                self.acks.flushed_groups.insert(key);
-                self.mark_changed(key);
-            }
-        }
-        self.acks.group_flushes.insert(token, targets);
-        self.acks.deadlines.set(token, deadline);
-    }
-
-    fn advance_group_flushes(&mut self) {
-        let is_saved = |(key, target): &mut (Key, Option<Position>)| {
-            let Some(membership) = self.table.entries.get(*key).filter(|_| self.acks.flushed_groups.contains(key))
-            else {
-                return true;
-            };
-            if !self.acks.unverified.contains_key(key) {
-                target.get_or_insert(membership.acknowledged);
-            }
-            target.is_some_and(|target| target <= membership.saved)
-        };
-        let is_complete = |_: &u64, targets: &mut Vec<_>| {
-            while targets.pop_if(is_saved).is_some() {}
-            targets.is_empty() && !self.absence.has_unsaved_acks()
-        };
-        for (token, _) in self.acks.group_flushes.extract_if(is_complete) {
-            self.acks.deadlines.cancel(&token);
-            self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
-        }
-        if self.acks.group_flushes.is_empty() {
-            self.acks.flushed_groups.clear();
-        }
-    }
-
     pub fn begin_drain(&mut self) {
         self.acks.is_draining = true;
         // Further events would cause further acks, so that some would always be unsaved.
@@ -299,19 +225,13 @@ impl Inbox {
     }
 
     pub fn has_unsaved_acks(&self) -> bool {
-        self.acks.group_count > 0 || self.absence.has_unsaved_acks()
+        self.acks.unsaved_group_count > 0 || self.absence.has_unsaved_acks()
     }
 
     pub fn is_acknowledged(&self, group: &GroupName, sequence: Sequence, event_id: EventId) -> bool {
         self.table
             .find_key(group.as_str())
             .is_some_and(|key| self.table.entries[key].is_acknowledged(sequence, event_id))
-    }
-
-    pub fn has_sequence(&self, group: &GroupName, sequence: Sequence) -> bool {
-        let membership = self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]);
-        membership
-            .is_some_and(|membership| sequence <= membership.head || membership.find_skipped_range(sequence).is_some())
     }
 
     pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
@@ -323,59 +243,18 @@ impl Inbox {
             }
             if let Some(unverified) = self.acks.unverified.get(&key) {
                 acks.extend(
-                    unverified.sequences.map(|sequence| (membership.name.clone(), sequence, unverified.event_id)),
+                    unverified.sequences.map(|(sequence, _)| (membership.name.clone(), sequence, unverified.event_id)),
                 );
             }
         }
         acks
     }
 
-    /// Ends the flushes whose round is complete or whose timeout has passed, and starts the next round.
-    pub(super) fn advance_flushes(&mut self, context: &Context) {
-        if self.acks.targets.is_empty() && !self.absence.has_unsaved_acks() {
-            let is_all_saved = self.acks.group_count == 0;
-            for (token, _) in self.acks.flushes.extract_if(|_, has_started| *has_started || is_all_saved) {
-                self.acks.deadlines.cancel(&token);
-                self.notices.push_back(Notice::AcksFlushed { token, result: Ok(()) });
-            }
+    pub(super) fn check_ack_invariants(&self) {
+        self.waits.check_invariants();
+        for &key in self.acks.unverified.keys() {
+            assert!(self.table.entries[key].is_unsaved, "an unverified ack counts as saved");
         }
-        self.advance_group_flushes();
-        // While one shard holds up a round, the acks of the others are still saved at a drain.
-        if self.acks.is_draining || (self.acks.targets.is_empty() && !self.acks.flushes.is_empty()) {
-            self.start_round();
-        }
-        while let Some(token) = self.acks.deadlines.pop_due(context.now) {
-            self.acks.flushes.remove(&token);
-            let keys: Vec<Key> = match self.acks.group_flushes.remove(&token) {
-                Some(targets) => targets
-                    .into_iter()
-                    .map(|(key, _)| key)
-                    .filter(|key| self.acks.flushed_groups.contains(key))
-                    .collect(),
-                None => self.acks.targets.keys().copied().collect(),
-            };
-            let absence_group = self.absence.has_unsaved_acks().then(get_absence_ack_group);
-            let group_count = keys.len() + usize::from(absence_group.is_some());
-            let mut groups =
-                keys.iter().filter_map(|&key| Some(&self.table.entries.get(key)?.name)).chain(&absence_group);
-            let example = groups.next().map(|group| format!(", such as {group:?},")).unwrap_or_default();
-            let message = format!("the acks of {group_count} groups{example} were not confirmed in time");
-            let result = Err(OperationError::unknown(ErrorCode::Unavailable, message));
-            self.notices.push_back(Notice::AcksFlushed { token, result });
-        }
-    }
-
-    fn start_round(&mut self) {
-        if self.acks.targets.is_empty() {
-            self.acks.flushes.values_mut().for_each(|has_started| *has_started = true);
-        }
-        if self.acks.targets.len() < self.acks.group_count {
-            let unsaved =
-                self.table.entries.iter().filter(|(key, next)| next.is_unsaved && !self.acks.targets.contains_key(key));
-            for key in unsaved.map(|(key, _)| key).collect::<Vec<_>>() {
-                self.acks.targets.insert(key, self.table.entries[key].acknowledged);
-                self.mark_changed(key);
-            }
-        }
+        assert!(self.acks.unverified.len() <= self.acks.unsaved_group_count, "the count of unsaved groups is too low");
     }
 }

@@ -7,7 +7,7 @@ use super::table::Key;
 use crate::outbox::Outbox;
 use listcast_directory::Context;
 use listcast_group::protocol::Message;
-use listcast_group::{EventId, EventRef, EventSink, GroupName, Position, Sequence};
+use listcast_group::{EventRef, EventSink, Position};
 use listcast_wire::{RateBudget, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -169,19 +169,6 @@ impl Inbox {
             self.buffers.discard_through(key, u64::MAX);
         }
         true
-    }
-
-    /// Stops the events of `group` until [`Self::resume_group`] or the next subscription.
-    pub fn pause_group(&mut self, group: &GroupName) {
-        let key = self.table.find_or_insert_key(group);
-        self.table.entries[key].update_rare_fields(|fields| fields.is_paused = true);
-        self.mark_changed(key);
-    }
-
-    /// See `Membership::extend_ack`.
-    pub fn extend_ack(&self, group: &GroupName, sequence: Sequence, event_id: EventId) -> Sequence {
-        let key = self.table.find_key(group.as_str());
-        key.map_or(sequence, |key| self.table.entries[key].extend_ack(sequence, event_id))
     }
 
     /// Lets a paused group deliver again, after its last ack if `should_rewind`.

@@ -346,11 +346,6 @@ impl Membership {
             && (self.acknowledged.sequence <= self.announced_sequence || self.get_rare_fields().is_polled)
     }
 
-    /// Records that the shard has replicated an ack call.
-    pub fn mark_ack_saved(&mut self, sequence: Sequence, event_id: EventId) {
-        self.saved = self.saved.advance(&self.intervals, sequence, event_id).min(self.acknowledged);
-    }
-
     /// Records the delivery of a message or gap. Returns whether the application had acknowledged all earlier ones.
     pub fn await_ack(&mut self, now: Time) -> bool {
         let is_first = !std::mem::replace(&mut self.is_awaiting_ack, true);

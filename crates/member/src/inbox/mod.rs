@@ -12,6 +12,7 @@ mod reports;
 mod skips;
 mod spool;
 mod table;
+mod waits;
 
 pub use absence::AbsenceState;
 pub use spool::{BlockId, MemorySpool, Spool};
@@ -56,10 +57,12 @@ pub enum Notice {
         /// The cause.
         error: OperationError,
     },
-    /// A cursor was beyond its group's last message, so the subscription has ended. The driver ends a shared one.
+    /// A cursor was beyond its group's last message, so the driver must end the subscriber that gave it.
     SubscriptionFailed {
         /// Who gave it.
         subscriber: SubscriberId,
+        /// Its group.
+        group: GroupName,
         /// The cause.
         error: OperationError,
     },
@@ -96,6 +99,7 @@ pub(crate) struct Inbox {
     buffers: buffers::MessageBuffers,
     fetches: fetches::FetchQueue,
     acks: acks::UnsavedAcks,
+    waits: waits::AckWaits,
     pub notices: VecDeque<Notice>,
     /// That of the last directory.
     recovery_id: Option<skips::RecoveryId>,
@@ -133,16 +137,25 @@ impl Inbox {
             buffers: Default::default(),
             fetches: Default::default(),
             acks: Default::default(),
+            waits: Default::default(),
             notices: VecDeque::new(),
             recovery_id: None,
             rng,
         }
     }
 
-    pub fn subscribe(&mut self, id: SubscriberId, cursors: Vec<(GroupName, Sequence)>) {
-        self.replace_subscriber(Some(Subscriber { id, is_full: self.acks.is_draining }));
+    /// Delivers the groups that start with `prefix` again, after `cursors` or else their acks. Other groups go on.
+    pub fn subscribe(&mut self, id: SubscriberId, prefix: &str, cursors: Vec<(GroupName, Sequence)>) {
+        if prefix.is_empty() || self.subscriber.is_none_or(|subscriber| subscriber.id != id) {
+            self.replace_subscriber(Some(Subscriber { id, is_full: self.acks.is_draining }));
+        } else {
+            self.rewind_groups(prefix);
+            self.resume_subscriber(id);
+        }
         self.has_subscribed = true;
-        for (key, membership) in &mut self.table.entries {
+        for (key, membership) in
+            self.table.entries.iter_mut().filter(|(_, next)| next.name.as_str().starts_with(prefix))
+        {
             // Kept messages may have been purged since they arrived.
             if self.buffers.has_messages(key) {
                 membership.update_rare_fields(|fields| fields.is_outdated = true);
@@ -155,6 +168,18 @@ impl Inbox {
             if !self.table.entries[key].is_changed {
                 self.unchecked_cursors.push_back(key);
             }
+        }
+    }
+
+    /// Forgets what the groups that start with `prefix` have delivered, and their cursors.
+    fn rewind_groups(&mut self, prefix: &str) {
+        let entries = self.table.entries.iter().filter(|(_, membership)| membership.name.as_str().starts_with(prefix));
+        for key in Vec::from_iter(entries.map(|(key, _)| key)) {
+            // A value of a compact group may have been replaced since it arrived.
+            self.buffers.discard_through(key, u64::MAX);
+            self.fetches.cancel_fetch(key);
+            self.table.entries[key].rewind(None);
+            self.mark_changed(key);
         }
     }
 
@@ -202,6 +227,7 @@ impl Inbox {
     pub fn check_invariants(&self) {
         self.buffers.check_invariants();
         self.fetches.check_invariants();
+        self.check_ack_invariants();
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -388,8 +414,8 @@ impl Inbox {
         }
         self.absence.send_acks(context, outbox);
         self.confirm_late_acks(context.now);
-        if self.acks.is_flushing() {
-            self.advance_flushes(context);
+        if self.acks.is_draining || !self.waits.is_empty() {
+            self.advance_waits(context.now);
         }
         self.resume_time = None;
         if !self.unchecked_cursors.is_empty() {
@@ -440,6 +466,7 @@ impl Inbox {
             .into_iter()
             .flatten()
             .chain(self.absence.poll_timeout())
+            .chain(self.waits.poll_timeout())
             .chain(self.resume_time)
             .min()
     }

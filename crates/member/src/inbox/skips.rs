@@ -136,7 +136,11 @@ impl Inbox {
             membership.update_rare_fields(|fields| fields.read_position = None);
             if membership.resolve_sequence(sequence) > membership.get_sequence_bound() {
                 let error = refuse_sequence("cursor", &membership.name, sequence, membership.get_sequence_bound());
-                self.notices.push_back(Notice::SubscriptionFailed { subscriber, error });
+                self.notices.push_back(Notice::SubscriptionFailed {
+                    subscriber,
+                    group: membership.name.clone(),
+                    error,
+                });
             }
         }
     }

@@ -1,7 +1,6 @@
 //! The notices of the shards, and the ack of `long_absence`.
 
 use crate::harness::*;
-use listcast_group::ABSENCE_ACK_GROUP;
 use listcast_group::protocol::{NoticeId, ToMember};
 use listcast_member::Notice;
 
@@ -17,7 +16,7 @@ fn acknowledge_notice() -> Harness {
     assert!(harness.member.is_absence_notice_due());
     harness.call_member(|member, context, _| {
         member.get_absence_state().record_event(context.now);
-        member.ack(context, SUBSCRIBER, ABSENCE_ACK_GROUP, 0, 0);
+        member.get_absence_state().confirm_event();
         member.unsubscribe(SUBSCRIBER);
     });
     harness
@@ -27,7 +26,7 @@ fn acknowledge_notice() -> Harness {
 fn ack_ends_the_notice_at_once_and_a_flush_waits_until_the_shard_has_saved_it() {
     let mut harness = acknowledge_notice();
     assert!(!harness.member.is_absence_notice_due());
-    harness.call_member(|member, context, _| member.flush_acks(context, 1, 60 * SECOND));
+    harness.call_member(|member, context, _| member.flush_acks(context, 1, 60 * SECOND, None));
     harness.advance_time(10 * SECOND);
     assert_eq!(harness.member.poll_notice(), None);
     harness.deliver_message(ToMember::AbsenceAckSaved(NoticeId { hash: 1, log_index: 7 }));

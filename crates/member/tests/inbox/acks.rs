@@ -19,12 +19,13 @@ fn create_member(has_status: bool) -> Harness {
 }
 
 #[test]
-fn cursor_beyond_the_last_sequence_ends_the_subscription() {
+fn cursor_beyond_the_last_sequence_is_refused_and_its_group_delivers_nothing() {
     for mut harness in [false, true].map(create_member) {
         harness.subscribe(Some(1000));
         harness.answer_fetches();
         assert_eq!(harness.take_error_message(), r#"the cursor 1000 of group "group-0" is beyond its last sequence 3"#);
-        assert!(!harness.member.has_subscriber());
+        harness.answer_fetches();
+        assert!(harness.sink.events.is_empty());
     }
 }
 
@@ -54,11 +55,11 @@ fn ack_beyond_the_last_sequence_is_refused_and_has_no_effect() {
 fn flush_succeeds_only_once_the_shard_has_every_earlier_ack() {
     for mut harness in [false, true].map(create_member) {
         harness.ack(0, 2, 0);
-        harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND));
+        harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND, None));
         harness.advance_time(SECOND);
         assert!(harness.take_error_message().contains("group-0"));
         harness.ack(0, 3, 0);
-        harness.call_member(|member, context, _| member.flush_acks(context, 2, SECOND));
+        harness.call_member(|member, context, _| member.flush_acks(context, 2, SECOND, None));
         while harness.statuses[&get_group(0)].acknowledged.sequence < 3 {
             assert!(harness.member.poll_notice().is_none() && !harness.fetches.is_empty());
             harness.answer_fetches();
@@ -304,10 +305,10 @@ fn later_flush_of_a_group_delays_no_earlier_flush() {
     harness.push_statuses();
     harness.read_events();
     harness.ack(0, 1, 0);
-    harness.call_member(|member, context, _| member.flush_group_acks(context, 1, SECOND, groups.clone()));
-    harness.call_member(|member, context, _| member.flush_acks(context, 2, SECOND));
+    harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND, Some(&groups)));
+    harness.call_member(|member, context, _| member.flush_acks(context, 2, SECOND, None));
     harness.ack(0, 2, 0);
-    harness.call_member(|member, context, _| member.flush_group_acks(context, 3, SECOND, groups));
+    harness.call_member(|member, context, _| member.flush_acks(context, 3, SECOND, Some(&groups)));
     for expected_tokens in [&[1, 2][..], &[3]] {
         harness.answer_fetches();
         let notices = Vec::from_iter(std::iter::from_fn(|| harness.member.poll_notice()));

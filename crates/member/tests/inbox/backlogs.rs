@@ -2,9 +2,9 @@
 
 use crate::fetches::create_backlogs;
 use crate::harness::*;
+use listcast_group::Sequence;
 use listcast_group::delivery::{BehindMask, Broadcast, FetchAnswer};
 use listcast_group::protocol::{Interval, ToMember};
-use listcast_group::{Sequence, SubscribeOptions};
 use listcast_member::MemorySpool;
 use listcast_wire::{DestinationSet, Lane, PeerIndex, ThresholdKind};
 use rand::seq::SliceRandom;
@@ -119,15 +119,14 @@ fn live_message_does_not_wait_for_the_check_of_idle_cursors() {
     let mut harness = Harness::new();
     (0..100_000).for_each(|number| harness.set_status(number, 5, &[Interval::open(1, 1)]).acknowledged.sequence = 5);
     let cursors = (0..100_000).map(|number| (get_group(number), 5)).collect();
-    harness.call_member(|member, _, _| member.subscribe(SUBSCRIBER, SubscribeOptions { cursors, takeover: true }));
+    harness.call_member(|member, _, _| member.subscribe(SUBSCRIBER, "", cursors));
     harness.set_status(99_999, 7, &[Interval::open(1, 1)]);
     send_live_messages(&mut harness, 99_999, 7..=7);
     let (round_trip_count, _) = run_until_delivered(&mut harness, 2);
     assert!(round_trip_count <= 2, "{round_trip_count} round trips");
     // Every cursor is still checked.
     harness.statuses.get_mut(&get_group(99_998)).unwrap().last_sequence = 4;
-    while harness.member.has_subscriber() {
-        assert!(!harness.fetches.is_empty());
+    while !harness.fetches.is_empty() {
         harness.answer_fetches();
     }
     assert!(harness.take_error_message().contains("group-99998"));

@@ -195,7 +195,7 @@ fn flush_of_acks_neither_waits_for_a_backlog_nor_is_confirmed_by_its_answers() {
     harness.answer_fetches();
     harness.ack(0, 1, 0);
     let backlog_count = harness.fetches.len();
-    harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND * 10));
+    harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND * 10, None));
     let confirmation = harness.fetches.split_off(backlog_count);
     assert!(matches!(&confirmation[..], [fetch] if fetch.needs_commit && !fetch.is_backlog && fetch.max_bytes == 0));
     assert!(harness.answer_fetches() > 0);

@@ -6,7 +6,7 @@ use listcast_group::delivery::{
     BehindMask, Broadcast, Fetch, FetchAnswer, GroupStatus, MessageBatch, MulticastMessage, Report, SizeClass,
 };
 use listcast_group::protocol::{Call, Interval, Message, ToMember, ToShard};
-use listcast_group::{EventRef, EventSink, GroupName, Position, Sequence, SubscribeOptions, SubscriberId};
+use listcast_group::{EventRef, EventSink, GroupName, Position, Sequence, SubscriberId};
 use listcast_member::{Member, MemberOutput, Notice};
 use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, PeerIndex, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -168,7 +168,7 @@ impl Harness {
     pub fn subscribe(&mut self, cursor: Option<Sequence>) {
         let cursors = cursor.map(|cursor| (get_group(0), cursor)).into_iter().collect();
         self.sink.events.clear();
-        self.call_member(|member, _, _| member.subscribe(SUBSCRIBER, SubscribeOptions { cursors, takeover: true }));
+        self.call_member(|member, _, _| member.subscribe(SUBSCRIBER, "", cursors));
     }
 
     pub fn restart_member(&mut self) {

@@ -17,7 +17,7 @@ fn events_are_repeated_by_every_subscription_and_process_until_they_are_acknowle
         harness.subscribe(None);
         assert_eq!(harness.read_events(), events[index..]);
         harness.ack(0, sequence, event_id);
-        harness.call_member(|member, context, _| member.flush_acks(context, 0, SECOND));
+        harness.call_member(|member, context, _| member.flush_acks(context, 0, SECOND, None));
         harness.answer_fetches();
         harness.restart_member();
     }

@@ -46,7 +46,7 @@ fn save_first_message(harness: &mut Harness) {
 }
 
 fn flush_saved_ack(harness: &mut Harness) -> Sequence {
-    harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND));
+    harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND, None));
     harness.read_events();
     assert!(!harness.member.has_unsaved_acks());
     assert_eq!(harness.member.poll_notice(), Some(Notice::AcksFlushed { token: 1, result: Ok(()) }));
@@ -162,7 +162,7 @@ fn ack_of_an_undone_membership_event_does_not_block_a_flush() {
     harness.ack(0, 2, 30);
     restore_membership(&mut harness, 2);
     harness.push_statuses();
-    harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND));
+    harness.call_member(|member, context, _| member.flush_acks(context, 1, SECOND, None));
     assert_eq!(harness.fetches[0].report.acknowledged.event_id, 0);
     harness.read_events();
     assert!(!harness.member.has_unsaved_acks());

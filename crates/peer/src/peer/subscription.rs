@@ -2,7 +2,7 @@
 
 use super::Peer;
 use super::application::get_serving_context;
-use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Sequence, SubscribeOptions, SubscriberId};
+use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Sequence, SubscriberId};
 use listcast_member::{AbsenceState, Notice};
 use listcast_wire::Time;
 use std::time::Duration;
@@ -22,20 +22,14 @@ impl Peer {
         self.member.check_invariants();
     }
 
-    /// Starts a subscription. An existing one is ended if `options.takeover` is set, and is an error otherwise.
-    pub fn add_subscriber(
-        &mut self,
-        now: Time,
-        subscriber: SubscriberId,
-        options: SubscribeOptions,
-    ) -> Result<(), OperationError> {
-        get_serving_context(&self.cluster, self.drain_phase, now)?;
-        if self.member.has_subscriber() && !options.takeover {
-            let message = "this peer already has a subscriber; set takeover to replace it";
-            return Err(OperationError::refused(ErrorCode::SubscriberExists, message));
-        }
-        self.member.subscribe(subscriber, options);
-        Ok(())
+    /// Fails unless the peer is admitted and is not draining, so that a subscription can start.
+    pub fn require_serving(&self, now: Time) -> Result<(), OperationError> {
+        get_serving_context(&self.cluster, self.drain_phase, now).map(drop)
+    }
+
+    /// See [`listcast_member::Member::subscribe`].
+    pub fn add_subscriber(&mut self, subscriber: SubscriberId, prefix: &str, cursors: Vec<(GroupName, Sequence)>) {
+        self.member.subscribe(subscriber, prefix, cursors);
     }
 
     /// See [`listcast_member::Member::add_read_positions`].
@@ -97,18 +91,11 @@ impl Peer {
         }
     }
 
-    /// Gives [`Notice::AcksFlushed`] with `token` once every earlier ack is replicated, or after `timeout`.
-    pub fn flush_acks(&mut self, now: Time, token: u64, timeout: Duration) {
-        self.flush_group_acks(now, token, timeout, None);
-    }
-
-    /// Like [`Self::flush_acks`], but with `groups` it need not wait for the acks of other groups.
-    pub fn flush_group_acks(&mut self, now: Time, token: u64, timeout: Duration, groups: Option<Vec<GroupName>>) {
+    /// Gives [`Notice::AcksFlushed`] with `token` once the earlier acks of `groups`, or of all groups, are replicated, or
+    /// after `timeout`.
+    pub fn flush_acks(&mut self, now: Time, token: u64, timeout: Duration, groups: Option<&[GroupName]>) {
         match self.cluster.get_context(now) {
-            Some(context) => match groups {
-                Some(groups) => self.member.flush_group_acks(&context, token, timeout, groups),
-                None => self.member.flush_acks(&context, token, timeout),
-            },
+            Some(context) => self.member.flush_acks(&context, token, timeout, groups),
             None => {
                 let result = Err(create_admission_error());
                 self.notices.push_back(Notice::AcksFlushed { token, result });
@@ -129,11 +116,6 @@ impl Peer {
     /// Returns the acks that are not known to be replicated, as arguments of [`Self::record_ack`].
     pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
         self.member.list_unsaved_acks()
-    }
-
-    /// See [`listcast_member::Member::list_unverified_ack_calls`].
-    pub fn list_unverified_ack_calls(&self) -> Vec<(GroupName, Sequence, EventId)> {
-        self.member.list_unverified_ack_calls()
     }
 
     /// Returns whether [`Self::record_ack`] and [`Self::flush_acks`] reach the member.

@@ -2,7 +2,7 @@
 
 use listcast_directory::ClusterSettings;
 use listcast_directory::control::{AdmissionRequest, ToController};
-use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response, SubscribeOptions};
+use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response};
 use listcast_peer::{Peer, PeerOptions, create_cluster};
 use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
 use listcast_transport::{ClusterSecret, Destination, Identity, Transport, TransportEvent};
@@ -75,7 +75,7 @@ impl Harness {
         let peer = Peer::new(Time(0), options, Box::new(shard_storage), Box::new(controller_storage)).unwrap();
         let mut harness = Self { peer, disks, neighbors: Vec::new(), events: Vec::new(), now: Time(0) };
         harness.run_until(|harness| harness.peer.is_ready());
-        harness.peer.add_subscriber(harness.now, Default::default(), SubscribeOptions::default()).unwrap();
+        harness.peer.add_subscriber(Default::default(), "", Vec::new());
         harness.run_operation(Operation::Create { members: vec![harness.peer.peer_id()], is_open: false }).unwrap();
         harness.run_operation(Operation::Send { payload: "first".into(), idempotency_key: None }).unwrap();
         harness

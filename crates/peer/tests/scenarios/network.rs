@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use listcast_directory::ClusterSettings;
-use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response, SubscribeOptions};
+use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response};
 use listcast_peer::{ClusterStatus, Peer, PeerOptions, create_cluster};
 use listcast_storage::{CrashOutcome, DiskImage, MemoryDisk, MemoryStorage};
 use listcast_wire::{PeerId, Time};
@@ -161,10 +161,7 @@ impl Network {
     pub fn subscribe_node(&mut self, index: usize) {
         let last_sequence = self.list_messages(index).last().map(|&(sequence, _)| sequence);
         let cursors = last_sequence.map(|sequence| (get_group_name(), sequence)).into_iter().collect();
-        self.call_peer(index, |peer, now| {
-            peer.add_subscriber(now, Default::default(), SubscribeOptions { cursors, takeover: false })
-        })
-        .unwrap();
+        self.call_peer(index, |peer, _| peer.add_subscriber(Default::default(), "", cursors));
     }
 
     /// Returns the sequences and payloads that the node's subscribers have received.

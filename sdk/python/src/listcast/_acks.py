@@ -1,150 +1,227 @@
-"""Coalesces acks, and remembers them until the node confirms that they are replicated."""
+"""What the application has read and processed of each group. It outlives subscriptions, as their handlers do."""
 
 import logging
-from collections import OrderedDict
+import secrets
+from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from operator import itemgetter
 
 from ._connection import Connection
 from ._errors import RefusedError
 from ._frames import ErrorFrame, encode_command
 
-MAX_ACK_REQUESTS = 1024
-MAX_FLUSH_GROUP_COUNT = 10_000
-RETRYABLE_CODES = frozenset(["unavailable", "overloaded"])
 LOGGER = logging.getLogger("listcast")
+MAX_FLUSH_GROUP_COUNT = 10_000
+get_last = itemgetter(1)
 
 
 @dataclass(slots=True)
-class Ack:
-    sequence: int = 0
+class GroupProgress:
+    # The last message or gap that the current subscription has read, or the cursor that it was given.
+    cursor: int | None = None
+    # The last membership event that it has read, and that event while it is unacknowledged and the last one.
     event_id: int = 0
-    # The number of `flush_acks` commands that were written before it.
-    flush_count: int = 0
+    unprocessed_event_id: int = 0
+    # Whether the group has left a shared subscription, and has not returned.
+    is_released: bool = False
+    # The highest sequence that an event or a result has shown to exist.
+    last_sequence: int = 0
+    # The sorted ranges of the sequences that were read and are not processed.
+    unprocessed: list[tuple[int, int]] = field(default_factory=list)
+    # The highest ack. Its event ID is always repeated, because a node saves that only with the messages before it.
+    acked_sequence: int = 0
+    acked_event_id: int = 0
+
+    @property
+    def has_handlers(self) -> bool:
+        return bool(self.unprocessed or self.unprocessed_event_id)
+
+    def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
+        ranges, cursor = self.unprocessed, self.cursor or 0
+        if ranges and ranges[-1][1] > cursor:
+            # The subscription has passed these sequences, so a handler of an earlier one need not finish them.
+            self.remove_range(cursor + 1, last_sequence)
+        self.cursor, self.unprocessed_event_id = last_sequence, 0
+        self.last_sequence = max(self.last_sequence, last_sequence)
+        if last_sequence > self.acked_sequence:
+            first_sequence = max(first_sequence, self.acked_sequence + 1)
+            index = bisect_left(ranges, first_sequence, key=get_last)
+            if index and ranges[index - 1][1] + 1 == first_sequence:
+                ranges[index - 1] = ranges[index - 1][0], last_sequence
+            else:
+                ranges.insert(index, (first_sequence, last_sequence))
+
+    def remove_range(self, first_sequence: int, last_sequence: int) -> None:
+        """Marks a range as processed."""
+        ranges = self.unprocessed
+        index = bisect_left(ranges, first_sequence, key=get_last)
+        while index < len(ranges) and ranges[index][0] <= last_sequence:
+            first, last = ranges.pop(index)
+            if first < first_sequence:
+                ranges.insert(index, (first, first_sequence - 1))
+                index += 1
+            if last > last_sequence:
+                ranges.insert(index, (last_sequence + 1, last))
 
 
 class AckTable:
-    """The highest ack of each group.
-
-    An ack of what the subscription has delivered is not answered, and is repeated after a reconnect. Any other ack may
-    be beyond the group's last sequence, so it is a request, which is not repeated once the shard has decided it.
-    """
+    """An ack is state: it only rises, and each connection gets it again until a flush has confirmed it."""
 
     def __init__(self, ids: Iterator[int]) -> None:
+        self.groups: defaultdict[str, GroupProgress] = defaultdict(GroupProgress)
+        # Lets the node tell this client's own dead connection from another subscriber.
+        self.subscriber_id = secrets.randbits(63)
         # The first refusal of an ack.
         self.error: RefusedError | None = None
         self.is_flush_due = False
+        self.unsent_releases: set[str] = set()
         self._ids = ids
-        self._acks: dict[str, Ack] = {}
         self._unsent_groups: set[str] = set()
-        self._unsent_requests: OrderedDict[str, int] = OrderedDict()
+        self._is_absence_ack_due = False
+        # The acks beyond what the client has read. They may be invalid, so they count only once they are answered.
+        self._unsent_requests: dict[str, int] = {}
         self._requests: dict[int, tuple[str, int]] = {}
-        # The requests that count toward `MAX_ACK_REQUESTS`. A refused one stays, which limits the rate of retries.
-        self._window_ids: set[int] = set()
+        # The number of times that an ack has risen, and that number at the unanswered and at the last saved flush.
+        self._version = self._flush_version = self._saved_version = 0
         self._flush_id: int | None = None
-        self._flush_count = 0
 
     @property
-    def has_requests(self) -> bool:
-        return bool(self._unsent_requests or self._requests)
+    def is_saved(self) -> bool:
+        return self._saved_version == self._version and not self._unsent_requests and not self._requests
 
-    @property
-    def is_empty(self) -> bool:
-        return not self._acks and not self.has_requests
+    def iter_held_groups(self) -> Iterator[str]:
+        """Yields the groups that have left a shared subscription and still have handlers."""
+        return (group for group, progress in self.groups.items() if progress.is_released and progress.has_handlers)
 
-    @property
-    def is_window_full(self) -> bool:
-        return len(self._window_ids) >= MAX_ACK_REQUESTS
+    def mark_processed(self, group: str, first_sequence: int, last_sequence: int) -> bool:
+        """Returns False, without an effect, if the client has not read the range."""
+        progress = self.groups.get(group)
+        if progress is None or not 0 < last_sequence <= progress.last_sequence:
+            return False
+        progress.remove_range(first_sequence, last_sequence)
+        sequence = progress.unprocessed[0][0] - 1 if progress.unprocessed else progress.last_sequence
+        if sequence >= last_sequence and sequence > progress.acked_sequence:
+            progress.acked_sequence = sequence
+            self._unsent_groups.add(group)
+            self._version += 1
+        return True
 
-    def clear_window(self) -> None:
-        self._window_ids.clear()
-
-    def record_ack(self, group: str, sequence: int, event_id: int = 0) -> None:
-        if (ack := self._acks.get(group)) is None:
-            ack = self._acks[group] = Ack()
-        elif sequence <= ack.sequence and event_id <= ack.event_id:
+    def ack_event(self, group: str | None, event_id: int) -> None:
+        """The group of `long_absence` is None. Its ack is never repeated, because it could confirm a later notice."""
+        self._version += 1
+        if group is None:
+            self._is_absence_ack_due = True
             return
-        ack.sequence, ack.event_id = max(sequence, ack.sequence), max(event_id, ack.event_id)
+        progress = self.groups[group]
+        progress.acked_event_id = max(progress.acked_event_id, event_id)
+        if event_id >= progress.unprocessed_event_id:
+            progress.unprocessed_event_id = 0
         self._unsent_groups.add(group)
 
-    def record_request(self, group: str, sequence: int) -> None:
-        if sequence > self._unsent_requests.get(group, 0):
-            self._unsent_requests[group] = sequence
+    def request_ack(self, group: str, sequence: int) -> None:
+        self._unsent_requests[group] = max(sequence, self._unsent_requests.get(group, 0))
 
-    def remove_group(self, group: str) -> None:
-        self._acks.pop(group, None)
-        self._unsent_groups.discard(group)
+    def confirm_ack(self, group: str, sequence: int) -> None:
+        """Marks everything up to an ack that the shard has saved, including the events that are still unread."""
+        progress = self.groups[group]
+        progress.last_sequence = max(progress.last_sequence, sequence)
+        progress.acked_sequence = max(progress.acked_sequence, sequence)
+        self.mark_processed(group, 0, sequence)
+
+    def forget_cursors(self, is_shared: bool) -> None:
+        """Ends the current subscription. A shared one releases the groups of its running handlers."""
+        for group, progress in self.groups.items():
+            if is_shared and (progress.cursor or progress.event_id) and progress.has_handlers:
+                progress.is_released = True
+                self.unsent_releases.add(group)
+            progress.cursor, progress.event_id = None, 0
+
+    def release_group(self, group: str) -> None:
+        if progress := self.groups.get(group):
+            progress.cursor, progress.event_id, progress.is_released = None, 0, True
+        self.unsent_releases.add(group)
+
+    def abandon_handlers(self) -> None:
+        self.unsent_releases.clear()
+        for progress in self.groups.values():
+            progress.is_released = False
 
     def handle_disconnect(self) -> None:
-        self._unsent_groups = set(self._acks)
-        self.clear_window()
-        while self._requests:
-            self.record_request(*self._requests.popitem()[1])
+        self._unsent_groups, self.unsent_releases = set(self._list_acked_groups()), set(self.iter_held_groups())
+        for request in self._requests.values():
+            self.request_ack(*request)
         self.is_flush_due |= self._flush_id is not None
-        self._flush_id = None
+        self._requests, self._flush_id = {}, None
 
     def write_commands(self, connection: Connection) -> None:
+        def write_command(op: str, **fields: object) -> None:
+            connection.write_frame(encode_command({"op": op, **fields}))
+
         while self._unsent_groups:
-            ack = self._acks[group := self._unsent_groups.pop()]
-            ack.flush_count = self._flush_count
-            command = {"op": "ack", "group": group, "sequence": ack.sequence, "event_id": ack.event_id}
-            connection.write_frame(encode_command(command))
-            # The ack of `long_absence` is never repeated, because it could confirm a later notice.
-            if ack.sequence == ack.event_id == 0:
-                del self._acks[group]
-        while self._unsent_requests and not self.is_window_full:
-            group, sequence = self._requests[request_id := next(self._ids)] = self._unsent_requests.popitem(last=False)
-            self._window_ids.add(request_id)
-            connection.write_frame(
-                encode_command({"op": "ack", "id": request_id, "group": group, "sequence": sequence})
+            if progress := self.groups.get(group := self._unsent_groups.pop()):
+                write_command("ack", group=group, sequence=progress.acked_sequence, event_id=progress.acked_event_id)
+        if self._is_absence_ack_due:
+            write_command("ack", group="long_absence", sequence=0, event_id=0)
+        for group, sequence in self._unsent_requests.items():
+            self._requests[request_id := next(self._ids)] = group, sequence
+            write_command("ack", id=request_id, group=group, sequence=sequence)
+        self._is_absence_ack_due, self._unsent_requests = False, {}
+        while self.unsent_releases:
+            progress = self.groups.get(group := self.unsent_releases.pop()) or GroupProgress()
+            sequence, event_id = (
+                progress.unprocessed[-1][1] if progress.unprocessed else 0,
+                progress.unprocessed_event_id,
+            )
+            write_command(
+                "release", group=group, sequence=sequence, event_id=event_id, subscriber_id=self.subscriber_id
             )
         if self.is_flush_due and self._flush_id is None:
             self.is_flush_due = False
-            if self._acks:
-                self._flush_id = next(self._ids)
-                self._flush_count += 1
-                command = {"op": "flush_acks", "id": self._flush_id}
+            if self._saved_version < self._version:
+                self._flush_id, self._flush_version = next(self._ids), self._version
                 # Other clients' acks may be for a silent shard.
-                if len(self._acks) <= MAX_FLUSH_GROUP_COUNT:
-                    command["groups"] = list(self._acks)
-                connection.write_frame(encode_command(command))
+                groups = self._list_acked_groups()
+                write_command(
+                    "flush_acks", id=self._flush_id, groups=groups if len(groups) <= MAX_FLUSH_GROUP_COUNT else None
+                )
 
     def has_command(self, command_id: int) -> bool:
         return command_id == self._flush_id or command_id in self._requests
 
-    def get_request(self, command_id: int) -> tuple[str, int] | None:
-        return self._requests.get(command_id)
-
     def handle_answer(self, command_id: int, error: ErrorFrame | None) -> bool:
         """Returns False if the command has to be retried after a delay."""
         if command_id == self._flush_id:
-            self._flush_id = None
-            # After `invalid_request`, only a refused call is unsaved, which has its own result.
-            is_saved = error is None or (error.code, error.outcome) == ("invalid_request", "unknown")
-            self.is_flush_due |= not is_saved
-            if is_saved:
-                self._acks = {
-                    group: ack
-                    for group, ack in self._acks.items()
-                    if ack.flush_count == self._flush_count or group in self._unsent_groups
-                }
-            return is_saved
+            self._handle_flush_answer(is_saved=error is None)
+            return error is None
         group, sequence = self._requests.pop(command_id)
-        if error is not None and error.code in RETRYABLE_CODES:
-            self.record_request(group, sequence)
+        if error is None:
+            self.confirm_ack(group, sequence)
+        elif error.code in ("unavailable", "overloaded"):
+            self.request_ack(group, sequence)
             return False
-        self._window_ids.discard(command_id)
-        # After any other refusal, the peer has no membership and so nothing to acknowledge.
-        if error is not None and error.code == "invalid_request":
-            self._record_error(error)
+        # After these two refusals, the peer has no membership and so nothing to acknowledge.
+        elif error.code not in ("not_member", "group_not_found"):
+            self.handle_refusal(error)
         return True
 
     def handle_refusal(self, error: ErrorFrame) -> None:
-        """Handles the refusal of an ack that had no ID."""
-        if (ack := self._acks.get(error.group)) is not None and ack.sequence == error.sequence:
-            self.remove_group(error.group)
-        self._record_error(error)
+        if (progress := self.groups.get(error.group)) and progress.acked_sequence == error.sequence:
+            progress.acked_sequence = progress.acked_event_id = 0
+        LOGGER.error("an ack was refused: %s", error.message)
+        self.error = self.error or RefusedError(error.code, f"an ack was refused: {error.message}")
 
-    def _record_error(self, frame: ErrorFrame) -> None:
-        LOGGER.error("an ack was refused: %s", frame.message)
-        self.error = self.error or RefusedError(frame.code, f"an ack was refused: {frame.message}")
+    def _handle_flush_answer(self, is_saved: bool) -> None:
+        self._flush_id = None
+        if not is_saved:
+            # The node may have lost them.
+            self._unsent_groups, self.is_flush_due = set(self._list_acked_groups()), True
+            return
+        self._saved_version = self._flush_version
+        for group, progress in list(self.groups.items()) if self._saved_version == self._version else ():
+            if progress.cursor is None and not progress.event_id and not progress.has_handlers:
+                del self.groups[group]
+
+    def _list_acked_groups(self) -> list[str]:
+        return [group for group, progress in self.groups.items() if progress.acked_sequence or progress.acked_event_id]

@@ -67,18 +67,21 @@ class Client:
         idempotency_key: str | None = None,
         key: str | None = None,
         expected_sequence: int | None = None,
+        leased: bool = False,
         timeout: float | None = None,
     ) -> OperationFuture[int]:
         """Sends a message and returns its sequence once it is saved. A string is sent as UTF-8.
 
         With `idempotency_key`, it takes effect at most once per key, also across restarts of the application. In a
         compact group, it replaces the value of `key`. It is refused as `sequence_conflict` if `expected_sequence` is
-        given, and is not the group's last sequence plus 1.
+        given, and is not the group's last sequence plus 1. With `leased`, `key` is removed when this peer leaves.
         """
         check_type("group", group, str)
         command: dict[str, object] = {"op": "send", "group": group, "payload": convert_payload(payload)}
         if (idempotency_key, key, expected_sequence) != (None, None, None):
             command |= create_command(idempotency_key=idempotency_key, key=key, expected_sequence=expected_sequence)
+        if leased:
+            command |= create_command(leased=leased)
         return self._driver.start_call("write", command, timeout, _frames.decode_sequence)
 
     def create_group(
@@ -232,21 +235,23 @@ class Client:
     async def subscribe(
         self,
         *,
+        prefix: str = "",
         cursors: Mapping[str, int] | None = None,
         takeover: bool = False,
         cluster_id: str | None = None,
         shared: bool = False,
     ) -> Subscription:
-        """Starts the peer's subscription. A group resumes after its entry in `cursors`, else after its last ack.
+        """Subscribes to the peer's groups whose names start with `prefix`.
 
-        With `takeover`, it ends an existing subscription instead of being refused. With `cluster_id`, the cluster that
+        A group resumes after its entry in `cursors`, else after its last ack. With `takeover`, it ends the
+        subscriptions whose prefixes overlap instead of being refused. With `cluster_id`, the cluster that
         `cursors` came from, it is refused in any other cluster. `shared` subscribers divide the groups among them.
         A cursor does not acknowledge the messages that this client has already delivered.
         """
         check_cursors(cursors or {})
         if shared and cursors:
             raise TypeError("a shared subscription takes no cursors: each group resumes after its last ack")
-        options = create_command(takeover=takeover, cluster_id=cluster_id, shared=shared)
+        options = create_command(prefix=prefix or None, takeover=takeover, cluster_id=cluster_id, shared=shared)
         return Subscription(self._driver, await self._driver.start_subscription(cursors or {}, options))
 
     def ack_message(self, event: Event) -> None:
@@ -262,8 +267,7 @@ class Client:
         elif not isinstance(event, Event):
             raise TypeError(f"event must be an event of the subscription, got {type(event).__name__}")
         elif not self._driver.limits.acks_membership_events:
-            group, event_id = ("long_absence", 0) if isinstance(event, LongAbsence) else (event.group, event.event_id)
-            self._driver.ack_event(group, event_id)
+            self._driver.ack_event(event.group, 0 if isinstance(event, LongAbsence) else event.event_id)
 
     def ack(self, group: str, sequence: int) -> None:
         """Acknowledges all messages of `group` up to `sequence`. Concurrent handlers need `ack_message` instead.

@@ -4,7 +4,7 @@ import time
 
 from ._connection import Connection
 
-CLOCK_ID = 2
+HELLO_ID = 1
 # The two clocks' rates differ by at most this fraction. chrony may slew each by one twelfth, in opposite directions.
 MAX_DRIFT = 0.2
 # The largest distance of the bounds, as a fraction of a change's timeout. It is below 1 - `MAX_DRIFT`, so the deadline
@@ -28,7 +28,7 @@ class NodeClock:
     """What one connection knows of its node's clock."""
 
     def __init__(self) -> None:
-        # A time, and the lowest and the highest value that the clock can have had then. An older node gives none.
+        # A time, and the lowest and the highest value that the clock can have had then.
         self._sample: tuple[Timestamp, float, float] | None = None
         self._request_time = Timestamp(0.0)
         self._is_requested = False
@@ -36,7 +36,7 @@ class NodeClock:
     def request_sample(self, now: float, connection: Connection) -> None:
         if not self._is_requested:
             self._is_requested, self._request_time = True, Timestamp(now)
-            connection.write_frame(b'{"op":"clock","id":%d}' % CLOCK_ID)
+            connection.write_frame(b'{"op":"hello","id":%d}' % HELLO_ID)
 
     def prepare_deadline(self, now: float, timeout: float, connection: Connection) -> bool:
         """Requests a sample if one is due. Returns False if a change with `timeout` has to wait for it."""

@@ -13,7 +13,7 @@ from msgspec import json
 
 from ._acks import LOGGER, AckTable
 from ._calls import RETRY_DELAY, Call, CallKind, CallTable
-from ._clock import CLOCK_ID
+from ._clock import HELLO_ID
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
 from ._frames import (
@@ -26,18 +26,10 @@ from ._frames import (
 )
 from ._future import OperationFuture, Result, ThreadSafeFuture, find_running_loop
 from ._handshake import open_next_connection
-from ._inbox import START_COMMAND_ID, Inbox
+from ._inbox import Inbox
 from ._options import Limits, Target
-from ._progress import GroupProgress
 from ._types import ConnectionState, StateListener
 
-PROBE_ID = 1
-# A `subscribe` waits for earlier ack requests, but no longer than this after the last one was answered.
-ACK_WAIT_TIMEOUT = 1.0
-# A full window of ack requests is emptied after this time, because they may all be for a silent shard.
-ACK_WINDOW_TIMEOUT = 0.25
-# The longest time for which a shared subscription's release or `unsubscribe` waits for its handlers.
-HANDOVER_TIMEOUT = 60.0
 # The iterations of the event loop within which the end of a socket reaches the driver.
 DISCONNECT_ITERATION_COUNT = 16
 # Those iterations also run other tasks, so they end after this fraction of the handler's duration.
@@ -59,11 +51,11 @@ class Driver:
         self.limits = limits
         self._listener = listener
         self._state_reported = asyncio.Event()
-        self._ids = itertools.count(START_COMMAND_ID + 1)
+        self._ids = itertools.count(HELLO_ID + 1)
         self._calls = CallTable(limits, self.schedule_flush)
         self._acks = AckTable(self._ids)
         self._connection: Connection | None = connection
-        # The last subscription. After its end, handlers may still acknowledge its messages.
+        # The last subscription.
         self._inbox: Inbox | None = None
         # The first session that the node issued, as JSON. It outlives connections and restarts of the node.
         self._session: bytes | None = None
@@ -72,10 +64,6 @@ class Driver:
         self._is_ack_scheduled = False
         self._is_probe_due = True
         self._is_unsubscribe_due = False
-        self._ack_wait_timer: asyncio.TimerHandle | None = None
-        self._is_ack_wait_over = False
-        self._ack_window_timer: asyncio.TimerHandle | None = None
-        self._handover_timer: asyncio.TimerHandle | None = None
         # Why new operations are refused: the client is closing, or has failed permanently.
         self._refusal: RefusedError | None = None
         self._close_timer: asyncio.TimerHandle | None = None
@@ -112,7 +100,7 @@ class Driver:
         if asyncio.get_running_loop() is not self.loop:
             raise RefusedError("invalid_request", f"{method_name} must be awaited in the event loop of `connect`")
 
-    def ack_event(self, group: str, event_id: int) -> None:
+    def ack_event(self, group: str | None, event_id: int) -> None:
         if self._is_finished:
             self._check_open()
         self.run_in_order(self._apply_event_ack, group, event_id)
@@ -150,20 +138,15 @@ class Driver:
         self.check_running_loop("subscribe")
         self._run_deferred_actions()
         self._check_open()
-        if self._inbox is not None and self._inbox.error is None:
-            if self._inbox.is_abandoned:
-                self.end_subscription(self._inbox)
-            elif not options.get("takeover"):
+        if (previous := self._inbox) is not None and previous.error is None:
+            if not previous.is_abandoned and not options.get("takeover"):
                 raise RefusedError("subscriber_exists", "this client has a subscription")
-            self._inbox.begin_drain()
-            self._inbox.handle_error(RefusedError("taken_over", "another subscription of this client took over"))
-            # The node would keep the previous subscriber if it refuses the new one.
-            self._is_unsubscribe_due = True
-        # Without an `unsubscribe`, the node asks the new subscription to release the groups of the running handlers.
-        has_handlers = bool(options.get("shared") and self._inbox and self._inbox.draining_groups)
-        self._is_unsubscribe_due &= not has_handlers
-        self._inbox = inbox = Inbox(next(self._ids), cursors, options, self.limits, self._acks, self._inbox)
-        self._reset_ack_wait()
+            takeover_error = RefusedError("taken_over", "another subscription of this client took over")
+            self.end_subscription(previous, None if previous.is_abandoned else takeover_error)
+        self._acks.forget_cursors(is_shared=False)
+        for group, cursor in cursors.items():
+            self._acks.groups[group].cursor = cursor
+        self._inbox = inbox = Inbox(next(self._ids), options, self.limits, self._acks)
         self.schedule_flush()
         try:
             async with asyncio.timeout(self.limits.timeout):
@@ -172,9 +155,6 @@ class Driver:
                 raise inbox.error
         except BaseException as error:
             self.end_subscription(inbox)
-            # The node keeps the previous subscriber if it refuses the new one.
-            self._is_unsubscribe_due |= has_handlers and self._inbox is inbox
-            self.schedule_flush()
             if isinstance(error, TimeoutError):
                 message = f"the subscription timed out: {self._calls.describe_outage()}"
             elif isinstance(error, RefusedError) and error.code == "unavailable":
@@ -185,14 +165,13 @@ class Driver:
             raise error_type("unavailable", message) from None
         return inbox
 
-    def end_subscription(self, inbox: Inbox) -> None:
-        is_active = self._inbox is inbox and inbox.error is None
-        inbox.close()
-        if is_active:
+    def end_subscription(self, inbox: Inbox, error: RefusedError | None = None) -> None:
+        if inbox.error is None:
+            inbox.is_closed = error is None
+            inbox.handle_error(error or RefusedError("unavailable", "the subscription is closed"))
+            self._acks.forget_cursors(inbox.is_shared)
             self._is_unsubscribe_due = self._acks.is_flush_due = True
             self.schedule_flush()
-            if inbox.draining_groups:
-                self._handle_handover_timer(inbox)
 
     async def close(self, *, awaits_handlers: bool) -> None:
         if not self._task.done():
@@ -258,7 +237,7 @@ class Driver:
         call = self._insert_call(
             future, timeout, deadline, "idempotent", command, lambda _: self._confirm_ack(group, sequence)
         )
-        if call is not None and self._mark_delivered(group, 0, sequence):
+        if call is not None and self._acks.mark_processed(group, 0, sequence):
             # The ack table also writes it, so it may take effect even if this call is never written.
             call.attempt_count += 1
 
@@ -275,70 +254,26 @@ class Driver:
     def _apply_ack(self, group: str, first_sequence: int, last_sequence: int) -> None:
         if self._is_finished:
             LOGGER.error("an ack of group %r after the client's end is not saved", group)
-        elif not self._mark_delivered(group, first_sequence, last_sequence) and first_sequence == 0:
-            self._acks.record_request(group, last_sequence)
+        elif self._acks.mark_processed(group, first_sequence, last_sequence):
+            self._schedule_ack(group)
+        elif first_sequence == 0 < last_sequence:
+            self._acks.request_ack(group, last_sequence)
             self.schedule_flush()
 
-    def _mark_delivered(self, group: str, first_sequence: int, last_sequence: int) -> bool:
-        """Marks a range as processed. Returns False, without an effect, if the subscription has not delivered it."""
-        if (inbox := self._inbox) is None:
-            return False
-        earlier = inbox.earlier_groups.get(group)
-        progress = earlier if earlier and earlier.has_delivered(last_sequence) else inbox.acked_groups.get(group)
-        if progress is None or not progress.has_delivered(last_sequence):
-            return False
-        if progress.mark_processed(first_sequence, last_sequence):
-            # The node refuses an ack without an ID beyond the messages that it has received.
-            sequence = min(progress.processed_sequence, progress.delivered_sequence)
-            self._acks.record_ack(group, sequence, progress.acked_event_id)
+    def _apply_event_ack(self, group: str | None, event_id: int) -> None:
+        self._acks.ack_event(group, event_id)
+        self._schedule_ack(group)
+
+    def _schedule_ack(self, group: str | None) -> None:
+        # Another worker waits for the last ack of a released group.
+        if self._refusal is not None or (group is not None and self._acks.groups[group].is_released):
+            self.schedule_flush()
+        else:
             self.start_ack_timer()
-        self._advance_handover(inbox, group, progress)
-        return True
-
-    def _apply_event_ack(self, group: str, event_id: int) -> None:
-        progress = inbox.acked_groups.get(group) if (inbox := self._inbox) else None
-        self._acks.record_ack(group, 0, event_id)
-        self.start_ack_timer()
-        if inbox is not None and progress is not None:
-            progress.has_unprocessed_event &= event_id < progress.event_id
-            progress.acked_event_id = max(progress.acked_event_id, min(event_id, progress.event_id))
-            self._advance_handover(inbox, group, progress)
-
-    def _advance_handover(self, inbox: Inbox, group: str, progress: GroupProgress) -> None:
-        if (group in inbox.releasing_groups or group in inbox.draining_groups) and progress.is_processed:
-            inbox.draining_groups.discard(group)
-            self.schedule_flush()
 
     def _confirm_ack(self, group: str, sequence: int) -> None:
-        """Marks everything up to an ack that the shard has accepted, including the events that are still unread."""
-        if (inbox := self._inbox) is None:
-            return
-        if earlier := inbox.earlier_groups.get(group):
-            earlier.mark_processed(0, sequence)
-        progress = inbox.groups[group] if inbox.has_started else inbox.acked_groups.get(group)
-        if progress is not None and sequence > progress.processed_sequence:
-            progress.mark_processed(0, sequence)
-            self._mark_delivered(group, 0, min(sequence, progress.verified_sequence))
-
-    def _reset_ack_wait(self) -> None:
-        if self._ack_wait_timer is not None:
-            self._ack_wait_timer.cancel()
-        self._ack_wait_timer, self._is_ack_wait_over = None, False
-
-    def _handle_ack_wait_timer(self) -> None:
-        self._is_ack_wait_over = True
-        self.schedule_flush()
-
-    def _start_handover_timer(self, inbox: Inbox, delay: float) -> None:
-        if self._handover_timer is not None:
-            self._handover_timer.cancel()
-        self._handover_timer = self.loop.call_later(delay, self._handle_handover_timer, inbox)
-
-    def _handle_handover_timer(self, inbox: Inbox) -> None:
-        now = self.loop.time()
-        if (deadline := inbox.expire_handovers(now, HANDOVER_TIMEOUT)) is not None:
-            self._start_handover_timer(inbox, deadline - now)
-        self.schedule_flush()
+        self._acks.confirm_ack(group, sequence)
+        self.start_ack_timer()
 
     def _check_open(self) -> None:
         if self._refusal is not None:
@@ -349,8 +284,8 @@ class Driver:
         self._refusal = self._refusal or RefusedError("unavailable", "the client is closed")
         if self._inbox is not None:
             self.end_subscription(self._inbox)
-            if not awaits_handlers:
-                self._inbox.abandon_handlers(self._inbox.releasing_groups | self._inbox.draining_groups)
+        if not awaits_handlers:
+            self._acks.abandon_handlers()
         self.schedule_flush()
 
     def _finish_close(self) -> None:
@@ -358,7 +293,7 @@ class Driver:
             return
         self._is_finished = True
         self._close_error = self._acks.error
-        if not self._acks.is_empty:
+        if not self._acks.is_saved:
             message = f"the last acks may not be saved: {self._calls.describe_outage()}"
             self._close_error = UnknownOutcomeError("unavailable", message)
         if self._close_timer is not None:
@@ -389,11 +324,6 @@ class Driver:
         self._is_ack_scheduled = False
         self.schedule_flush()
 
-    def _handle_ack_window_timer(self) -> None:
-        self._ack_window_timer = None
-        self._acks.clear_window()
-        self.schedule_flush()
-
     def _handle_probe_timer(self, connection: Connection | None) -> None:
         self._is_probe_due |= connection is self._connection
         self.schedule_flush()
@@ -419,32 +349,24 @@ class Driver:
         if self._connection is not None and self._connection.is_writable:
             self._write_commands(self._connection)
             self._connection.flush()
-        if awaits_only_acks and self._acks.is_empty and not (self._inbox and self._inbox.draining_groups):
+        if awaits_only_acks and self._acks.is_saved and not any(self._acks.iter_held_groups()):
             self._finish_close()
 
     def _write_commands(self, connection: Connection) -> None:
         if self._is_probe_due:
             self._is_probe_due = False
-            # Its answer precedes that of the probe, and so any change.
             self._calls.clock.request_sample(self.loop.time(), connection)
-            connection.write_frame(encode_command({"op": "session", "id": PROBE_ID}))
         # Each connection first waits for admission. Otherwise the node could refuse one call and accept the next.
         if self.state != "connected":
             self._calls.write_calls(connection, None)
             return
         # The acks go first: the next subscription resumes after them.
         self._acks.write_commands(connection)
-        if self._acks.is_window_full and self._ack_window_timer is None:
-            self._ack_window_timer = self.loop.call_later(ACK_WINDOW_TIMEOUT, self._handle_ack_window_timer)
-        inbox = self._inbox
-        if self._is_unsubscribe_due and not (inbox and inbox.draining_groups):
+        if self._is_unsubscribe_due:
             self._is_unsubscribe_due = False
             connection.write_frame(encode_command({"op": "unsubscribe"}))
-        if inbox is not None and (inbox.has_started or not self._acks.has_requests or self._is_ack_wait_over):
-            inbox.write_commands(connection)
-        elif inbox is not None and self._ack_wait_timer is None:
-            delay = min(ACK_WAIT_TIMEOUT, self.limits.timeout / 2)
-            self._ack_wait_timer = self.loop.call_later(delay, self._handle_ack_wait_timer)
+        if self._inbox is not None:
+            self._inbox.write_commands(connection)
         self._calls.write_calls(connection, self._session)
 
     async def _run_until_finished(self) -> None:
@@ -484,7 +406,7 @@ class Driver:
         if self._is_finished:
             return
         self._set_state("connecting", cause)
-        self._is_unsubscribe_due = bool(self._inbox and self._inbox.draining_groups)
+        self._is_unsubscribe_due = False
         self._calls.mark_all_unsent()
         self._acks.handle_disconnect()
         if self._inbox is not None:
@@ -498,9 +420,7 @@ class Driver:
             if self._inbox is None:
                 return
             if isinstance(frame, Release):
-                self._inbox.begin_release(frame.group)
-                # The timer starts the timeouts, in one pass for many releases.
-                self._start_handover_timer(self._inbox, 0)
+                self._inbox.handle_release(frame.group)
                 self.schedule_flush()
             else:
                 self._inbox.handle_event(frame)
@@ -509,19 +429,11 @@ class Driver:
         if frame.id is None:
             if error is not None and error.group:
                 self._acks.handle_refusal(error)
-        elif frame.id == PROBE_ID:
-            self._handle_probe_answer(text, error)
-        elif frame.id == START_COMMAND_ID:
-            if self._inbox is not None and error is None:
-                self._inbox.handle_start_id(decode_scalar_result(text).session)
-        elif frame.id == CLOCK_ID:
-            self._calls.clock.handle_answer(self.loop.time(), None if error else decode_scalar_result(text).clock_us)
+        elif frame.id == HELLO_ID:
+            self._handle_hello_answer(text, error)
         elif self._inbox is not None and frame.id == self._inbox.command_id:
-            self._handle_subscribe_answer(self._inbox, error)
+            self._handle_subscribe_answer(self._inbox, text, error)
         elif self._acks.has_command(frame.id):
-            if error is None and (request := self._acks.get_request(frame.id)) is not None:
-                self._confirm_ack(*request)
-                self._reset_ack_wait()
             self.loop.call_later(0 if self._acks.handle_answer(frame.id, error) else RETRY_DELAY, self.schedule_flush)
             return
         elif error is None:
@@ -531,12 +443,16 @@ class Driver:
         if self._refusal is not None or self._calls.has_unsent_calls:
             self.schedule_flush()
 
-    def _handle_probe_answer(self, text: bytes, error: ErrorFrame | None) -> None:
+    def _handle_hello_answer(self, text: bytes, error: ErrorFrame | None) -> None:
+        result = decode_scalar_result(text)
+        self._calls.clock.handle_answer(self.loop.time(), result.clock_us)
         if error is not None:
+            if self.state == "connected" and self._connection is not None:
+                # The node is stopping.
+                self._connection.abort(error.message)
             self._set_state("connecting", error.message)
             self.loop.call_later(RETRY_DELAY, self._handle_probe_timer, self._connection)
             return
-        result = decode_scalar_result(text)
         self.cluster_id = self.cluster_id or result.cluster_id
         if result.cluster_id != self.cluster_id:
             message = f"the node is now in cluster {result.cluster_id}; the cursors belong to cluster {self.cluster_id}"
@@ -546,9 +462,9 @@ class Driver:
         self._set_state("connected", None)
         self.schedule_flush()
 
-    def _handle_subscribe_answer(self, inbox: Inbox, error: ErrorFrame | None) -> None:
+    def _handle_subscribe_answer(self, inbox: Inbox, text: bytes, error: ErrorFrame | None) -> None:
         if error is None:
-            inbox.handle_started()
+            inbox.handle_start(decode_scalar_result(text).start_id)
         elif error.code == "unavailable" and self._connection is not None:
             # The node is stopping. The subscription resumes on the next connection.
             self._connection.abort(error.message)

@@ -52,6 +52,7 @@ class ScalarResult(Struct, gc=False):
     session: str = ""
     cluster_id: str = ""
     clock_us: int | None = None
+    start_id: str | None = None
 
 
 FRAME_TYPES = frozenset(

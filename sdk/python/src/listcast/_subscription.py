@@ -17,7 +17,7 @@ LONG_HANDLER_DURATION = 0.02
 
 
 class Subscription:
-    """The events of all of the peer's groups. It resumes after reconnects.
+    """The events of the peer's groups. It resumes after reconnects.
 
     An `async for` loop ends when the subscription or the client is closed. The subscription is closed when its
     `async with` block ends, when it is garbage-collected, or when the client subscribes again after leaving the loop.

@@ -1,4 +1,7 @@
-"""Events and results. They are decoded directly from the node's frames."""
+"""Events and results. They are decoded directly from the node's frames.
+
+Unknown fields are ignored, and the fields with a default may be missing, so the node may have another release.
+"""
 
 from collections.abc import Callable
 from typing import ClassVar, Literal
@@ -63,9 +66,9 @@ class BacklogHolder(Struct, frozen=True):
     """A current or former member for which a group retains messages. `is_live` says whether its node is up."""
 
     peer_id: str
-    owed_message_count: int
-    is_member: bool
-    is_live: bool
+    owed_message_count: int = 0
+    is_member: bool = True
+    is_live: bool = True
 
 
 class GroupInfo(Struct, frozen=True, rename={"is_open": "open", "is_compact": "compact"}):
@@ -73,16 +76,16 @@ class GroupInfo(Struct, frozen=True, rename={"is_open": "open", "is_compact": "c
 
     member_count: int
     last_sequence: int
-    retained_message_count: int
-    is_open: bool
-    admins: list[str]
-    retained_bytes: int
-    retention_ms: int
-    max_bytes: int | None
-    history_ms: int
-    is_compact: bool
-    absent_member_count: int
-    backlog_holders: list[BacklogHolder]
+    retained_message_count: int = 0
+    is_open: bool = False
+    admins: list[str] = []
+    retained_bytes: int = 0
+    retention_ms: int = 0
+    max_bytes: int | None = None
+    history_ms: int = 0
+    is_compact: bool = False
+    absent_member_count: int = 0
+    backlog_holders: list[BacklogHolder] = []
 
 
 class MemberInfo(Struct, frozen=True):
@@ -91,14 +94,14 @@ class MemberInfo(Struct, frozen=True):
     peer_id: str
     first_sequence: int
     cursor: int
-    owed_message_count: int
+    owed_message_count: int = 0
 
 
 class MemberPage(Struct, frozen=True):
     """One page of a group's members. `next_after` is the `after` of the next page, or None on the last page."""
 
     members: list[MemberInfo]
-    next_after: str | None
+    next_after: str | None = None
 
 
 class MessageInfo(Struct, frozen=True, gc=False, omit_defaults=True):
@@ -115,7 +118,7 @@ class MessagePage(Struct, frozen=True):
 
     messages: list[MessageInfo]
     first_available_sequence: int
-    next_after: int | None
+    next_after: int | None = None
 
 
 class StatePage(Struct, frozen=True):
@@ -123,7 +126,7 @@ class StatePage(Struct, frozen=True):
 
     entries: list[MessageInfo]
     last_sequence: int
-    next_after: str | None
+    next_after: str | None = None
 
 
 class Receipts(Struct, frozen=True):
@@ -132,20 +135,20 @@ class Receipts(Struct, frozen=True):
     owed_count: int
     acknowledged_count: int
     pending: list[str]
-    next_after: str | None
+    next_after: str | None = None
 
 
-class GroupSummary(Struct, frozen=True, omit_defaults=True, rename={"is_deleted": "deleted"}):
+class GroupSummary(Struct, frozen=True, rename={"is_deleted": "deleted"}):
     """A group in a list. `send_rate` is in sends per second, and is set only when the list is sorted by it."""
 
     name: str
     member_count: int
     last_sequence: int
-    retained_message_count: int
-    retained_bytes: int
-    history_bytes: int
-    idempotency_key_bytes: int
-    is_deleted: bool
+    retained_message_count: int = 0
+    retained_bytes: int = 0
+    history_bytes: int = 0
+    idempotency_key_bytes: int = 0
+    is_deleted: bool = False
     send_rate: int | None = None
 
 
@@ -153,4 +156,4 @@ class GroupPage(Struct, frozen=True):
     """One page of the cluster's groups."""
 
     groups: list[GroupSummary]
-    next_after: str | None
+    next_after: str | None = None

@@ -49,6 +49,7 @@ struct Command {
     idempotency_key: Option<String>,
     sequence: u64,
     cursors: BTreeMap<GroupName, u64>,
+    prefix: String,
     takeover: bool,
     shared: bool,
     count: usize,
@@ -100,7 +101,7 @@ async fn connect_client(command: Command) -> Result<Client, OperationError> {
 /// Returns the request of a command whose fields [`Command`] does not have.
 fn decode_generic_request(line: &str) -> Option<(GroupName, Operation)> {
     use Operation::*;
-    let (_, listcast_frames::Command::Request(request)) = decode_command(line, PeerId([0; 16])).ok()? else {
+    let (_, listcast_frames::Command::Request { request, .. }) = decode_command(line, PeerId([0; 16])).ok()? else {
         return None;
     };
     let has_typed_command = matches!(
@@ -166,8 +167,11 @@ fn start_client_command(client: Client, subscription: SharedSubscription, comman
         "subscribe" => box_answer(async move {
             let cursors = command.cursors.into_iter().collect();
             let options = SubscribeOptions { cursors, takeover: command.takeover };
-            let started =
-                if command.shared { client.subscribe_shared().await } else { client.subscribe(options).await }?;
+            let started = if command.shared {
+                client.subscribe_shared_prefix(&command.prefix).await
+            } else {
+                client.subscribe_prefix(&command.prefix, options).await
+            }?;
             *subscription.lock().await = Some(started);
             Ok(())
         }),

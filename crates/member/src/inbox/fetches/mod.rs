@@ -458,9 +458,10 @@ impl Inbox {
         stream.record_fetch(byte_count);
         let (has_backlog, target_latency) = (stream.has_backlog(), stream.get_target_latency());
         let preceding_bytes = stream.in_flight_bytes;
+        let is_confirmation = needs_commit && self.needs_confirmation(key);
         let (budget, cost) =
             (&mut self.fetches.estimates.foreground_budget, FOREGROUND_TIME_PER_BYTE * expected_bytes as u32);
-        let is_backlog = !(needs_commit && self.acks.needs_confirmation(key))
+        let is_backlog = !is_confirmation
             && (is_divided
                 || has_backlog
                 || (expected_bytes > 0 && !budget.try_charge_cost(context.now, cost, FOREGROUND_BURST_DURATION)));

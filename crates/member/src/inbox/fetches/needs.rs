@@ -36,9 +36,7 @@ impl Inbox {
     /// Returns whether deliveries or acks wait for a status that is taken from now on.
     fn awaits_status(&self, key: Key) -> bool {
         let membership = &self.table.entries[key];
-        membership.cursor_state == CursorState::Unverified
-            || membership.is_outdated()
-            || self.acks.needs_confirmation(key)
+        membership.cursor_state == CursorState::Unverified || membership.is_outdated() || self.needs_confirmation(key)
     }
 
     pub(super) fn needs_status(&self, key: Key) -> bool {
@@ -123,7 +121,7 @@ impl Inbox {
     pub(super) fn rank_target(&self, key: Key, fetch: &GroupFetch, target: Target) -> Rank {
         let size = target.range.map_or(0, |(first, last)| (last - first + 1).ilog(4) as u8);
         match target.range {
-            _ if target.needs_commit && self.acks.needs_confirmation(key) => Rank::Confirmation,
+            _ if target.needs_commit && self.needs_confirmation(key) => Rank::Confirmation,
             _ if fetch.is_live => Rank::Live(size),
             Some(_) => Rank::Idle(size),
             None => Rank::Status,

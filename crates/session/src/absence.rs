@@ -1,8 +1,9 @@
 //! Gives subscribers `long_absence`. The shards say when it is due. A node adds one of its own if it cannot rule out a drop
 //! of which they have no record, or an accepted loss has followed its mark.
 
-use crate::subscription::Subscribers;
-use listcast_group::{EventId, EventRef, GroupName, Operation, Request, Sequence};
+use crate::{Adapter, CallerId, Output, Sessions};
+use listcast_frames::get_event_cost;
+use listcast_group::{Event, EventId, EventRef, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::{DirectoryVersion, Time};
 use rustc_hash::FxHashMap;
@@ -87,7 +88,8 @@ pub(crate) struct AbsenceNotice {
 }
 
 impl AbsenceNotice {
-    fn is_confirmed_by(&self, group: &str, sequence: Sequence, event_id: EventId) -> bool {
+    /// The ack of an earlier event proves nothing.
+    pub fn is_confirmed_by(&self, group: &str, sequence: Sequence, event_id: EventId) -> bool {
         self.later_acks.get(group).is_some_and(|&(first_sequence, first_event_id)| {
             first_sequence.is_some_and(|first| first <= sequence)
                 || first_event_id.is_some_and(|first| first <= event_id)
@@ -109,20 +111,45 @@ impl AbsenceNotice {
     }
 }
 
-impl Subscribers {
-    /// Confirms the notice for a subscriber that sends no ack of its own for it. The ack of an earlier event proves nothing.
+impl Sessions {
+    /// Gives the subscribers `long_absence` if it has become due since they last got it.
     #[inline]
-    pub fn observe_ack(&self, peer: &mut Peer, group: &GroupName, sequence: Sequence, event_id: EventId) {
-        if self.absence_notice.as_ref().is_some_and(|notice| notice.is_confirmed_by(group.as_str(), sequence, event_id))
+    pub(crate) fn update_absence_notice(&mut self, peer: &mut Peer, now: Time, adapter: &mut impl Adapter) {
+        if !peer.is_absence_notice_due() {
+            self.absence_notice = None;
+        } else if let Some(retention) = peer.get_directory().map(|directory| directory.settings().retention)
+            && !self.subscriptions.0.is_empty()
+            && peer.get_absence_state().needs_event(now, retention)
         {
-            peer.get_absence_state().confirm_event();
+            self.start_absence_notice(peer, now, adapter);
         }
     }
 
-    #[inline]
-    pub fn observe_request(&self, peer: &mut Peer, request: &Request) {
-        if let Operation::Ack { sequence, event_id } = request.operation {
-            self.observe_ack(peer, &request.group, sequence, event_id);
+    /// Gives the new subscriber `id` the event if it is due.
+    pub(crate) fn write_initial_absence_notice(
+        &mut self,
+        peer: &mut Peer,
+        now: Time,
+        adapter: &mut impl Adapter,
+        id: CallerId,
+    ) {
+        match self.has_other_subscriber(id) {
+            _ if !peer.is_absence_notice_due() => {}
+            true => self.write_absence_notice(adapter, |other_id| other_id == id),
+            false => self.start_absence_notice(peer, now, adapter),
+        }
+    }
+
+    fn start_absence_notice(&mut self, peer: &mut Peer, now: Time, adapter: &mut impl Adapter) {
+        peer.get_absence_state().record_event(now);
+        self.absence_notice = Some(AbsenceNotice::default());
+        self.write_absence_notice(adapter, |_| true);
+    }
+
+    fn write_absence_notice(&mut self, adapter: &mut impl Adapter, is_selected: impl Fn(CallerId) -> bool) {
+        for worker in self.subscriptions.iter_workers_mut().filter(|worker| is_selected(worker.id)) {
+            worker.credit -= get_event_cost(&Event::LongAbsence) as i64;
+            adapter.write_output(worker.id, Output::LongAbsence);
         }
     }
 }

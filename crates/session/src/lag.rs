@@ -1,10 +1,10 @@
-//! Detects subscribers that read quickly and still fall behind. Their peer then sends no faster than they read.
+//! Detects a worker that reads quickly and still falls behind. Its peer then sends no faster than it reads.
 
 use listcast_wire::Time;
 use std::time::Duration;
 
-/// The subscribers fall behind if events have waited throughout an interval of this length, in which they have read
-/// `MIN_READ_BYTES`. Slower ones catch up later, and delay no send.
+/// A worker falls behind if events have waited throughout an interval of this length, in which it has read
+/// `MIN_READ_BYTES`. A slower one catches up later, and delays no send.
 const INTERVAL: Duration = Duration::from_millis(20);
 const MIN_READ_BYTES: usize = 40 << 10;
 

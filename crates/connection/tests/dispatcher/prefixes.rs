@@ -1,0 +1,99 @@
+//! Several services subscribe on one node, each to its own prefix.
+
+use crate::harness::{Client, Node, SECOND, create_ack, create_send};
+use serde_json::{Value, json};
+
+fn start_node() -> Node {
+    let mut node = Node::start();
+    ["a/1", "a/2", "b/1", "c"].into_iter().for_each(|group| node.create_group(group, 2));
+    node
+}
+
+/// Returns the messages as `group:sequence`, by group.
+fn take_messages(client: &Client) -> Vec<String> {
+    let mut messages = Vec::from_iter(client.take_items().into_iter().filter(|item| item["type"] == "message"));
+    messages.sort_by_key(|message| message["group"].to_string());
+    messages.iter().map(|message| format!("{}:{}", message["group"].as_str().unwrap(), message["sequence"])).collect()
+}
+
+#[test]
+fn each_subscription_gets_only_its_groups_and_is_not_rewound_by_another() {
+    let mut node = start_node();
+    let first = node.subscribe(json!({"prefix": "a/", "cursors": {"a/2": 1}}));
+    assert_eq!(take_messages(&first), ["a/1:1", "a/1:2", "a/2:2"]);
+    for expected in [vec!["b/1:1", "b/1:2"], vec!["b/1:2"]] {
+        let second = node.subscribe(json!({"prefix": "b/", "takeover": true}));
+        assert_eq!(take_messages(&second), expected);
+        second.write_command(create_ack("b/1", 1));
+    }
+    ["a/1", "c"].into_iter().for_each(|group| _ = node.call_ok(create_send(group)));
+    node.run_for(SECOND);
+    assert_eq!(take_messages(&first), ["a/1:3"]);
+    assert_eq!(take_messages(&node.subscribe(json!({"prefix": "c"}))), ["c:1", "c:2", "c:3"]);
+}
+
+#[test]
+fn overlapping_prefixes_conflict_and_a_takeover_ends_only_those() {
+    let mut node = start_node();
+    let [first, second, third] = ["a/1", "a/2", "b/"].map(|prefix| node.subscribe(json!({"prefix": prefix})));
+    let client = node.connect();
+    for prefix in ["", "a", "a/1", "a/1/x"] {
+        assert_eq!(node.call(&client, json!({"op": "subscribe", "prefix": prefix}))["code"], "subscriber_exists");
+    }
+    assert_eq!(take_messages(&node.subscribe(json!({"prefix": "a/", "takeover": true}))).len(), 4);
+    let codes = [first, second, third].map(|client| client.take_fields("error", "code"));
+    assert_eq!(codes, [vec![json!("taken_over")], vec![json!("taken_over")], vec![]]);
+}
+
+#[test]
+fn service_without_credit_delays_no_other_and_loses_nothing() {
+    let mut node = start_node();
+    let stalled = node.subscribe(json!({"prefix": "a/", "credit": 1}));
+    let other = node.subscribe(json!({"prefix": "b/"}));
+    ["a/1", "b/1"].into_iter().for_each(|group| _ = node.call_ok(create_send(group)));
+    node.run_for(SECOND);
+    assert_eq!((take_messages(&stalled).len(), take_messages(&other).len()), (0, 3));
+    stalled.write_command(json!({"op": "credit", "credit": 1 << 20}));
+    node.run_for(SECOND);
+    assert_eq!(take_messages(&stalled), ["a/1:1", "a/1:2", "a/1:3", "a/2:1", "a/2:2"]);
+}
+
+#[test]
+fn workers_share_a_prefix_beside_an_exclusive_subscription() {
+    let mut node = Node::start();
+    let workers = [(); 2].map(|()| node.subscribe(json!({"prefix": "a/", "shared": true})));
+    let other = node.subscribe(json!({"prefix": "b/"}));
+    ["a/1", "a/2", "b/1"].into_iter().for_each(|group| node.create_group(group, 1));
+    node.run_for(SECOND);
+    assert_eq!(workers.each_ref().map(|worker| take_messages(worker).len()), [1, 1]);
+    assert_eq!(take_messages(&other), ["b/1:1"]);
+    let client = node.connect();
+    assert_eq!(
+        node.call(&client, json!({"op": "subscribe", "prefix": "a", "shared": true}))["code"],
+        "subscriber_exists"
+    );
+}
+
+#[test]
+fn invalid_cursor_ends_only_its_own_subscription() {
+    let mut node = start_node();
+    let other = node.subscribe(json!({"prefix": "b/"}));
+    for cursors in [json!({"a/1": 9}), json!({"c": 1})] {
+        let client = node.subscribe(json!({"prefix": "a/", "cursors": cursors}));
+        assert_eq!(client.take_fields("error", "code"), ["invalid_request"]);
+    }
+    assert_eq!(take_messages(&node.subscribe(json!({"prefix": "a/1"}))), ["a/1:1", "a/1:2"]);
+    assert_eq!(other.take_fields("error", "code"), [Value::Null; 0]);
+}
+
+#[test]
+fn groups_of_a_disconnected_worker_wait_for_a_successor_of_its_own_prefix() {
+    let mut node = start_node();
+    let _other_service = node.subscribe(json!({"prefix": "b/", "shared": true}));
+    node.subscribe(json!({"prefix": "a/", "shared": true, "subscriber_id": 1})).socket.borrow_mut().has_ended = true;
+    node.run_for(10 * SECOND);
+    let successor = node.subscribe(json!({"prefix": "a/", "shared": true}));
+    assert!(take_messages(&successor).is_empty());
+    node.run_for(2 * SECOND);
+    assert_eq!(take_messages(&successor).len(), 4);
+}
