@@ -148,6 +148,17 @@ def test_unreachable_segment_delays_its_reader_until_a_holder_returns_or_its_los
     assert retained.items() < saved.items() and len(saved) - len(retained) <= 70
 
 
+def test_raised_copy_count_applies_to_existing_segments(start_cluster):
+    cluster = start_cluster(5, 2, init_arguments=[*INIT_ARGUMENTS, "--replicas=3", "--write-quorum=2"])
+    seal_backlog(cluster)
+    node = cluster.member_nodes[0]
+    exit_code, output = node.try_command("cluster", "settings", "--segment-copies=1")
+    assert exit_code != 0 and "must be 2 (the write quorum) to 16, got 1" in output, output
+    assert "segment copies     5" in node.run_command("cluster", "settings", "--segment-copies=5")
+    cluster.wait_until_settled()
+    assert set(count_copies(cluster.storage_nodes).values()) == {5}
+
+
 def test_drained_holders_can_be_erased(start_cluster):
     cluster = start_cluster(7, 2, init_arguments=[*INIT_ARGUMENTS[:2], "--replicas=2", "--write-quorum=2"])
     saved = seal_backlog(cluster)

@@ -9,8 +9,10 @@ use listcast_node::{ClusterSettings, Node};
 use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 const RECORD_FILE_NAME: &str = "settings.json";
-/// The only setting that can change in a cluster.
 const RETENTION_KEY: &str = "retention";
+const SEGMENT_COPIES_KEY: &str = "segment-copies";
+/// The settings that can change in a cluster.
+const CHANGEABLE_KEYS: [&str; 2] = [RETENTION_KEY, SEGMENT_COPIES_KEY];
 /// The record keeps the retention of `init` under this key, if `init` has run in the data directory.
 const INITIAL_RETENTION_KEY: &str = "initial-retention";
 /// The record keeps the directory's `restored_version` and the node's chain ID under this key. A restore changes them.
@@ -63,10 +65,11 @@ impl ExpectedSettings {
                  it, and use `listcast cluster settings` to change a running cluster",
                 actual_values[key]
             );
-            // Without a record, as on a new disk, the configuration may be older than a change of the retention.
+            // Without a record, as on a new disk, the configuration may be older than a change of the setting.
             // After a restore, it may be newer than a change that was undone.
-            let recorded_value = recorded_values.get(key).filter(|_| !(is_restored && key == RETENTION_KEY));
-            ensure!(recorded_value.map_or(key == RETENTION_KEY, |recorded| recorded == value), message);
+            let is_changeable = CHANGEABLE_KEYS.contains(&key.as_str());
+            let recorded_value = recorded_values.get(key).filter(|_| !(is_restored && is_changeable));
+            ensure!(recorded_value.map_or(is_changeable, |recorded| recorded == value), message);
             tracing::warn!("{message}");
         }
         let mut new_values: Values = recorded_values.clone().into_iter().chain(expected_values).collect();
@@ -132,7 +135,7 @@ fn format_values(settings: &ClusterSettings) -> Values {
         (RETENTION_KEY.into(), format!("{:?}", settings.retention)),
         ("shards".into(), settings.initial_shard_count.to_string()),
         ("max-payload-bytes".into(), settings.max_payload_bytes.to_string()),
-        ("segment-copies".into(), settings.get_segment_copy_count().to_string()),
+        (SEGMENT_COPIES_KEY.into(), settings.get_segment_copy_count().to_string()),
         ("seal-size".into(), settings.get_seal_bytes().to_string()),
     ])
 }

@@ -49,6 +49,7 @@ fn list_changes() -> Vec<Change> {
         Change::StartGeneration { generation_id: 1 << 61 },
     ]);
     changes.extend(list_tenancy_changes().map(|change| Change::Tenancy(change.into())));
+    changes.push(Change::SetSegmentCopyCount { copy_count: 7 });
     changes
 }
 
@@ -87,6 +88,7 @@ fn list_refusals() -> Vec<(OperatorCommand, CommandError)> {
         ),
         (OperatorCommand::BeginDrain, CommandError::TooFewRemainingHosts { required_count: 2, available_count: 1 }),
         (OperatorCommand::ChangeTenancy { revision: 8, change: list_tenancy_changes()[0] }, CommandError::Conflict),
+        (OperatorCommand::SetSegmentCopyCount { copy_count: 6, expected_copy_count: Some(5) }, CommandError::Conflict),
         (OperatorCommand::FinishDrain, CommandError::RolesRemain),
         (OperatorCommand::LowerReplicaTarget { version: 7 }, CommandError::Conflict),
         (

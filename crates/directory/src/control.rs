@@ -270,6 +270,13 @@ pub enum OperatorCommand {
         /// The change.
         change: crate::TenancyChange,
     },
+    /// Replaces the number of copies of each sealed segment by compare-and-swap. It needs protocol version 5.
+    SetSegmentCopyCount {
+        /// The new number, within [`crate::ClusterSettings::get_segment_copy_range`].
+        copy_count: u8,
+        /// The current value of the setting.
+        expected_copy_count: Option<u8>,
+    },
 }
 
 /// Why an [`OperatorCommand`] was refused.

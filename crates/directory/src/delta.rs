@@ -136,6 +136,11 @@ pub enum Change {
     },
     /// Changes the tokens or the namespaces.
     Tenancy(Box<crate::TenancyChange>),
+    /// Replaces the number of copies of each sealed segment.
+    SetSegmentCopyCount {
+        /// The new number.
+        copy_count: u8,
+    },
 }
 
 /// The changes that lead from one directory version to the next.
@@ -245,6 +250,7 @@ impl DirectoryUpdate {
                 | Change::MarkFounderUnproven
                 | Change::StopStorage { .. }
                 | Change::SetRetention { .. }
+                | Change::SetSegmentCopyCount { .. }
                 | Change::ForgetDecommissions { .. }
                 | Change::SetForgottenRemovalVersion { .. }
                 | Change::RememberPeer { .. }

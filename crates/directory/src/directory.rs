@@ -422,6 +422,7 @@ impl Contents {
                     self.peers.insert_record(index, &PeerRecord { is_storage: false, ..record });
                 }
             }
+            Change::SetSegmentCopyCount { copy_count } => self.settings.segment_copy_count = Some(copy_count),
             Change::SetRetention { retention } => {
                 let replaced_period = std::mem::replace(&mut self.settings.retention, retention);
                 Arc::make_mut(&mut self.lineage).retention_history.record_replacement(replaced_period, self.version);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 const MAX_SEGMENT_COPY_COUNT: u8 = 16;
 
-/// The settings of the whole cluster. `init` fixes all but `retention`.
+/// The settings of the whole cluster. `init` fixes all but `retention` and `segment_copy_count`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterSettings {
     /// The number of replicas that each shard should have.

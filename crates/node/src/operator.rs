@@ -57,6 +57,20 @@ impl Node {
         self.submit_command(OperatorCommand::SetRetention { retention, expected_retention }).await
     }
 
+    /// Replaces the number of hosts that hold each sealed segment.
+    pub async fn set_segment_copy_count(&self, copy_count: u8) -> Result<(), OperationError> {
+        self.check_version_5("a change of the segment copies").await?;
+        let settings = self.get_cluster_status().await?.settings;
+        let (min_count, max_count) = settings.get_segment_copy_range().into_inner();
+        if !(min_count..=max_count).contains(&copy_count) {
+            return Err(refuse_invalid(format!(
+                "the segment copies must be {min_count} (the write quorum) to {max_count}, got {copy_count}"
+            )));
+        }
+        let expected_copy_count = settings.segment_copy_count;
+        self.submit_command(OperatorCommand::SetSegmentCopyCount { copy_count, expected_copy_count }).await
+    }
+
     /// Replaces the time after which an absent peer without a lease is decommissioned. With `None`, it never is.
     pub async fn set_peer_expiry(&self, peer_expiry: Option<Duration>) -> Result<(), OperationError> {
         if let Some(period) = peer_expiry.filter(|&period| period < MIN_EXPIRY_PERIOD) {

@@ -19,6 +19,8 @@ struct SettingsUpdate {
     retention_ms: Option<u64>,
     /// How long a peer without a lease may be absent before it is decommissioned. With 0, it never is.
     peer_expiry_ms: Option<u64>,
+    /// The number of hosts that hold each sealed segment, from the write quorum to 16.
+    segment_copy_count: Option<u8>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -40,6 +42,7 @@ pub(super) async fn get_settings(state: SharedState) -> Result<Json<SettingsBody
         retention_ms: convert_to_millis(settings.retention),
         peer_expiry_ms: peer_expiry.map(convert_to_millis),
         max_payload_bytes: settings.max_payload_bytes,
+        segment_copy_count: settings.get_segment_copy_count(),
         shard_count,
     }))
 }
@@ -48,7 +51,11 @@ pub(super) async fn get_settings(state: SharedState) -> Result<Json<SettingsBody
 #[utoipa::path(patch, path = "/v1/cluster/settings", request_body = SettingsUpdate,
     responses((status = OK, body = SettingsBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn update_settings(state: SharedState, body: Body) -> Result<Json<SettingsBody>, ApiError> {
-    let SettingsUpdate { retention_ms, peer_expiry_ms } = read_json_body(body).await?;
+    let SettingsUpdate { retention_ms, peer_expiry_ms, segment_copy_count } = read_json_body(body).await?;
+    if let Some(copy_count) = segment_copy_count {
+        state.node.set_segment_copy_count(copy_count).await?;
+        tracing::warn!(copy_count, "changed the cluster's segment copies");
+    }
     if let Some(peer_expiry) = peer_expiry_ms.map(|millis| (millis > 0).then(|| Duration::from_millis(millis))) {
         state.node.set_peer_expiry(peer_expiry).await?;
         tracing::warn!(?peer_expiry, "changed the cluster's peer expiry");

@@ -17,6 +17,9 @@ pub struct SettingsArguments {
     /// Decommission each peer without a lease once it has been down for this long, such as 7d, or `off`
     #[arg(long, value_name = "DURATION", value_parser = parse_peer_expiry)]
     peer_expiry: Option<Duration>,
+    /// Change the number of hosts that hold each sealed segment
+    #[arg(long, value_name = "COUNT")]
+    segment_copies: Option<u8>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -36,10 +39,10 @@ pub fn format_millis(millis: u64) -> String {
 }
 
 pub async fn run_settings(
-    SettingsArguments { retention, peer_expiry, connection }: SettingsArguments,
+    SettingsArguments { retention, peer_expiry, segment_copies, connection }: SettingsArguments,
     output: Output,
 ) -> anyhow::Result<()> {
-    let mut changes = Map::new();
+    let mut changes = Map::from_iter(segment_copies.map(|count| ("segment_copy_count".into(), count.into())));
     for (name, period) in [("retention_ms", retention), ("peer_expiry_ms", peer_expiry)] {
         if let Some(period) = period {
             changes.insert(name.into(), u64::try_from(period.as_millis())?.into());
@@ -54,7 +57,9 @@ pub async fn run_settings(
         (format_millis(retention_ms), settings.peer_expiry_ms.map_or("off".into(), format_millis));
     let text = format!(
         "retention          {retention}\nreplicas           {replica_count}\nwrite quorum       {write_quorum}\n\
-         shards             {shard_count}\nmax payload bytes  {max_payload_bytes}\npeer expiry        {peer_expiry}"
+         shards             {shard_count}\nmax payload bytes  {max_payload_bytes}\npeer expiry        {peer_expiry}\n\
+         segment copies     {}",
+        settings.segment_copy_count
     );
     Ok(output.print_result(&settings, text)?)
 }

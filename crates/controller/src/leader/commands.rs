@@ -40,6 +40,9 @@ impl Leader {
                     self.draft.changes.extend(is_expected.then_some(Change::SetRetention { retention }));
                     (is_expected || current_retention == retention).then_some(()).ok_or(CommandError::Conflict)
                 }
+                OperatorCommand::SetSegmentCopyCount { copy_count, expected_copy_count } => {
+                    self.set_segment_copy_count(copy_count, expected_copy_count)
+                }
                 OperatorCommand::ActivateVersion { version } => self.activate_version(version),
                 OperatorCommand::SetPeerExpiry { peer_expiry, expected_peer_expiry } => {
                     self.expiries.set_peer_expiry(peer_expiry, expected_peer_expiry)

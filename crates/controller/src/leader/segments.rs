@@ -7,7 +7,7 @@ use super::draft::Draft;
 use super::shard_table::ShardTable;
 use crate::state::find_peer;
 use listcast_directory::control::CommandError;
-use listcast_directory::{Assignment, SegmentSummary, ShardId};
+use listcast_directory::{Assignment, Change, SegmentSummary, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,7 +21,7 @@ const MAX_REMOVAL_COUNT: usize = 512;
 pub(super) struct SegmentSummaries {
     /// Each with the epoch of its sender and its time.
     reports: BTreeMap<ShardId, (u64, Time, Box<SegmentSummary>)>,
-    /// The last version at which a storage peer has come or gone.
+    /// The last version at which a storage peer has come or gone, or the number of copies has changed.
     pub change_version: DirectoryVersion,
     /// The versions after which live storage peers were removed. A summary up to that version may count their copies.
     removal_versions: VecDeque<DirectoryVersion>,
@@ -76,6 +76,18 @@ impl ShardTable {
 }
 
 impl Leader {
+    pub(super) fn set_segment_copy_count(&mut self, copy_count: u8, expected: Option<u8>) -> Result<(), CommandError> {
+        let (directory, current) = (&self.draft.directory, self.draft.directory.settings().segment_copy_count);
+        let is_valid =
+            directory.is_version_5_active() && directory.settings().get_segment_copy_range().contains(&copy_count);
+        if is_valid && current == expected {
+            self.shards.segments.change_version = directory.version() + 1;
+            self.draft.changes.push(Change::SetSegmentCopyCount { copy_count });
+            return Ok(());
+        }
+        (current == Some(copy_count)).then_some(()).ok_or(CommandError::Conflict)
+    }
+
     /// Fails if the peer at `index` may have the last copy of a sealed segment.
     pub(super) fn check_segment_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
         let Some(record) = self.draft.directory.get_peer(index).filter(|record| record.is_storage) else {

@@ -131,4 +131,7 @@ pub struct SettingsBody {
     /// How long a peer without a lease may be absent before it is decommissioned, or null for no limit.
     #[serde(default)]
     pub peer_expiry_ms: Option<u64>,
+    /// The number of hosts that should hold each sealed segment, or 0 if nothing is sealed.
+    #[serde(default)]
+    pub segment_copy_count: usize,
 }

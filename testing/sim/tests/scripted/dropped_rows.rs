@@ -223,6 +223,24 @@ fn rewrite_of_an_unreadable_segment_replaces_nothing() -> TestResult {
 }
 
 #[test]
+fn surplus_copies_leave_a_crowded_disk_after_the_copy_count_is_lowered() -> TestResult {
+    let mut simulation = start_with_spare_hosts(8)?;
+    for (copy_count, expected_copy_count) in [(4, Some(2)), (1, Some(4)), (2, Some(4))] {
+        simulation.submit_command(SENDER, OperatorCommand::SetSegmentCopyCount { copy_count, expected_copy_count });
+        simulation.advance_time(SECOND * 10)?;
+        assert_eq!(query_totals(&mut simulation)?.lowest_copy_count, Some(4));
+    }
+    let replicas = list_replica_peers(&simulation);
+    apply_faults(
+        &mut simulation,
+        iter_storage_peers().filter(|peer| !replicas.contains(peer)).map(|peer| Fault::SetQuota(peer, 1000)),
+    )?;
+    simulation.advance_time(SECOND * 10)?;
+    assert!(simulation.list_sealed_segments().values().all(|holders| holders.len() == 2));
+    assert_all_delivered(&mut simulation, 8)
+}
+
+#[test]
 fn small_segments_are_merged() -> TestResult {
     let mut simulation = start_cluster(1, 2, |configuration| configuration.enable_sealing(256 << 10))?;
     simulation.complete_call(SENDER, 1, Action::Create { members: vec![SENDER], is_open: true })?;
