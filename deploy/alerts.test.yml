@@ -50,3 +50,13 @@ tests:
         exp_samples:
           - { labels: '{alertname="ListcastProcessRestarting",instance="a"}', value: 1 }
           - { labels: '{alertname="ListcastGapsDelivered",instance="b"}', value: 1 }
+
+  - name: a subscriber that has stopped, and one that only delays its acks
+    interval: 1m
+    input_series:
+      - { series: 'listcast_subscriber_lag_seconds{instance="a"}', values: 0+60x10 }
+      - { series: 'listcast_subscriber_lag_seconds{instance="b"}', values: 1x10 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing",alertname="ListcastSubscriberLagging"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{instance="a"}', value: 1 }]

@@ -72,6 +72,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} receives datagrams that were made with another cluster secret."
+      - alert: ListcastSubscriberLagging
+        expr: listcast_subscriber_lag_seconds > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The application on {{ $labels.instance }} has not acknowledged a message for {{ $value | humanizeDuration }}."
       - alert: ListcastGapsDelivered
         # A gap usually comes right after a start, before the first scrape, which `increase` does not count.
         expr: >

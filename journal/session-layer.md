@@ -35,7 +35,14 @@ The messages between peers are unchanged. The member still sees one subscriber. 
 - **An operation of the Python client is accepted by `asyncio.wait`.** `wait` refuses, and `create_task` requires, an object for which `asyncio.iscoroutine` is true,
   and that function caches its answer by type. Programs use `create_task`, task groups and `run_coroutine_threadsafe` with operations, so `wait` needs a task, as for any coroutine.
 
+## The subscriber's lag
+
+Messages carry no time, and `progress_time` is that of the last ack, so it shows nothing for a subscriber that progresses ever further behind.
+A queue of times per group would cost an allocation for each busy group. Instead each report appends its group's head to one queue, whose first unacknowledged
+sample is the lag. A stuck group keeps that queue from draining, so it is compacted whenever it has doubled.
+
 ## What remains
 
+- The lag of a backlog from before the node's start counts from that start.
 - `long_absence` is a notice for the whole peer. A service that is not subscribed while another acknowledges it never sees it.
 - The binary subprotocol is positional, so the Rust client cannot skip fields of another release.

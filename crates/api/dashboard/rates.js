@@ -15,6 +15,7 @@ const TILES = [
   ["bytes out/s", computeRate("listcast_transport_bytes_sent_total")],
   ["send p50, ms", estimateSendLatency(0.5)],
   ["send p99, ms", estimateSendLatency(0.99)],
+  ["subscriber lag, s", (_start, end) => end.values.get("listcast_subscriber_lag_seconds")],
 ];
 
 let samples = [];

@@ -10,6 +10,8 @@ const SITE_COLOR_COUNT = 5;
 const MAX_SITE_CHARACTERS = 15;
 /** The hops nearest to the sender are drawn, up to this number. */
 const MAX_DRAWN_HOPS = 500;
+/** A client library may delay its acks for half of this. */
+const MIN_LISTED_LAG_MS = 1000;
 
 /** Returns the elements that show `trace`, which started in `originSite`. */
 export function drawTrace(trace, originSite) {
@@ -25,7 +27,7 @@ export function drawTrace(trace, originSite) {
   const width = Math.max(...vertices.map(getLeft)) + BOX_WIDTH + 1;
   const attributes = { width, height: rowCount * ROW_HEIGHT, role: "img", "aria-label": "Forwarding tree" };
   const picture = createElement("div", { class: "tree" }, createElement("svg", attributes, edges, boxes));
-  return [picture, ...createNotes(hops.length, trace.missing, trace.unsubscribed)];
+  return [picture, ...createNotes(hops.length, trace.missing, trace.unsubscribed), ...describeLags(hops)];
 }
 
 /** `hops` is sorted by hop count. A peer can receive more than one copy, so a vertex is a peer at a depth. */
@@ -84,6 +86,15 @@ function drawVertex(vertex, sites) {
     createElement("text", { x: 9, y: 17 }, `${shortenPeerId(peerId)} ${siteLabel}`),
     createElement("text", { x: 9, y: 32 }, detail),
   );
+}
+
+function describeLags(hops) {
+  const lagging = hops.filter((hop) => hop.is_destination && hop.subscriber_lag_ms >= MIN_LISTED_LAG_MS);
+  lagging.sort((a, b) => b.subscriber_lag_ms - a.subscriber_lag_ms);
+  const formatLag = (hop) => `${shortenPeerId(hop.peer_id)} (${formatMeasurement(hop.subscriber_lag_ms / 1000)} s)`;
+  return lagging.length
+    ? [createNote(`Longest subscriber lags: ${lagging.slice(0, 20).map(formatLag).join(", ")}.`)]
+    : [];
 }
 
 function createNotes(hopCount, missing, unsubscribed) {

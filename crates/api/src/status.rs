@@ -9,7 +9,7 @@ pub(crate) const VERSION: &str = env!("CARGO_PKG_VERSION");
 #[derive(Serialize)]
 pub(crate) struct StatusBody {
     #[serde(flatten)]
-    peer: PeerStatus,
+    pub peer: PeerStatus,
     version: &'static str,
     pub has_subscriber: bool,
 }

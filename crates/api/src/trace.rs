@@ -22,13 +22,15 @@ pub(crate) async fn run_trace(node: &Node, group: GroupName) -> Result<TraceBody
     let hops: Vec<_> = trace.hops.iter().filter_map(|hop| describe_hop(&directory, hop)).collect();
     let peers =
         trace.hops.iter().filter(|hop| !hop.has_subscriber).filter_map(|hop| directory.get_peer(hop.peer.index));
-    let origin = (!read_status(node).await?.has_subscriber).then(|| node.peer_id());
+    let status = read_status(node).await?;
+    let origin_subscriber_lag_ms = status.peer.counters.get("subscriber_lag_microseconds").map_or(0, |lag| lag / 1000);
+    let origin = (!status.has_subscriber).then(|| node.peer_id());
     let unsubscribed = &missing & &peers.map(|peer| peer.peer_id).chain(origin).collect();
     missing = &missing - &hops.iter().map(|hop| hop.peer_id).chain([node.peer_id()]).collect();
     let silent_peers = trace.missing_destinations.iter().filter_map(|endpoint| directory.get_peer(endpoint.index));
     let offline = &missing - &silent_peers.map(|peer| peer.peer_id).collect();
     let [missing, offline, unsubscribed] = [missing, offline, unsubscribed].map(Vec::from_iter);
-    Ok(TraceBody { origin: node.peer_id(), hops, missing, offline, unsubscribed })
+    Ok(TraceBody { origin: node.peer_id(), origin_subscriber_lag_ms, hops, missing, offline, unsubscribed })
 }
 
 fn describe_hop(directory: &Directory, hop: &TraceHop) -> Option<TraceHopBody> {
@@ -41,5 +43,6 @@ fn describe_hop(directory: &Directory, hop: &TraceHop) -> Option<TraceHopBody> {
         destination_count: hop.destination_count,
         is_destination: hop.is_destination,
         report_delay_ms: hop.report_delay.as_secs_f64() * 1000.0,
+        subscriber_lag_ms: hop.subscriber_lag_ms,
     })
 }

@@ -24,6 +24,8 @@ use std::collections::VecDeque;
 pub struct Forwarder {
     /// What the local peer reports as [`crate::TraceHop::has_subscriber`].
     pub has_subscriber: bool,
+    /// The start of what it reports as [`crate::TraceHop::subscriber_lag_ms`].
+    pub oldest_unacknowledged_time: Option<Time>,
     /// The size of the bodies that [`Self::handle_frame`] has returned since the caller reset this.
     pub delivered_bytes: usize,
     channel_tag: u8,
@@ -61,6 +63,7 @@ impl Forwarder {
             arrivals: Arrivals::default(),
             retry_budget: RetryBudget::default(),
             has_subscriber: false,
+            oldest_unacknowledged_time: None,
             delivered_bytes: 0,
             traces: TraceCollector::default(),
             statistics: ForwardStatistics::default(),
@@ -110,8 +113,8 @@ impl Forwarder {
                 body,
             })) => Some(body),
             Some(Frame::Data(frame)) => self.relay_frame(context, from, &frame).then_some(frame.body),
-            Some(Frame::Report(report)) => {
-                self.traces.record_report(context.now, from, report);
+            Some(Frame::Report(report, lag_ms)) => {
+                self.traces.record_report(context.now, from, report, lag_ms);
                 self.complete_traces(context.now);
                 None
             }
@@ -250,7 +253,9 @@ impl Forwarder {
         };
         let (hop_count, has_subscriber) = (frame.header.hop_count, self.has_subscriber);
         let report = TraceReport { trace_id, parent, hop_count, destination_count, is_destination, has_subscriber };
-        self.emit_frame(context, origin, Lane::Data, encode_report(self.channel_tag, &report));
+        let lag_ms = self.oldest_unacknowledged_time.map_or(0, |time| (context.now - time).as_millis() as u64);
+        let lag_ms = context.directory.is_version_5_active().then_some(lag_ms);
+        self.emit_frame(context, origin, Lane::Data, encode_report(self.channel_tag, &report, lag_ms));
     }
 
     fn complete_traces(&mut self, now: Time) {

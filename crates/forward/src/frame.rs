@@ -78,7 +78,8 @@ pub(crate) struct TraceReport {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
     Data(DataFrame<'a>),
-    Report(TraceReport),
+    /// From protocol version 5, the subscriber's lag in milliseconds follows the report.
+    Report(TraceReport, Option<u64>),
 }
 
 pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body: &[u8]) -> Bytes {
@@ -111,8 +112,11 @@ pub(crate) fn encode_data(channel_tag: u8, header: &Header, route: &Route, body:
     buffer.into()
 }
 
-pub(crate) fn encode_report(channel_tag: u8, report: &TraceReport) -> Bytes {
-    listcast_wire::encode(&(channel_tag, FORMAT_VERSION << FORMAT_SHIFT | KIND_REPORT, report))
+pub(crate) fn encode_report(channel_tag: u8, report: &TraceReport, lag_ms: Option<u64>) -> Bytes {
+    let mut buffer = vec![channel_tag, FORMAT_VERSION << FORMAT_SHIFT | KIND_REPORT];
+    encode_into(report, &mut buffer);
+    lag_ms.iter().for_each(|lag_ms| encode_into(lag_ms, &mut buffer));
+    buffer.into()
 }
 
 /// Returns whether `frame` is only for its receiver, so that handling it causes no output and no timeout.
@@ -130,7 +134,7 @@ pub(crate) fn decode_frame(channel_tag: u8, frame: &[u8]) -> Option<Frame<'_>> {
         return None;
     }
     if flags & KIND_MASK == KIND_REPORT {
-        return take_field(&mut remainder).map(Frame::Report);
+        return Some(Frame::Report(take_field(&mut remainder)?, take_field(&mut remainder)));
     }
     let counts: u8 = take_field(&mut remainder)?;
     let header = Header {

@@ -30,6 +30,8 @@ pub struct TraceHop {
     pub is_destination: bool,
     /// Whether an application is subscribed to the receiver.
     pub has_subscriber: bool,
+    /// The age of the receiver's oldest unacknowledged message, in any group. Protocol version 4 does not report it.
+    pub subscriber_lag_ms: Option<u64>,
     /// The time from the start of the trace until the report arrived, so it includes the return path.
     pub report_delay: Duration,
 }
@@ -84,7 +86,13 @@ impl TraceCollector {
         Ok(trace_id)
     }
 
-    pub(crate) fn record_report(&mut self, now: Time, peer: Endpoint, report: TraceReport) {
+    pub(crate) fn record_report(
+        &mut self,
+        now: Time,
+        peer: Endpoint,
+        report: TraceReport,
+        subscriber_lag_ms: Option<u64>,
+    ) {
         let TraceReport { trace_id, parent, hop_count, destination_count, is_destination, has_subscriber } = report;
         let Some(active) = self.active_traces.iter_mut().find(|active| active.trace.trace_id == trace_id) else {
             return;
@@ -99,6 +107,7 @@ impl TraceCollector {
                 destination_count,
                 is_destination,
                 has_subscriber,
+                subscriber_lag_ms,
                 report_delay,
             });
         }

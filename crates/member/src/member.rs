@@ -150,6 +150,11 @@ impl Member {
         self.inbox.resume_group(group.as_str(), should_rewind);
     }
 
+    /// Returns when this process learned of its oldest unacknowledged message. It is late by up to a report period.
+    pub fn get_oldest_unacknowledged_time(&self) -> Option<Time> {
+        self.inbox.get_oldest_unacknowledged_time()
+    }
+
     /// Returns whether a subscription exists.
     pub fn has_subscriber(&self) -> bool {
         self.inbox.has_subscriber()

@@ -1,6 +1,6 @@
 //! Applies the handles' commands, and returns the controllers' answers to their callers.
 
-use crate::counters::{Counters, DROPPED_LOG_LINE_COUNT};
+use crate::counters::{Counters, DROPPED_LOG_LINE_COUNT, SubscriberCounters};
 use crate::event_loop::EventLoop;
 use crate::inbox::{Command, Reply};
 use crate::stream::{SocketStream, UpgradedConnection};
@@ -182,6 +182,9 @@ impl EventLoop<'_> {
             "node",
             Counters { send_error_count, dropped_log_line_count, ..self.counters },
         );
+        let lag_microseconds =
+            self.instance.peer.get_subscriber_lag(self.supervisor.poller.get_time()).as_micros() as u64;
+        add_counters(&mut status.counters, "subscriber", SubscriberCounters { lag_microseconds });
         add_counters(&mut status.counters, "stream", self.supervisor.dispatcher.statistics());
         for monitor in &self.instance.monitors {
             add_counters(&mut status.counters, "storage", monitor.get_statistics());

@@ -19,6 +19,12 @@ pub(crate) struct Counters {
     pub dropped_log_line_count: u64,
 }
 
+#[derive(Serialize, DocumentedFields)]
+pub(crate) struct SubscriberCounters {
+    /// The time for which this process has now known of its oldest unacknowledged message.
+    pub lag_microseconds: u64,
+}
+
 pub(crate) static DROPPED_LOG_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// Increments the counter `node_dropped_log_line_count` of this process's nodes.
@@ -30,6 +36,7 @@ pub fn count_dropped_log_line() {
 pub fn get_counter_help(name: &str) -> Option<&'static str> {
     listcast_peer::get_counter_help(name).or_else(|| match name.split_once('_')? {
         ("node", field) => Counters::get_field_docs(field).ok(),
+        ("subscriber", field) => SubscriberCounters::get_field_docs(field).ok(),
         ("stream", field) => listcast_connection::StreamStatistics::get_field_docs(field).ok(),
         ("storage", field) => StorageMonitor::get_counter_help(field),
         _ => None,

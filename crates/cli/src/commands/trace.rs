@@ -25,7 +25,11 @@ fn format_tree(trace: &TraceBody) -> String {
     for hop in trace.hops.iter().filter(|hop| hop.hop_count > 0) {
         children.entry((hop.hop_count, hop.parent)).or_default().push(hop);
     }
-    let mut lines = vec![format!("{} (sender){}", trace.origin, format_subscriber(trace, trace.origin))];
+    let mut lines = vec![format!(
+        "{} (sender){}",
+        trace.origin,
+        format_subscriber(trace, trace.origin, trace.origin_subscriber_lag_ms)
+    )];
     append_branches(trace, &mut children, (1, trace.origin), "", &mut lines);
     while let Some(&key) = children.keys().next() {
         lines.push(format!("{} (its report is missing)", key.1));
@@ -38,8 +42,9 @@ fn format_tree(trace: &TraceBody) -> String {
     lines.join("\n")
 }
 
-fn format_subscriber(trace: &TraceBody, peer_id: PeerId) -> &'static str {
-    if trace.unsubscribed.binary_search(&peer_id).is_ok() { "  no subscriber" } else { "" }
+fn format_subscriber(trace: &TraceBody, peer_id: PeerId, lag_ms: u64) -> String {
+    let absence = if trace.unsubscribed.binary_search(&peer_id).is_ok() { "  no subscriber" } else { "" };
+    if lag_ms == 0 { absence.into() } else { format!("  lag {:.1} s{absence}", lag_ms as f64 / 1e3) }
 }
 
 fn append_branches(
@@ -53,7 +58,11 @@ fn append_branches(
     for (index, hop) in hops.iter().enumerate() {
         let (branch, indentation) = if index + 1 == hops.len() { ("└─ ", "   ") } else { ("├─ ", "│  ") };
         let TraceHopBody { peer_id, site, destination_count, report_delay_ms, .. } = hop;
-        let role = if hop.is_destination { format_subscriber(trace, *peer_id) } else { "  relay only" };
+        let role = if hop.is_destination {
+            format_subscriber(trace, *peer_id, hop.subscriber_lag_ms.unwrap_or(0))
+        } else {
+            "  relay only".into()
+        };
         lines.push(format!(
             "{prefix}{branch}{peer_id}  site {site:?}  sub-list {destination_count}  {report_delay_ms:.2} ms{role}"
         ));

@@ -2,7 +2,7 @@
 
 use crate::{
     get_deployment_file, parse_results, run_on_node,
-    support::{HttpClient, create_options, start_cluster},
+    support::{HttpClient, JsonSocket, create_options, start_cluster, wait_until},
 };
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use serde_json::{Value, json};
@@ -48,6 +48,29 @@ async fn every_log_line_is_a_json_object() {
         assert!(["timestamp", "level", "target", "message"].iter().all(|name| record[name].is_string()), "{record}");
     }
     assert!(records.iter().any(|record| record["peer_id"] == json!(peer_id)), "{log}");
+}
+
+#[tokio::test]
+async fn subscriber_lag_shows_in_the_metrics_and_in_a_trace_until_the_ack() {
+    let cluster = start_cluster(2).await;
+    let (client, members) = (HttpClient::new(&cluster, 0), [cluster.get_peer_id(1).await.unwrap()]);
+    client.call_ok("PUT /v1/groups/room", json!({ "members": members }).to_string()).await;
+    HttpClient::new(&cluster, 1).call_ok("POST /v1/groups/room/messages", "hello").await;
+    let read_lag = async || {
+        let metrics = cluster.get_text(1, "/metrics").await.unwrap();
+        metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("listcast_subscriber_lag_seconds "))
+            .unwrap()
+            .parse::<f64>()
+            .unwrap()
+    };
+    wait_until(async || read_lag().await >= 1.0).await;
+    let trace = parse_results(&run_on_node(&cluster, 0, &["trace", "room"]).await).remove(0);
+    let hop = trace["hops"].as_array().unwrap().iter().find(|hop| hop["peer_id"] == json!(members[0])).unwrap();
+    assert!(hop["subscriber_lag_ms"].as_u64().unwrap() >= 1000 && trace["origin_subscriber_lag_ms"] == 0, "{trace}");
+    JsonSocket::connect(&cluster, 1).await.call_ok(json!({"op": "ack", "group": "room", "sequence": 1})).await;
+    wait_until(async || read_lag().await == 0.0).await;
 }
 
 #[tokio::test]

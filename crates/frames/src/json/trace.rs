@@ -10,6 +10,9 @@ pub struct TraceBody {
     /// The peer that sent the probe.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub origin: PeerId,
+    /// The origin's `subscriber_lag_ms`.
+    #[serde(default)]
+    pub origin_subscriber_lag_ms: u64,
     /// The receptions, in the order in which their reports arrived.
     pub hops: Vec<TraceHopBody>,
     /// The members that did not report.
@@ -43,4 +46,6 @@ pub struct TraceHopBody {
     pub is_destination: bool,
     /// The time from the start of the trace until the report arrived, so it includes the return path.
     pub report_delay_ms: f64,
+    /// The age of the receiver's oldest unacknowledged message, in any group. It is null until protocol version 5 is active.
+    pub subscriber_lag_ms: Option<u64>,
 }

@@ -340,6 +340,14 @@ impl Membership {
             && self.acknowledged.advance(&self.intervals, sequence, event_id) == self.acknowledged
     }
 
+    /// Returns whether a message up to `sequence` is owed and not acknowledged.
+    #[inline]
+    pub fn has_unacknowledged_message(&self, sequence: Sequence) -> bool {
+        let after = self.acknowledged.sequence;
+        after < sequence
+            && self.intervals.iter().any(|interval| interval.get_overlap(after, sequence.min(self.head)).is_some())
+    }
+
     /// Returns whether an ack is not known to be saved whose message came with a status or a fetch, or was asked for.
     pub fn has_late_ack(&self) -> bool {
         self.saved.sequence < self.acknowledged.sequence

@@ -7,6 +7,7 @@ mod buffers;
 mod events;
 mod fetches;
 mod idleness;
+mod lag;
 mod membership;
 mod reports;
 mod skips;
@@ -100,6 +101,7 @@ pub(crate) struct Inbox {
     fetches: fetches::FetchQueue,
     acks: acks::UnsavedAcks,
     waits: waits::AckWaits,
+    lag: lag::LagSamples,
     pub notices: VecDeque<Notice>,
     /// That of the last directory.
     recovery_id: Option<skips::RecoveryId>,
@@ -138,6 +140,7 @@ impl Inbox {
             fetches: Default::default(),
             acks: Default::default(),
             waits: Default::default(),
+            lag: Default::default(),
             notices: VecDeque::new(),
             recovery_id: None,
             rng,
@@ -228,6 +231,10 @@ impl Inbox {
         self.buffers.check_invariants();
         self.fetches.check_invariants();
         self.check_ack_invariants();
+    }
+
+    pub fn get_oldest_unacknowledged_time(&self) -> Option<Time> {
+        self.lag.get_oldest_time()
     }
 
     pub fn get_group_count(&self) -> usize {

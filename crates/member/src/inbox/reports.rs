@@ -120,6 +120,7 @@ impl Inbox {
             later_key.and_then(|&key| self.table.entries.get(key)).into_iter().for_each(prefetch_value);
             let Some(membership) = self.table.entries.get_mut(key) else { continue };
             let Some(mode) = membership.report_mode.take().filter(|_| membership.has_intervals()) else { continue };
+            self.lag.record_sample(context.now, key, membership);
             if mode != ReportMode::Urgent
                 && !period_count.is_multiple_of(membership.size_class.get_report_stride().into())
             {
@@ -163,6 +164,7 @@ impl Inbox {
     pub(super) fn send_reports(&mut self, context: &Context, outbox: &mut Outbox) {
         self.review_ended_memberships(context);
         let mut reports = self.take_due_reports(context, outbox);
+        self.lag.remove_acknowledged(context.now, &self.table);
         outbox.statistics.cursor_report_count += reports.len() as u64;
         reports.sort_by_cached_key(|(route, _)| *route);
         let (relay, mut relayed) = (find_relay(context), Vec::with_capacity(reports.len()));

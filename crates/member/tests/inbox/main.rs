@@ -5,5 +5,6 @@ mod acks;
 mod backlogs;
 mod fetches;
 mod harness;
+mod lag;
 mod membership_events;
 mod skips;

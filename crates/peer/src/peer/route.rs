@@ -31,6 +31,7 @@ impl Peer {
         self.forwarder.handle_timeout(now);
         self.cluster.get_context(now).iter().for_each(|context| self.forwarder.reroute_late_branches(context));
         self.forwarder.has_subscriber = self.member.has_subscriber();
+        self.forwarder.oldest_unacknowledged_time = self.member.get_oldest_unacknowledged_time();
         let is_draining = self.drain_phase != DrainPhase::Serving;
         self.unflushed.member = true;
         self.unflushed.shards |= is_draining || now >= self.shards_idle_until;

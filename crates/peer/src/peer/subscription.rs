@@ -57,6 +57,11 @@ impl Peer {
         self.member.resume_group(group, true);
     }
 
+    /// Returns for how long this process has known of its oldest unacknowledged message.
+    pub fn get_subscriber_lag(&self, now: Time) -> Duration {
+        self.member.get_oldest_unacknowledged_time().map_or(Duration::ZERO, |time| now - time)
+    }
+
     /// Returns whether a subscription exists.
     pub fn has_subscriber(&self) -> bool {
         self.member.has_subscriber()
