@@ -6,6 +6,7 @@
 //! - A WebSocket leaves this crate after its handshake, so no delivery wakes the runtime.
 //! - Connections that have shown no token are limited in number and in time.
 
+mod grants;
 mod http;
 mod limits;
 mod listener;

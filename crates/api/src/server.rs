@@ -1,6 +1,8 @@
 //! Starts and stops the API.
 
-use crate::{http::build_router, listener::Listener, state::ApiState, stream::create_hooks};
+use crate::{
+    grants::follow_revocations, http::build_router, listener::Listener, state::ApiState, stream::create_hooks,
+};
 use axum::Router;
 use listcast_frames::NodeAddresses;
 use listcast_node::{Node, NodeError, load_tokens};
@@ -9,6 +11,7 @@ use listcast_unix_socket::bind_listener;
 use std::{
     fs, io,
     net::Ipv4Addr,
+    os::unix::fs::PermissionsExt,
     path::Path,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -54,6 +57,10 @@ impl ApiServer {
         tracing::info!(peer_id = %node.peer_id(), listen = %addresses.listen, api = %addresses.api, "serving the API");
         let state = Arc::new(ApiState::new(node, tokens));
         let server = Self { router: build_router(state.clone()), state };
+        server
+            .state
+            .tasks
+            .spawn(server.state.stopped.clone().run_until_cancelled_owned(follow_revocations(server.state.clone())));
         server.state.node.set_connection_hooks(create_hooks(&server.state));
         server.serve_listener(Listener::Tcp(listener, tls_acceptor));
         local_listener.into_iter().for_each(|listener| server.serve_listener(Listener::Tcp(listener, None)));
@@ -95,5 +102,7 @@ fn write_addresses(data_directory: &Path, addresses: &NodeAddresses) -> std::io:
     let path = data_directory.join(NodeAddresses::FILE_NAME);
     let temporary_path = path.with_extension("tmp");
     fs::write(&temporary_path, serde_json::to_vec(addresses)?)?;
+    // It holds no secret, and a client may run as another user.
+    fs::set_permissions(&temporary_path, fs::Permissions::from_mode(0o644))?;
     fs::rename(temporary_path, path)
 }

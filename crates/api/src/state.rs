@@ -1,6 +1,6 @@
 //! What all connections share.
 
-use crate::{limits::Limits, metrics::Metrics};
+use crate::{grants::Grants, limits::Limits, metrics::Metrics};
 use listcast_auth::{Authenticator, Tokens};
 use listcast_node::Node;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,6 +15,7 @@ pub(crate) struct ApiState {
     pub stopped: CancellationToken,
     pub tasks: TaskTracker,
     pub authenticator: Authenticator,
+    pub grants: Grants,
 }
 
 impl ApiState {
@@ -26,6 +27,7 @@ impl ApiState {
             is_draining: AtomicBool::new(false),
             stopped: CancellationToken::new(),
             tasks: TaskTracker::new(),
+            grants: Grants::default(),
             authenticator: Authenticator::new(std::time::Instant::now(), tokens),
         }
     }

@@ -8,8 +8,7 @@ use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::response::{IntoResponse, Response};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
-use listcast_auth::Role;
-use listcast_connection::{CommandResult, Protocol, create_interrupted_error};
+use listcast_connection::{CommandResult, Identity, Protocol, create_interrupted_error};
 use listcast_frames::{Command, PEER_ID_HEADER, Reply, json::ErrorBody, refuse_invalid};
 use listcast_node::{ConnectionHooks, Node, UpgradedConnection};
 use std::{io, sync::Arc};
@@ -19,7 +18,7 @@ use std::{io, sync::Arc};
     responses((status = SWITCHING_PROTOCOLS, description = "The WebSocket is open."), (status = "default", body = ErrorBody)))]
 pub(crate) async fn open_stream(
     State(state): SharedState,
-    Extension(role): Extension<Role>,
+    Extension(identity): Extension<Identity>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let response = tungstenite::handshake::server::create_response_with_body(&request, axum::body::Body::empty)
@@ -30,17 +29,17 @@ pub(crate) async fn open_stream(
     };
     let (name, protocol) = Protocol::SUBPROTOCOLS.into_iter().find(|(name, _)| is_offered(name)).unzip();
     let upgrade = hyper::upgrade::on(request);
-    state.tasks.spawn(hand_over_socket(state.node.clone(), upgrade, protocol.unwrap_or(Protocol::Json), role));
+    state.tasks.spawn(hand_over_socket(state.node.clone(), upgrade, protocol.unwrap_or(Protocol::Json), identity));
     let peer_id = state.node.peer_id().to_string();
     Ok((name.map(|name| [(SEC_WEBSOCKET_PROTOCOL, name)]), [(PEER_ID_HEADER, peer_id)], response).into_response())
 }
 
 /// An error closes the connection.
-async fn hand_over_socket(node: Node, upgrade: OnUpgrade, protocol: Protocol, role: Role) -> io::Result<()> {
+async fn hand_over_socket(node: Node, upgrade: OnUpgrade, protocol: Protocol, identity: Identity) -> io::Result<()> {
     let upgraded = upgrade.await.map_err(io::Error::other)?;
     let parts = upgraded.downcast::<TokioIo<ProbedSocket>>().expect("the listener serves only this type");
     let (socket, tls) = parts.io.into_inner().into_transport().into_parts()?;
-    node.serve_connection(UpgradedConnection { socket, tls, input: parts.read_buf, protocol, role });
+    node.serve_connection(UpgradedConnection { socket, tls, input: parts.read_buf, protocol, identity });
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     Role, Tokens,
-    challenge::{SCHEME, sign_transcript},
+    challenge::{CLUSTER_TOKEN_PREFIX, SCHEME, hash_bytes, mask_key, sign_transcript},
 };
 use listcast_group::{ErrorCode, OperationError};
 use std::{
@@ -33,8 +33,9 @@ pub struct Grant {
 }
 
 impl Authenticator {
-    /// Creates an authenticator that accepts `tokens`.
-    pub fn new(now: Instant, tokens: Tokens) -> Self {
+    /// Creates an authenticator that accepts `tokens`, except those that are a cluster's.
+    pub fn new(now: Instant, mut tokens: Tokens) -> Self {
+        tokens.retain(|_, token| !token.starts_with(CLUSTER_TOKEN_PREFIX));
         let process_nonce = format!("{:032x}", rand::random::<u128>());
         Self { tokens, process_nonce, start: now, used_answers: Mutex::default() }
     }
@@ -50,10 +51,7 @@ impl Authenticator {
             Some((SCHEME, answer)) => {
                 let (transcript, signature) = answer.rsplit_once(' ').unwrap_or_default();
                 let (role, token) = self.find_token(signature, |token| sign_transcript(token, "client", transcript))?;
-                if !self.consume_answer(now, transcript, signature) {
-                    let message = "the challenge has expired, was answered before, or came from another process";
-                    return Err(OperationError::refused(ErrorCode::Unavailable, message));
-                }
+                self.consume_answer(now, transcript, signature)?;
                 Ok(Grant { role, proof: Some(sign_transcript(token, "node", transcript)) })
             }
             Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
@@ -61,6 +59,30 @@ impl Authenticator {
             }
             _ => Err(create_unauthorized_error()),
         }
+    }
+
+    /// Like [`Self::authenticate`], for the cluster's token with `stored_key`. Returns the value of the proof header.
+    pub fn authenticate_cluster_token(
+        &self,
+        now: Instant,
+        authorization: &str,
+        stored_key: &[u8; 32],
+    ) -> Result<Option<String>, OperationError> {
+        let verify_key = |client_key: [u8; 32]| {
+            bool::from(hash_bytes(&client_key).ct_eq(stored_key)).then_some(()).ok_or_else(create_unauthorized_error)
+        };
+        let (scheme, credential) = authorization.split_once(' ').unwrap_or_default();
+        if scheme != SCHEME {
+            return verify_key(hash_bytes(credential.trim().as_bytes())).map(|()| None);
+        }
+        let (transcript, signature) = credential.rsplit_once(' ').unwrap_or_default();
+        let mut masked_key = [0; 32];
+        hex::decode_to_slice(signature.split_once('.').unwrap_or_default().1, &mut masked_key)
+            .map_err(|_| create_unauthorized_error())?;
+        verify_key(mask_key(masked_key, stored_key, transcript))?;
+        // The text of a signature has several spellings.
+        self.consume_answer(now, transcript, &hex::encode(masked_key))?;
+        Ok(Some(sign_transcript(stored_key, "node", transcript)))
     }
 
     /// Returns the token from which `derive_credential` gives `credential`. Comparisons take constant time.
@@ -75,22 +97,28 @@ impl Authenticator {
             .ok_or_else(create_unauthorized_error)
     }
 
-    /// Returns whether the challenge in `transcript` is current, and `signature` has not been used.
-    fn consume_answer(&self, now: Instant, transcript: &str, signature: &str) -> bool {
+    /// Fails unless the challenge in `transcript` is current, and `signature` has not been used.
+    fn consume_answer(&self, now: Instant, transcript: &str, signature: &str) -> Result<(), OperationError> {
         let parse_issue_time =
             || transcript.strip_prefix(&self.process_nonce)?.strip_prefix('.')?.split_once(' ')?.0.parse().ok();
         let uptime = (now - self.start).as_secs();
         let valid_times = uptime.saturating_sub(CHALLENGE_LIFETIME_SECONDS)..=uptime;
         let mut used_answers = self.used_answers.lock().unwrap_or_else(PoisonError::into_inner);
         *used_answers = used_answers.split_off(&(*valid_times.start(), String::new()));
-        parse_issue_time()
+        if parse_issue_time()
             .is_some_and(|time| valid_times.contains(&time) && used_answers.insert((time, signature.into())))
+        {
+            return Ok(());
+        }
+        let message = "the challenge has expired, was answered before, or came from another process";
+        Err(OperationError::refused(ErrorCode::Unavailable, message))
     }
 }
 
-fn create_unauthorized_error() -> OperationError {
+/// Returns the error for a token that is missing or wrong. It does not say which.
+pub fn create_unauthorized_error() -> OperationError {
     let message = "the Authorization header must be \"Bearer TOKEN\", with the token of the node's file monitor.token, \
-                   dashboard.token, api.token or operator.token";
+                   dashboard.token, api.token or operator.token, or one from `token create` that is neither expired nor revoked";
     OperationError::refused(ErrorCode::Unauthorized, message)
 }
 
@@ -132,6 +160,30 @@ mod tests {
         assert_eq!(get_code(&authenticator, 1), None);
         for seconds in [1, CHALLENGE_LIFETIME_SECONDS, CHALLENGE_LIFETIME_SECONDS + 1] {
             assert_eq!(get_code(&authenticator, seconds), Some(ErrorCode::Unavailable));
+        }
+    }
+
+    #[test]
+    fn cluster_token_is_verified_by_a_key_that_authenticates_nobody() {
+        let now = Instant::now();
+        let (authenticator, (token, stored_key)) = (create_authenticator(now), crate::generate_cluster_token(7));
+        let authenticate = |header: &str| {
+            assert_eq!(crate::find_claimed_token_id(header), Some(7));
+            authenticator.authenticate_cluster_token(now, header, &stored_key).map_err(|error| error.code)
+        };
+        assert_eq!(authenticate(&format!("bearer {token}")), Ok(None));
+        let answer = ChallengeAnswer::new(&token, &authenticator.issue_challenge(now));
+        assert!(answer.is_valid_proof(authenticate(&answer.authorization).unwrap().unwrap().as_bytes()));
+        let (start, masked_key) = answer.authorization.rsplit_once('.').unwrap();
+        assert_eq!(authenticate(&format!("{start}.{}", masked_key.to_uppercase())), Err(ErrorCode::Unavailable));
+        let transcript = format!("{} nonce", authenticator.issue_challenge(now));
+        let masked_stored_key = hex::encode(mask_key(stored_key, &stored_key, &transcript));
+        for header in [
+            format!("Bearer lct_7_{}", hex::encode(stored_key)),
+            format!("Listcast {transcript} 7.{masked_stored_key}"),
+            "Listcast a 7.".into(),
+        ] {
+            assert_eq!(authenticate(&header), Err(ErrorCode::Unauthorized), "{header}");
         }
     }
 

@@ -9,14 +9,21 @@
 //! node:   listcast-proof: hex(HMAC-SHA256(token, "node CHALLENGE NONCE"))
 //! ```
 //!
+//! Of a cluster's token, `lct_ID_SECRET`, a node has only `stored_key = SHA256(SHA256(token))`. As in SCRAM, the client's
+//! signature is then `ID.hex(SHA256(token) XOR HMAC-SHA256(stored_key, "client CHALLENGE NONCE"))`, and the key of the
+//! node's proof is `stored_key`.
+//!
 //! Invariants:
+//! - What a node stores of a cluster's token does not authenticate a client.
 //! - A process that has taken a stopped node's address learns no token, and cannot pass for the node.
 //! - An answer is accepted once, and only by the process that issued its challenge.
 
 mod authenticator;
 mod challenge;
+mod cluster_token;
 mod role;
 
-pub use authenticator::{Authenticator, Grant};
+pub use authenticator::{Authenticator, Grant, create_unauthorized_error};
 pub use challenge::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER};
+pub use cluster_token::{derive_scoped_id, find_claimed_token_id, generate_cluster_token, parse_token_id};
 pub use role::{Role, Tokens};

@@ -41,6 +41,7 @@ impl Role {
                 Self::Application
             }
             (true, ["v1", "groups", _, "members" | "trace"]) => Self::Dashboard,
+            (true, ["v1", "tokens", ..]) => Self::Operator,
             (true, _) => Self::Monitor,
             (false, _) => Self::Operator,
         }

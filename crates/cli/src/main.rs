@@ -9,6 +9,7 @@ mod commands;
 mod configuration;
 mod connection;
 mod expected_settings;
+mod file_modes;
 mod http_client;
 mod line_printer;
 mod log_queue;
@@ -19,7 +20,10 @@ mod signal;
 mod unread_output;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
-use commands::{cluster, dashboard, demo, group, init, listen, node, peer, secret, send, shard, status, tail, trace};
+use commands::{
+    cluster, dashboard, demo, group, init, listen, namespace, node, peer, secret, send, shard, status, tail, token,
+    trace,
+};
 use listcast_local_cluster::duration;
 use log_queue::LogQueue;
 use output::{Output, ignore_broken_pipe};
@@ -83,6 +87,12 @@ enum Command {
     /// List, drain, decommission and revoke peers
     #[command(subcommand)]
     Peer(peer::PeerCommand),
+    /// Create, list and revoke the tokens that limit a team to a prefix of group names
+    #[command(subcommand)]
+    Token(token::TokenCommand),
+    /// Manage the quota and the settings that the groups with one prefix share
+    #[command(subcommand)]
+    Namespace(namespace::NamespaceCommand),
     /// Force the recovery of a shard
     #[command(subcommand)]
     Shard(shard::ShardCommand),
@@ -196,6 +206,10 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Trace(arguments) => ignore_broken_pipe(run_on_current_thread(trace::run_trace(arguments, output))),
         Command::Dashboard(arguments) => run_on_current_thread(dashboard::run_dashboard(arguments, output)),
         Command::Peer(command) => ignore_broken_pipe(run_on_current_thread(peer::run_peer(command, output))),
+        Command::Token(command) => run_on_current_thread(token::run_token(command, output)),
+        Command::Namespace(command) => {
+            ignore_broken_pipe(run_on_current_thread(namespace::run_namespace(command, output)))
+        }
         Command::Shard(command) => run_on_current_thread(shard::run_shard(command, output)),
         Command::Secret(command) => run_on_current_thread(secret::run_secret(command, output)),
         Command::Bench(arguments) => run_on_current_thread(listcast_bench::run_bench(arguments)),

@@ -110,6 +110,7 @@ impl<S: Stream> Dispatcher<S> {
     /// Returns whether the client `subscriber_id` has subscribed on a later connection than `id`. A client with a session has
     /// abandoned its earlier connections. Behind a proxy, they may still be open.
     fn is_abandoned(&self, id: ConnectionId, subscriber_id: Option<u64>) -> bool {
+        let subscriber_id = self.clients.connections[&id].identity.scope_subscriber_id(subscriber_id);
         let other_id = subscriber_id.and_then(|subscriber_id| self.sessions.find_subscriber(subscriber_id));
         self.clients.connections[&id].has_session
             && other_id.is_some_and(|other_id| other_id.0.wrapping_sub(id.0).cast_signed() > 0)

@@ -285,14 +285,17 @@ impl<S: Stream> Dispatcher<S> {
         Some(now)
     }
 
-    fn remove_connection(&mut self, now: Time, id: ConnectionId) {
+    pub(crate) fn remove_connection(&mut self, now: Time, id: ConnectionId) {
         let Some(connection) = self.clients.connections.remove(&id) else { return };
         self.requests.busy_connection_count -= usize::from(!connection.window.is_empty());
         self.usage.replace_part(connection.usage, Usage::default());
         self.requests.abandon_waits(now, connection.wait_tokens);
     }
 
-    fn find_connections(&mut self, mut predicate: impl FnMut(&mut Connection<S>) -> bool) -> ConnectionQueue {
+    pub(crate) fn find_connections(
+        &mut self,
+        mut predicate: impl FnMut(&mut Connection<S>) -> bool,
+    ) -> ConnectionQueue {
         self.clients
             .connections
             .iter_mut()

@@ -21,6 +21,7 @@ mod local;
 mod order;
 mod reader;
 mod requests;
+mod revocations;
 mod usage;
 mod waiting;
 mod window;
@@ -28,7 +29,7 @@ mod writer;
 
 pub use clients::EventQueue;
 pub use dispatcher::Dispatcher;
-pub use listcast_session::{AbsenceDetector, Ack, AckTable, CaughtUpMark, HandoverRecord, Identity};
+pub use listcast_session::{AbsenceDetector, Ack, AckTable, CaughtUpMark, HandoverRecord, Identity, TokenGrant};
 pub use order::MAX_INPUT_GAP;
 pub use requests::{create_interrupted_error, is_change, reject_request};
 

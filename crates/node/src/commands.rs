@@ -81,6 +81,7 @@ impl EventLoop<'_> {
                 state.id.get().into_iter().for_each(|&id| dispatcher.unsubscribe_locally(peer, now, id))
             }
             Command::AddConnection(connection) => self.add_connection(now, connection),
+            Command::CloseRevokedConnections => dispatcher.close_revoked_connections(peer, now),
             Command::SetHooks(hooks) => {
                 dispatcher.set_observer(hooks.observe_request);
                 dispatcher.limit_connections(hooks.max_connection_count);
@@ -158,7 +159,7 @@ impl EventLoop<'_> {
     fn add_connection(
         &mut self,
         now: Time,
-        UpgradedConnection { socket, tls, input, protocol, role }: UpgradedConnection,
+        UpgradedConnection { socket, tls, input, protocol, identity }: UpgradedConnection,
     ) {
         if self.supervisor.query_handler.is_none() {
             return tracing::error!("serve_connection was called before set_connection_hooks");
@@ -167,7 +168,7 @@ impl EventLoop<'_> {
         let id = dispatcher.allocate_id();
         match self.supervisor.poller.register_connection(socket, id) {
             Ok(registration) => {
-                dispatcher.add_connection(now, id, SocketStream::new(registration, tls), protocol, role, &input)
+                dispatcher.add_connection(now, id, SocketStream::new(registration, tls), protocol, identity, &input)
             }
             Err(error) => tracing::warn!(%error, "cannot register an API connection"),
         }

@@ -40,6 +40,7 @@ pub(crate) enum Command {
     Unsubscribe(Arc<SubscriptionState>),
     SetHooks(ConnectionHooks),
     AddConnection(UpgradedConnection),
+    CloseRevokedConnections,
     CompleteQuery(u64, CommandResult),
     SetAddresses { resolved_seeds: ResolvedSeeds, new_address: Option<SocketAddr> },
     CreateSession(Reply<SessionId>),
@@ -87,7 +88,7 @@ impl Command {
             Self::SubmitForClient(request, callback, _) => callback(Err(reject_request(&request.1, error))),
             Self::FlushAcks(_, callback) => callback(Err(error)),
             Self::Unsubscribe(_) | Self::SetAddresses { .. } => {}
-            Self::SetHooks(_) | Self::AddConnection(_) | Self::CompleteQuery(..) => {}
+            Self::SetHooks(_) | Self::CloseRevokedConnections | Self::AddConnection(_) | Self::CompleteQuery(..) => {}
             Self::Subscribe(_, _, reply) | Self::Operate(_, reply) => drop(reply.send(Err(error))),
             Self::CreateSession(reply) => drop(reply.send(Err(error))),
             Self::SetSecrets(_, reply) => drop(reply.send(Err(error))),

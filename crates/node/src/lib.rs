@@ -62,6 +62,7 @@ mod spool;
 mod stream;
 mod subscription;
 mod supervisor;
+mod tenancy;
 
 pub use counters::{count_dropped_log_line, get_counter_help};
 pub use error::NodeError;
@@ -69,7 +70,8 @@ pub use handle::Node;
 pub use init::{InitOutcome, belongs_to_cluster, init_cluster, load_peer_id};
 pub use listcast_directory::control::UnavailableShard;
 pub use listcast_directory::{
-    ClusterSettings, Directory, DirectoryCache, PeerRecord, PeerState, ProtocolRange, ProtocolVersion, Release, ShardId,
+    ClusterSettings, ClusterToken, Directory, DirectoryCache, Namespace, PeerRecord, PeerState, Prefix, ProtocolRange,
+    ProtocolVersion, Release, Right, Rights, ShardId, Tenancy, TokenId,
 };
 pub use listcast_group::{
     ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError,
@@ -90,3 +92,4 @@ pub use stream::{
     measure_input_ages,
 };
 pub use subscription::Subscription;
+pub use tenancy::read_unix_time_ms;

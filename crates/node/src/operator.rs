@@ -33,7 +33,7 @@ fn read_wall_time() -> Duration {
 }
 
 impl Node {
-    async fn submit_command(&self, command: OperatorCommand) -> Result<(), OperationError> {
+    pub(crate) async fn submit_command(&self, command: OperatorCommand) -> Result<(), OperationError> {
         self.call(|reply| Command::Operate(command, reply)).await
     }
 

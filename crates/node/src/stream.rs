@@ -4,8 +4,7 @@ use crate::Node;
 use crate::inbox::Command;
 use crate::poller::Registration;
 use bytes::Bytes;
-use listcast_auth::Role;
-use listcast_connection::{CommandResult, MAX_INPUT_GAP, Protocol, RequestObserver, Stream, StreamState};
+use listcast_connection::{CommandResult, Identity, MAX_INPUT_GAP, Protocol, RequestObserver, Stream, StreamState};
 use listcast_tls::TlsSession;
 use listcast_wire::Time;
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -30,7 +29,7 @@ pub struct UpgradedConnection {
     /// The negotiated encoding.
     pub protocol: Protocol,
     /// The rights of the client's token.
-    pub role: Role,
+    pub identity: Identity,
 }
 
 /// The answer to a command that asks for a document, such as a status.
@@ -57,6 +56,11 @@ impl Node {
     /// Makes the node's event loop serve `connection` until either side closes it.
     pub fn serve_connection(&self, connection: UpgradedConnection) {
         self.push_command(Command::AddConnection(connection));
+    }
+
+    /// Closes the connections whose [`Identity::is_revoked`].
+    pub fn close_revoked_connections(&self) {
+        self.push_command(Command::CloseRevokedConnections);
     }
 }
 

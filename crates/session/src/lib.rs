@@ -25,6 +25,6 @@ pub use absence::{AbsenceDetector, CaughtUpMark};
 pub use acks::{Ack, AckTable};
 pub use adapter::{Adapter, Caller, CallerId, Output, Progress};
 pub use handover::HandoverRecord;
-pub use identity::Identity;
+pub use identity::{Identity, TokenGrant};
 pub use sessions::{SessionStatistics, Sessions};
 pub use subscriptions::create_taken_over_error;

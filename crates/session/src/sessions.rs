@@ -81,9 +81,9 @@ impl Sessions {
         now: Time,
         adapter: &mut impl Adapter,
         caller: Caller<'_>,
-        command: Command,
+        mut command: Command,
     ) -> Result<Progress, OperationError> {
-        caller.identity.authorize(&command)?;
+        caller.identity.authorize(&mut command, peer.peer_id())?;
         self.apply_handover(peer, now);
         match command {
             Command::Request { request, .. } => return self.start_request(peer, now, caller, request),
@@ -91,7 +91,7 @@ impl Sessions {
                 self.record_ack(peer, now, caller.id, &group, sequence, event_id)
             }
             Command::FlushAcks { timeout, groups } => return self.start_flush(peer, now, timeout, groups.as_deref()),
-            Command::Subscribe(subscribe) => self.subscribe(peer, now, adapter, caller.id, *subscribe)?,
+            Command::Subscribe(subscribe) => self.subscribe(peer, now, adapter, caller, *subscribe)?,
             Command::Unsubscribe => {
                 self.remove_worker(peer, caller.id, false);
                 return Ok(Progress::Answered(Reply::Done));
@@ -129,7 +129,7 @@ impl Sessions {
         caller: Caller<'_>,
         mut request: Request,
     ) -> Result<Progress, OperationError> {
-        (request.source, request.is_operator) = (caller.id, caller.identity.is_operator());
+        (request.source, request.is_operator) = (caller.id, caller.identity.acts_as_admin(&request.operation));
         let ack = if let Operation::Ack { sequence, event_id } = request.operation {
             Some((sequence, event_id))
         } else {
@@ -347,6 +347,6 @@ impl Sessions {
     }
 }
 
-fn is_absence_ack(group: &GroupName, ack: (Sequence, EventId)) -> bool {
+pub(crate) fn is_absence_ack(group: &GroupName, ack: (Sequence, EventId)) -> bool {
     ack == (0, 0) && group.as_str() == ABSENCE_ACK_GROUP
 }

@@ -4,7 +4,7 @@ use crate::handover::format_cluster_id;
 use crate::lag::LagDetector;
 use crate::sessions::Lifecycle;
 use crate::sharing::Sharing;
-use crate::{Adapter, CallerId, Output, Sessions};
+use crate::{Adapter, Caller, CallerId, Output, Sessions};
 use listcast_frames::{Release, Subscribe, refuse_invalid};
 use listcast_group::{ErrorCode, GroupName, OperationError, SessionId, SubscriberId};
 use listcast_peer::Peer;
@@ -120,7 +120,7 @@ impl Sessions {
         peer: &mut Peer,
         now: Time,
         adapter: &mut impl Adapter,
-        id: CallerId,
+        Caller { id, identity }: Caller<'_>,
         subscribe: Subscribe,
     ) -> Result<(), OperationError> {
         // The failure of an earlier subscription must not end the new one.
@@ -137,6 +137,10 @@ impl Sessions {
                 || other.start_id.zip(start_id).is_some_and(|(other_id, own_id)| other_id < own_id)
         };
         let mut rivals = self.subscriptions.0.iter().filter(|other| is_rival(other));
+        if rivals.clone().any(|rival| !rival.prefix.starts_with(identity.get_prefix())) {
+            let message = "this peer has a subscriber that covers more groups than the token, which cannot replace it";
+            return Err(OperationError::refused(ErrorCode::SubscriberExists, message));
+        }
         if let Some(rival) = rivals.find(|rival| !takeover && !rival.workers.iter().all(can_replace)) {
             let scope =
                 if rival.prefix.is_empty() { String::new() } else { format!(" for the prefix {:?}", rival.prefix) };

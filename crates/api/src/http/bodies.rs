@@ -11,6 +11,7 @@ use axum::{
 use bytes::Bytes;
 use futures_util::StreamExt;
 use listcast_auth::Role;
+use listcast_connection::Identity;
 use listcast_frames::refuse_invalid;
 use listcast_group::{ErrorCode, OperationError};
 
@@ -40,7 +41,8 @@ pub(super) async fn count_bodies(
     next: Next,
 ) -> Result<Response, ApiError> {
     let (parts, body) = request.into_parts();
-    let (role, is_read) = (parts.extensions.get().copied().unwrap_or(Role::Monitor), parts.method.is_safe());
+    let (role, is_read) =
+        (parts.extensions.get::<Identity>().map_or(Role::Monitor, |identity| identity.role), parts.method.is_safe());
     let mut reservation = state.limits.start_body(role);
     let content = if openapi::takes_body(&parts.method, &route) {
         receive_body(body, &mut reservation).await?

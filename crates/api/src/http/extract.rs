@@ -8,7 +8,6 @@ use axum::{
     http::{Uri, request::Parts},
 };
 use bytes::Bytes;
-use listcast_auth::Role;
 use listcast_connection::Identity;
 use listcast_frames::{json, refuse_invalid};
 use listcast_group::{GroupName, OperationError};
@@ -59,7 +58,7 @@ impl<S: Send + Sync> FromRequestParts<S> for GroupTarget {
             group: path.name.parse()?,
             peer: path.peer.as_deref().map_or(Ok(None), json::parse_peer)?,
             sequence: path.sequence.unwrap_or(0),
-            identity: parts.extensions.get::<Role>().copied().expect("a group route needs a token").into(),
+            identity: parts.extensions.get().cloned().expect("a group route needs a token"),
             connection: parts.extensions.get().cloned().expect("the listener adds the connection to each request"),
             timeout: json::parse_timeout(parse_query::<TimeoutQuery>(&parts.uri)?.timeout_ms)?,
         })
@@ -96,7 +95,7 @@ pub(super) async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T,
 }
 
 /// The router's decoder keeps an invalid escape as text, so `%zz` and `%25zz` would name the same group.
-fn validate_percent_encoding(path: &str, part_name: &str) -> Result<(), OperationError> {
+pub(super) fn validate_percent_encoding(path: &str, part_name: &str) -> Result<(), OperationError> {
     let is_escape =
         |text: &str| text.get(..2).is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_hexdigit()));
     if path.split('%').skip(1).all(is_escape) {

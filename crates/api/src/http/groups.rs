@@ -11,6 +11,7 @@ use axum::{
     http::{HeaderMap, Uri},
 };
 use listcast_frames::{
+    Command,
     json::{
         DEFAULT_PAGE_MEMBERS, EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberPageBody,
         ResponseBody, SequenceBody, TraceBody, create_send, deserialize_nullable,
@@ -223,6 +224,7 @@ pub(super) async fn send_message(
 #[utoipa::path(get, path = "/v1/groups/{name}/trace", params(GroupPath),
     responses((status = OK, body = TraceBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn trace_group(state: SharedState, target: GroupTarget) -> Result<Json<TraceBody>, ApiError> {
+    target.identity.authorize(&mut Command::Trace(target.group.clone()), state.node.peer_id())?;
     Ok(Json(run_trace(&state.node, target.group).await?))
 }
 

@@ -13,6 +13,7 @@ mod reads;
 mod secret;
 mod shards;
 mod status;
+mod tenancy;
 mod upgrade;
 
 pub(crate) use error::ApiError;
@@ -23,7 +24,7 @@ use axum::{
     extract::State,
     http::{Method, StatusCode, Uri},
     middleware,
-    routing::{MethodRouter, get, post, put},
+    routing::{MethodRouter, delete, get, post, put},
 };
 use listcast_frames::refuse_invalid;
 use std::sync::Arc;
@@ -46,6 +47,13 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/absent-peers", get(peers::list_absent_peers)),
         ("/v1/peers/{peer}/decommission", post(peers::decommission_peer)),
         ("/v1/peers/{peer}/revoke", post(peers::revoke_peer)),
+        ("/v1/tokens", get(tenancy::list_tokens).post(tenancy::create_token)),
+        ("/v1/tokens/{id}", delete(tenancy::revoke_token)),
+        ("/v1/namespaces", get(tenancy::list_namespaces)),
+        (
+            "/v1/namespaces/{prefix}",
+            put(tenancy::create_namespace).patch(tenancy::update_namespace).delete(tenancy::delete_namespace),
+        ),
         ("/v1/secret/reload", post(secret::reload_secret)),
         ("/v1/shards/{shard}/recover", post(shards::recover_shard)),
         ("/v1/drain", post(peers::drain_node)),

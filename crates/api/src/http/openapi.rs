@@ -1,6 +1,6 @@
 //! The OpenAPI description. It also determines the query parameters that each route accepts, and whether it takes a body.
 
-use super::{ApiError, cluster, extract, groups, peers, reads, secret, shards, status};
+use super::{ApiError, cluster, extract, groups, peers, reads, secret, shards, status, tenancy};
 use crate::stream;
 use axum::{
     body::Body,
@@ -68,6 +68,13 @@ static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock
         peers::revoke_peer,
         peers::drain_node,
         secret::reload_secret,
+        tenancy::create_token,
+        tenancy::list_tokens,
+        tenancy::revoke_token,
+        tenancy::list_namespaces,
+        tenancy::create_namespace,
+        tenancy::update_namespace,
+        tenancy::delete_namespace,
         shards::recover_shard,
         groups::create_group,
         groups::describe_group,

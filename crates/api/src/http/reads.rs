@@ -7,7 +7,7 @@ use super::{
 };
 use crate::listener::HttpConnection;
 use axum::{Extension, http::Uri};
-use listcast_auth::Role;
+use listcast_connection::Identity;
 use listcast_frames::json::{
     DEFAULT_PAGE_MEMBERS, DEFAULT_PAGE_MESSAGES, ErrorBody, GroupPageBody, MessagePageBody, ReceiptsBody,
     StatePageBody, parse_peer, parse_timeout,
@@ -101,7 +101,7 @@ pub(super) async fn get_receipts(state: SharedState, target: GroupTarget, uri: U
 pub(super) async fn list_groups(
     state: SharedState,
     Extension(connection): Extension<HttpConnection>,
-    Extension(role): Extension<Role>,
+    Extension(identity): Extension<Identity>,
     uri: Uri,
 ) -> OperationResult {
     let ListQuery { prefix, member, sort, after, limit, timeout_ms } = parse_query(&uri)?;
@@ -112,13 +112,7 @@ pub(super) async fn list_groups(
         after,
         limit: limit.unwrap_or(DEFAULT_PAGE_MEMBERS),
     });
-    let target = GroupTarget {
-        group,
-        peer: None,
-        sequence: 0,
-        timeout: parse_timeout(timeout_ms)?,
-        identity: role.into(),
-        connection,
-    };
+    let target =
+        GroupTarget { group, peer: None, sequence: 0, timeout: parse_timeout(timeout_ms)?, identity, connection };
     submit_operation(&state, target, operation).await
 }

@@ -67,6 +67,7 @@ pub async fn run_init(arguments: InitArguments, output: Output) -> anyhow::Resul
     let start_command =
         format!("listcast node --data-dir {data_directory:?} --secret-file {secret_file:?} --listen IP:PORT");
     let options = InitOptions { data_directory: data_directory.clone(), secret_file, settings: settings.clone() };
+    let client_paths = crate::file_modes::ClientPaths::find_absent(&data_directory);
     let cluster = match init_cluster(options) {
         Err(NodeError::AlreadyInitialized(_) | NodeError::DirectoryInUse(_)) if belongs_to_cluster(&data_directory) => {
             expected_settings::verify_repeated_init(&data_directory, &settings)?;
@@ -75,6 +76,7 @@ pub async fn run_init(arguments: InitArguments, output: Output) -> anyhow::Resul
         }
         result => result?,
     };
+    client_paths.set_modes();
     expected_settings::record_initial_settings(&data_directory, &settings);
     let mut text = format!("created cluster {}; start its first node with:\n  {start_command}", cluster.cluster_id);
     if replicas > 1 {

@@ -1,6 +1,6 @@
 //! `listcast node`.
 
-use crate::signal::StopSignal;
+use crate::{file_modes::ClientPaths, signal::StopSignal};
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
@@ -89,6 +89,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         _ => anyhow::bail!("--tls-cert and --tls-key must be set together"),
     };
     let data_directory = arguments.data_directory.clone();
+    let client_paths = ClientPaths::find_absent(&data_directory);
     let expected_settings = arguments.expected_settings.clone();
     // A conversion of the storage can take minutes, and may be interrupted at any point.
     let node = tokio::select! {
@@ -97,6 +98,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     };
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
     let server = ApiServer::start_with_tls(listener, node.clone(), tls_acceptor.clone())?;
+    client_paths.set_modes();
     // This does not wait for admission, which may need nodes that the operator starts only after this one.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot notify the service manager at NOTIFY_SOCKET");

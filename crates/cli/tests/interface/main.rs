@@ -11,5 +11,7 @@ mod positions;
 mod shared_subscriptions;
 mod startup;
 mod support;
+mod team_rights;
+mod teams;
 mod tokens;
 mod websocket;

@@ -109,7 +109,10 @@ pub struct JsonSocket(pub WebSocketStream<MaybeTlsStream<TcpStream>>);
 
 impl JsonSocket {
     pub async fn connect(cluster: &LocalCluster, index: usize) -> Self {
-        let node = cluster.get_node(index).unwrap();
+        Self::connect_to(&cluster.get_node(index).unwrap()).await
+    }
+
+    pub async fn connect_to(node: &NodeInfo) -> Self {
         let request = ClientRequestBuilder::new(format!("ws://{}/v1/stream", node.api_address).parse().unwrap())
             .with_header("Authorization", format!("Bearer {}", node.api_token));
         Self(connect_async_with_config(request, None, true).await.unwrap().0)

@@ -7,6 +7,7 @@ mod fields;
 mod operator;
 mod pages;
 mod payload;
+mod tenancy;
 mod trace;
 
 pub use body::{
@@ -21,6 +22,7 @@ pub use operator::{
     SettingsBody, UpgradeBody,
 };
 pub use pages::{GroupPageBody, GroupSummaryBody, MessageBody, MessagePageBody, ReceiptsBody, StatePageBody};
+pub use tenancy::{NamespaceBody, NamespaceListBody, TokenBody, TokenListBody};
 pub use trace::{TraceBody, TraceHopBody};
 
 /// The `id` of a command: any JSON value, which the answer repeats.

@@ -1,0 +1,156 @@
+//! The routes with which an operator manages tokens and namespaces.
+
+use super::extract::{read_json_body, validate_percent_encoding};
+use super::{ApiError, SharedState};
+use axum::extract::{FromRequestParts, Path};
+use axum::{Json, body::Body, http::request::Parts};
+use listcast_directory::{ClusterToken, Namespace, Prefix, Right, Rights, Tenancy, TokenId};
+use listcast_frames::json::{EmptyBody, ErrorBody, NamespaceBody, NamespaceListBody, TokenBody, TokenListBody};
+use listcast_frames::{json::deserialize_nullable, refuse_invalid};
+use listcast_group::OperationError;
+use serde::Deserialize;
+use std::time::Duration;
+use utoipa::ToSchema;
+
+/// A new token.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct TokenRequest {
+    /// It covers the groups whose names start with this. An empty one covers all.
+    prefix: String,
+    /// Some of `send`, `read`, `join` and `admin`.
+    #[schema(value_type = Vec<String>)]
+    rights: Vec<Right>,
+    /// The time after which it is refused. Default: never.
+    expires_in_ms: Option<u64>,
+}
+
+/// The settings of a namespace. An absent one is unchanged, and null restores its default.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+struct NamespaceRequest {
+    /// The retained bytes of all its groups at which their sends are refused.
+    #[serde(deserialize_with = "deserialize_nullable")]
+    max_bytes: Option<Option<u64>>,
+    /// How many levels of an MQTT topic name its group, at most 255.
+    #[serde(deserialize_with = "deserialize_nullable")]
+    group_levels: Option<Option<u64>>,
+}
+
+/// The only parameter of a route's path.
+pub(super) struct PathParameter(String);
+
+impl<S: Send + Sync> FromRequestParts<S> for PathParameter {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        validate_percent_encoding(parts.uri.path(), "path")?;
+        let path = Path::from_request_parts(parts, state).await;
+        Ok(Self(path.map_err(|rejection| refuse_invalid(rejection.body_text()))?.0))
+    }
+}
+
+fn parse_prefix(text: &str) -> Result<Prefix, OperationError> {
+    let limit = Tenancy::MAX_PREFIX_BYTES;
+    text.parse().map_err(|_| refuse_invalid(format!("a prefix must have at most {limit} bytes, got {}", text.len())))
+}
+
+/// Returns the function that applies the settings in `body`.
+async fn read_update(body: Body) -> Result<impl Fn(&mut Namespace), OperationError> {
+    let NamespaceRequest { max_bytes, group_levels } = read_json_body(body).await?;
+    let group_levels = group_levels.map(|levels| levels.map(u8::try_from).transpose()).transpose();
+    let group_levels = group_levels.map_err(|_| refuse_invalid("group_levels must be at most 255"))?;
+    Ok(move |namespace: &mut Namespace| {
+        namespace.max_bytes = max_bytes.unwrap_or(namespace.max_bytes);
+        namespace.group_levels = group_levels.unwrap_or(namespace.group_levels);
+    })
+}
+
+fn describe_token(id: TokenId, token: &ClusterToken) -> TokenBody {
+    let &ClusterToken { prefix, rights, created_at_ms, expires_at_ms, stored_key: _ } = token;
+    let rights = rights.iter().map(|(_, name)| name.to_owned()).collect();
+    TokenBody { id, token: None, prefix: prefix.to_string(), rights, created_at_ms, expires_at_ms }
+}
+
+fn describe_namespace(&Namespace { prefix, max_bytes, group_levels, id: _ }: &Namespace) -> NamespaceBody {
+    NamespaceBody { prefix: prefix.to_string(), max_bytes, group_levels }
+}
+
+/// Creates a token that every node accepts. Only this answer has its text.
+#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest,
+    responses((status = OK, body = TokenBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn create_token(state: SharedState, body: Body) -> Result<Json<TokenBody>, ApiError> {
+    let TokenRequest { prefix, rights, expires_in_ms } = read_json_body(body).await?;
+    let (prefix, lifetime) = (parse_prefix(&prefix)?, expires_in_ms.map(Duration::from_millis));
+    let (id, token, text) = state.node.create_token(prefix, Rights::from_slice(&rights), lifetime).await?;
+    tracing::info!(id, ?prefix, "created a token");
+    Ok(Json(TokenBody { token: Some(text), ..describe_token(id, &token) }))
+}
+
+/// Lists the tokens, without their texts.
+#[utoipa::path(get, path = "/v1/tokens",
+    responses((status = OK, body = TokenListBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn list_tokens(state: SharedState) -> Result<Json<TokenListBody>, ApiError> {
+    let tenancy = state.node.get_current_tenancy().await?;
+    Ok(Json(TokenListBody { tokens: tenancy.tokens().iter().map(|(&id, token)| describe_token(id, token)).collect() }))
+}
+
+/// Revokes a token. Each node ends its connections within 5 s.
+#[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = u64, Path, description = "The token's ID.")),
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn revoke_token(
+    state: SharedState,
+    PathParameter(id): PathParameter,
+) -> Result<Json<EmptyBody>, ApiError> {
+    let id = id.parse().map_err(|_| refuse_invalid("a token's ID must be a non-negative integer"))?;
+    state.node.revoke_token(id).await?;
+    tracing::info!(id, "revoked a token");
+    Ok(Json(EmptyBody {}))
+}
+
+/// Lists the namespaces.
+#[utoipa::path(get, path = "/v1/namespaces",
+    responses((status = OK, body = NamespaceListBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn list_namespaces(state: SharedState) -> Result<Json<NamespaceListBody>, ApiError> {
+    let tenancy = state.node.get_current_tenancy().await?;
+    Ok(Json(NamespaceListBody { namespaces: tenancy.namespaces().values().map(describe_namespace).collect() }))
+}
+
+/// Creates a namespace. It is refused if its prefix starts with that of another, or the reverse.
+#[utoipa::path(put, path = "/v1/namespaces/{prefix}", request_body = NamespaceRequest,
+    params(("prefix" = String, Path, description = "1 to 128 bytes of UTF-8, percent-encoded.")),
+    responses((status = OK, body = NamespaceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn create_namespace(
+    state: SharedState,
+    PathParameter(prefix): PathParameter,
+    body: Body,
+) -> Result<Json<NamespaceBody>, ApiError> {
+    let mut namespace = Namespace { prefix: parse_prefix(&prefix)?, ..Namespace::default() };
+    read_update(body).await?(&mut namespace);
+    Ok(Json(describe_namespace(&state.node.create_namespace(namespace).await?)))
+}
+
+/// Changes the settings of a namespace.
+#[utoipa::path(patch, path = "/v1/namespaces/{prefix}", request_body = NamespaceRequest,
+    params(("prefix" = String, Path, description = "The namespace's prefix, percent-encoded.")),
+    responses((status = OK, body = NamespaceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn update_namespace(
+    state: SharedState,
+    PathParameter(prefix): PathParameter,
+    body: Body,
+) -> Result<Json<NamespaceBody>, ApiError> {
+    let namespace = state.node.update_namespace(parse_prefix(&prefix)?, read_update(body).await?).await?;
+    Ok(Json(describe_namespace(&namespace)))
+}
+
+/// Deletes a namespace. Its groups stay.
+#[utoipa::path(delete, path = "/v1/namespaces/{prefix}",
+    params(("prefix" = String, Path, description = "The namespace's prefix, percent-encoded.")),
+    responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn delete_namespace(
+    state: SharedState,
+    PathParameter(prefix): PathParameter,
+) -> Result<Json<EmptyBody>, ApiError> {
+    state.node.delete_namespace(parse_prefix(&prefix)?).await?;
+    Ok(Json(EmptyBody {}))
+}

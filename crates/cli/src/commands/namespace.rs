@@ -1,0 +1,89 @@
+//! `listcast namespace`.
+
+use crate::{connection::ConnectionArguments, output::Output};
+use bytesize::ByteSize;
+use clap::builder::NonEmptyStringValueParser;
+use listcast_frames::json::{NamespaceBody, NamespaceListBody};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::Method;
+use serde::Serialize;
+use serde_json::Value;
+use std::str::FromStr;
+
+#[derive(clap::Subcommand)]
+pub enum NamespaceCommand {
+    /// Create a namespace, which has all groups whose names start with its prefix
+    Create(SettingsArguments),
+    /// List the namespaces
+    List(ConnectionArguments),
+    /// Change the settings of a namespace
+    Update(SettingsArguments),
+    /// Delete a namespace; its groups stay
+    Delete(Target),
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The start of its groups' names, such as team-a/
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
+    prefix: String,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args, Serialize)]
+pub struct SettingsArguments {
+    /// The retained bytes of all its groups, such as 20GiB, at which their sends are refused; `default` is no limit
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_bytes: Option<Setting<u64>>,
+    /// How many levels of an MQTT topic name its group, or `default`
+    #[arg(long, value_name = "N", value_parser = parse_setting::<u8>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    group_levels: Option<Setting<u8>>,
+    #[command(flatten)]
+    #[serde(skip)]
+    target: Target,
+}
+
+/// A value, or `None` for the default.
+type Setting<T> = Option<T>;
+
+fn parse_setting<T: FromStr>(text: &str) -> Result<Setting<T>, T::Err> {
+    (text != "default").then(|| text.parse()).transpose()
+}
+
+fn parse_size(text: &str) -> Result<Setting<u64>, String> {
+    Ok(parse_setting::<ByteSize>(text)?.map(|size| size.as_u64()))
+}
+
+impl Target {
+    fn format_path(&self) -> String {
+        format!("/v1/namespaces/{}", utf8_percent_encode(&self.prefix, NON_ALPHANUMERIC))
+    }
+}
+
+pub async fn run_namespace(command: NamespaceCommand, output: Output) -> anyhow::Result<()> {
+    let send_settings = async |method, settings: SettingsArguments| {
+        let target = &settings.target;
+        target.connection.call_route_with_body(method, &target.format_path(), &settings).await
+    };
+    let namespaces = match command {
+        NamespaceCommand::Create(settings) => vec![send_settings(Method::PUT, settings).await?],
+        NamespaceCommand::Update(settings) => vec![send_settings(Method::PATCH, settings).await?],
+        NamespaceCommand::List(connection) => {
+            connection.call_route::<NamespaceListBody>(Method::GET, "/v1/namespaces").await?.namespaces
+        }
+        NamespaceCommand::Delete(target) => {
+            let result: Value = target.connection.call_route(Method::DELETE, &target.format_path()).await?;
+            return Ok(output.print_result(&result, format!("deleted namespace {:?}", target.prefix))?);
+        }
+    };
+    output.print_progress("MAX BYTES   GROUP LEVELS  PREFIX")?;
+    for namespace @ NamespaceBody { prefix, max_bytes, group_levels } in &namespaces {
+        let max_bytes = max_bytes.map_or("-".to_owned(), |byte_count| ByteSize(byte_count).to_string());
+        let group_levels = group_levels.map_or("-".to_owned(), |count| count.to_string());
+        output.print_result(namespace, format!("{max_bytes:<10}  {group_levels:<12}  {prefix:?}"))?;
+    }
+    Ok(())
+}
