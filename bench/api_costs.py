@@ -11,11 +11,12 @@ import tempfile
 from pathlib import Path
 
 import listcast
+
 from harness import RELEASE_EXECUTABLE, Cluster, Node
 
 ROUND_COUNT = 7
 # The payload's size, the sends in flight, and the number of sends.
-WORKLOADS = [(100, 1, 2000), (100, 200, 40_000), (4096, 200, 10_000)]
+WORKLOADS = [(100, 1, 1000), (100, 200, 20_000), (4096, 200, 4000)]
 CASES = ["plain", "token", "tls", "quota"]
 
 
@@ -57,10 +58,21 @@ async def measure_cases(cluster: Cluster, certificate_file: Path, key_file: Path
 
 
 def main() -> None:
-    with tempfile.TemporaryDirectory() as name:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
         directory = Path(name)
         certificate_file, key_file = directory / "node.pem", directory / "node.key"
-        command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext subjectAltName=IP:127.0.0.1".split()
+        command = [
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "rsa:2048",
+            "-nodes",
+            "-subj",
+            "/CN=node",
+            "-addext",
+            "subjectAltName=IP:127.0.0.1",
+        ]
         subprocess.run([*command, "-out", certificate_file, "-keyout", key_file], check=True, capture_output=True)
         with Cluster(directory, init_arguments=["--replicas=1"], executable=RELEASE_EXECUTABLE) as cluster:
             asyncio.run(measure_cases(cluster, certificate_file, key_file))

@@ -34,7 +34,8 @@ async fn init_runs_once_and_node_never_creates_a_cluster() {
     assert_failure(&run(&["init", "--data-dir", "a", "--retention", "5"]).await, 2, "--retention");
     assert!(run(&["init", "--data-dir", "a", "--replicas", "3", "--retention", "5s"]).await.status.success());
     for file in ["secret", "a/identity.key", "a/monitor.token", "a/api.token", "a/operator.token"] {
-        assert_eq!(fs::metadata(directory.path().join(file)).unwrap().permissions().mode() & 0o777, 0o600, "{file}");
+        let mode = fs::metadata(directory.path().join(file)).unwrap().permissions().mode() & 0o777;
+        assert_eq!(mode, if file.ends_with("api.token") { 0o640 } else { 0o600 }, "{file}");
     }
     let identity = fs::read(directory.path().join("a/identity.key")).unwrap();
     let repeated = run(&["init", "--data-dir", "a", "--replicas", "3", "--retention", "5s"]).await;
