@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import poll_until
+from harness import find_delivery_error, poll_until
 
 GROUPS = [f"room-{index}" for index in range(4)]
 
@@ -29,9 +29,11 @@ def test_backlog_above_the_default_seal_size_is_sealed_after_the_upgrade(start_c
         sender.create_group(group, [member])
     saved = sender.save_messages(GROUPS, 2100, 65_536)
     cluster.upgrade_nodes()
-    sender.run_command("cluster", "upgrade", "--activate")
     assert_sealed(cluster, 525, 64)
-    member.assert_delivery(saved, 120)
+    # `assert_delivery` would decode all earlier payloads again after each frame.
+    events = member.receive_events(lambda events: sum(item["type"] == "message" for item in events) >= len(saved), 120)
+    error = find_delivery_error(events, saved)
+    assert error is None, error
 
 
 def test_segments_of_the_previous_release_replace_their_rows_only_after_the_activation(start_cluster, find_release):
