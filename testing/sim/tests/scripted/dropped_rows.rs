@@ -54,7 +54,22 @@ fn new_replica_copies_no_sealed_message() -> TestResult {
 fn rows_stay_while_a_segment_has_too_few_confirmed_copies() -> TestResult {
     let mut simulation = start_slow_run()?;
     let (first_id, holders) = simulation.list_sealed_segments().pop_first().unwrap();
+    let replicas = list_replica_peers(&simulation);
+    let spares = Vec::from_iter(iter_storage_peers().filter(|peer| !replicas.contains(peer)));
+    let set_spare_disks = |condition| spares.iter().map(move |&peer| Fault::SetDiskCondition(peer, condition));
+    // The next segment is being placed until the holders are marked down. Full disks then stop the run and the rebuild.
+    apply_faults(&mut simulation, set_spare_disks(DiskCondition::Delayed(SECOND * 5)))?;
     apply_faults(&mut simulation, holders.iter().copied().map(Fault::Retire))?;
+    let peer_ids = Vec::from_iter(holders.iter().map(|&peer| simulation.get_peer_id(peer)));
+    let are_down = |next: &Simulation| {
+        peer_ids.iter().all(|id| next.get_directory(SENDER).unwrap().find_live_endpoint(id).is_none())
+    };
+    assert!(simulation.wait_until(SECOND * 20, are_down)?);
+    apply_faults(&mut simulation, iter_storage_peers().map(|peer| Fault::SetQuota(peer, 1000)))?;
+    apply_faults(&mut simulation, set_spare_disks(DiskCondition::Healthy))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert!(simulation.list_sealed_segments().contains_key(&first_id));
+    apply_faults(&mut simulation, iter_storage_peers().map(|peer| Fault::SetQuota(peer, 1 << 30)))?;
     simulation.advance_time(SECOND * 40)?;
     assert!(!simulation.list_sealed_segments().contains_key(&first_id));
     assert_all_delivered(&mut simulation, 16)
@@ -212,9 +227,11 @@ fn rewrite_of_an_unreadable_segment_replaces_nothing() -> TestResult {
     for group in (1..32).filter(|group| group % 2 == 1) {
         simulation.complete_call(SENDER, group, Action::Purge { is_operator: false })?;
     }
-    // Lists are read, and then every read fails while the holders still count.
-    let count_rewrites = |next: &Simulation| sum_counters(next, iter_storage_peers(), "shard_segment_rewrite_count");
-    assert!(simulation.wait_until(SECOND * 10, |simulation| count_rewrites(simulation) > 0)?);
+    // Lists are read, and then every read fails before the rewrite starts at the next review.
+    let count_served_bytes = |next: &Simulation| sum_counters(next, iter_storage_peers(), "holder_served_bytes");
+    let served_bytes = count_served_bytes(&simulation);
+    assert!(simulation.wait_until(SECOND * 10, |simulation| count_served_bytes(simulation) > served_bytes)?);
+    simulation.advance_time(MILLISECOND * 20)?;
     let replicas = list_replica_peers(&simulation);
     let holders = iter_storage_peers().filter(|peer| !replicas.contains(peer));
     apply_faults(&mut simulation, holders.map(|peer| Fault::SetDiskCondition(peer, DiskCondition::FailingReads)))?;

@@ -306,7 +306,8 @@ fn rows_with_a_hole_are_neither_sealed_nor_dropped() -> TestResult {
     save_messages(&mut simulation, 5)?;
     simulation.advance_time(SECOND * 20)?;
     let mut replicas = list_replicas(&simulation);
-    simulation.apply_fault(Fault::Pause(replicas.pop().unwrap()))?;
+    let intact_replica = replicas.pop().unwrap();
+    simulation.apply_fault(Fault::Pause(intact_replica))?;
     replicas.iter().for_each(|&peer| simulation.lose_rows(peer, GROUP, MESSAGE_KIND));
     apply_faults(&mut simulation, replicas.into_iter().map(Fault::Start))?;
     simulation.advance_time(SECOND * 20)?;
@@ -314,6 +315,9 @@ fn rows_with_a_hole_are_neither_sealed_nor_dropped() -> TestResult {
     assert!(outage.reason.contains("backlog"), "{outage:?}");
     save_messages(&mut simulation, 5)?;
     simulation.advance_time(SECOND * 20)?;
+    // A reader would also get dropped rows until their compaction.
+    simulation.apply_fault(Fault::Resume(intact_replica))?;
+    simulation.advance_time(SECOND * 30)?;
     simulation.heal_faults()?;
     assert!(simulation.wait_until(SECOND * 30, |simulation| count_messages(simulation, RECEIVER) == 10)?);
     Ok(())
