@@ -44,5 +44,6 @@ sample is the lag. A stuck group keeps that queue from draining, so it is compac
 ## What remains
 
 - The lag of a backlog from before the node's start counts from that start.
-- `long_absence` is a notice for the whole peer. A service that is not subscribed while another acknowledges it never sees it.
+- The shards owe `long_absence` to the peer, which knows no list of services. The first ack saves it, and the node remembers only in memory which prefixes have confirmed it.
+  A service that has not subscribed by the next restart of the node never sees it.
 - The binary subprotocol is positional, so the Rust client cannot skip fields of another release.

@@ -7,10 +7,14 @@ use listcast_group::{Event, EventId, EventRef, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::{DirectoryVersion, Time};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 /// Shards drop an ended membership after seven retention periods. The last one is a margin for an inexact mark.
 const SAFE_PERIOD_COUNT: u32 = 6;
+
+/// Further prefixes get the event at each subscription.
+const MAX_CONFIRMED_PREFIX_COUNT: usize = 4096;
 
 /// What a node stores for its next process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,6 +89,8 @@ impl AbsenceDetector {
 pub(crate) struct AbsenceNotice {
     /// The lowest acks of each group that prove that a later event was read: of a message, and of a membership event.
     later_acks: FxHashMap<Box<str>, (Option<Sequence>, Option<EventId>)>,
+    /// The prefixes whose subscribers have been given it, and have not confirmed it.
+    prefixes: BTreeSet<String>,
 }
 
 impl AbsenceNotice {
@@ -116,7 +122,7 @@ impl Sessions {
     #[inline]
     pub(crate) fn update_absence_notice(&mut self, peer: &mut Peer, now: Time, adapter: &mut impl Adapter) {
         if !peer.is_absence_notice_due() {
-            self.absence_notice = None;
+            self.absence_notice.take_if(|notice| notice.prefixes.is_empty());
         } else if let Some(retention) = peer.get_directory().map(|directory| directory.settings().retention)
             && !self.subscriptions.0.is_empty()
             && peer.get_absence_state().needs_event(now, retention)
@@ -125,7 +131,7 @@ impl Sessions {
         }
     }
 
-    /// Gives the new subscriber `id` the event if it is due.
+    /// Gives the new subscriber `id` the event if it is due, or if only the services of other prefixes have confirmed it.
     pub(crate) fn write_initial_absence_notice(
         &mut self,
         peer: &mut Peer,
@@ -133,23 +139,47 @@ impl Sessions {
         adapter: &mut impl Adapter,
         id: CallerId,
     ) {
-        match self.has_other_subscriber(id) {
-            _ if !peer.is_absence_notice_due() => {}
-            true => self.write_absence_notice(adapter, |other_id| other_id == id),
-            false => self.start_absence_notice(peer, now, adapter),
+        let prefix = self.find_prefix(id).unwrap_or_default();
+        let lacks_prefix = |confirmed: &BTreeSet<String>| !confirmed.iter().any(|other| prefix.starts_with(other));
+        if peer.is_absence_notice_due() && !self.has_other_subscriber(id) {
+            self.start_absence_notice(peer, now, adapter);
+        } else if peer.is_absence_notice_due() || self.confirmed_absence_prefixes.as_ref().is_some_and(lacks_prefix) {
+            self.write_absence_notice(adapter, |other_id| other_id == id);
         }
+    }
+
+    /// Returns the prefix of the subscription of `id`.
+    pub(crate) fn find_prefix(&self, id: CallerId) -> Option<String> {
+        let mut subscriptions = self.subscriptions.0.iter();
+        subscriptions.find(|next| next.workers.iter().any(|worker| worker.id == id)).map(|next| next.prefix.clone())
     }
 
     fn start_absence_notice(&mut self, peer: &mut Peer, now: Time, adapter: &mut impl Adapter) {
         peer.get_absence_state().record_event(now);
-        self.absence_notice = Some(AbsenceNotice::default());
+        (self.absence_notice, self.confirmed_absence_prefixes) = (None, Some(BTreeSet::new()));
         self.write_absence_notice(adapter, |_| true);
     }
 
     fn write_absence_notice(&mut self, adapter: &mut impl Adapter, is_selected: impl Fn(CallerId) -> bool) {
-        for worker in self.subscriptions.iter_workers_mut().filter(|worker| is_selected(worker.id)) {
-            worker.credit -= get_event_cost(&Event::LongAbsence) as i64;
-            adapter.write_output(worker.id, Output::LongAbsence);
+        for subscription in &mut self.subscriptions.0 {
+            for worker in subscription.workers.iter_mut().filter(|worker| is_selected(worker.id)) {
+                worker.credit -= get_event_cost(&Event::LongAbsence) as i64;
+                adapter.write_output(worker.id, Output::LongAbsence);
+                self.absence_notice.get_or_insert_default().prefixes.insert(subscription.prefix.clone());
+            }
+        }
+    }
+
+    /// Confirms the event for the peer, and for the prefixes for which `is_selected` holds.
+    #[cold]
+    pub(crate) fn confirm_absence_notice(&mut self, peer: &mut Peer, is_selected: impl Fn(&str) -> bool) {
+        peer.get_absence_state().confirm_event();
+        if let Some((notice, confirmed)) = self.absence_notice.as_mut().zip(self.confirmed_absence_prefixes.as_mut()) {
+            for prefix in notice.prefixes.extract_if(.., |prefix| is_selected(prefix)) {
+                if confirmed.len() < MAX_CONFIRMED_PREFIX_COUNT {
+                    confirmed.insert(prefix);
+                }
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ use listcast_group::{ABSENCE_ACK_GROUP, ErrorCode, EventId, GroupName, Operation
 use listcast_peer::{Notice, Peer};
 use listcast_wire::Time;
 use rustc_hash::FxHashSet;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// A peer that starts after a crash knows no holders, so shared groups wait this long for the acks that reconnecting workers
@@ -57,6 +57,8 @@ pub struct Sessions {
     pub(crate) subscriptions: Subscriptions,
     pub(crate) event_count: u64,
     pub(crate) absence_notice: Option<AbsenceNotice>,
+    /// The prefixes that have confirmed the last `long_absence`, if this process has written one.
+    pub(crate) confirmed_absence_prefixes: Option<BTreeSet<String>>,
     pub(crate) accepts_other_groups: bool,
     pub(crate) is_falling_behind: bool,
     /// No paused group resumes before this time.
@@ -165,7 +167,9 @@ impl Sessions {
         event_id: EventId,
     ) {
         if is_absence_ack(group, (sequence, event_id)) {
-            peer.get_absence_state().confirm_event();
+            // A caller without a subscription may be the reader of any prefix.
+            let own_prefix = self.find_prefix(id);
+            self.confirm_absence_notice(peer, |prefix| own_prefix.as_ref().is_none_or(|own| own == prefix));
         } else if peer.is_admitted() {
             peer.record_ack(now, id, group, sequence, event_id);
             self.observe_ack(peer, group, sequence, event_id);
@@ -180,7 +184,7 @@ impl Sessions {
         // This is for a subscriber that sends no ack of its own for the notice.
         if self.absence_notice.as_ref().is_some_and(|notice| notice.is_confirmed_by(group.as_str(), sequence, event_id))
         {
-            peer.get_absence_state().confirm_event();
+            self.confirm_absence_notice(peer, |prefix| group.as_str().starts_with(prefix));
         }
         self.holds.observe_ack(peer, group, sequence, event_id);
     }

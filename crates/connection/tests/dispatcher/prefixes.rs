@@ -97,3 +97,25 @@ fn groups_of_a_disconnected_worker_wait_for_a_successor_of_its_own_prefix() {
     node.run_for(2 * SECOND);
     assert_eq!(take_messages(&successor).len(), 4);
 }
+
+#[test]
+fn long_absence_reaches_each_service_until_that_one_confirms_it() {
+    let mut node = start_node();
+    node.peer.get_absence_state().raise_notice(node.now);
+    let steps = [
+        ("a/", true, Some(create_ack("long_absence", 0))),
+        ("b/", true, None),
+        ("a/", false, None),
+        ("b/", true, Some(create_ack("b/1", 1))),
+        ("b/", false, None),
+        ("a/1", false, None),
+        ("", true, Some(create_ack("long_absence", 0))),
+        ("c", false, None),
+    ];
+    for (index, (prefix, is_expected, ack)) in steps.into_iter().enumerate() {
+        let client = node.subscribe(json!({"prefix": prefix, "takeover": true}));
+        assert_eq!(client.take_fields("long_absence", "type").len(), usize::from(is_expected), "step {index}");
+        ack.into_iter().for_each(|ack| client.write_command(ack));
+        node.run_step();
+    }
+}
