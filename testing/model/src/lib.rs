@@ -12,26 +12,31 @@
 mod parameters;
 mod protocol;
 mod state;
+pub mod takeover;
 
 pub use parameters::{Bounds, PlantedBug, ShardModel};
 pub use protocol::Action;
 pub use state::State;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
+use std::hash::Hash;
 
 /// The result of a search.
 #[derive(Debug)]
-pub struct Verdict {
+pub struct Verdict<A = Action> {
     /// The number of distinct states visited.
     pub state_count: usize,
     /// A violated invariant, and a shortest sequence of steps that violates it if one thread searched.
-    pub counterexample: Option<(&'static str, Vec<Action>)>,
+    pub counterexample: Option<(&'static str, Vec<A>)>,
     /// The situations that the model should reach and did not. They would make a passing check vacuous.
     pub unreached_situations: Vec<&'static str>,
 }
 
 /// Visits every state of `model` breadth first, or stops at the first violation.
-pub fn check_model(model: &ShardModel, thread_count: usize) -> Verdict {
+pub fn check_model<M>(model: &M, thread_count: usize) -> Verdict<M::Action>
+where
+    M: Model<State: Clone + Hash + PartialEq + Send + Sync, Action: Clone + PartialEq> + Clone + Send + Sync + 'static,
+{
     let builder = model.clone().checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
     let checker = builder.spawn_bfs().join();
     let mut verdict =
