@@ -212,6 +212,8 @@ pub enum Broadcast<'a> {
     Status(Box<GroupStatus>, SizeClass),
     /// Saved messages that several members lack.
     Repair(GroupName, MessageBatch),
+    /// A change of a name that the destinations have attached to as edges. They need not be members.
+    ForEdges(Box<crate::edge::EdgeUpdate>),
 }
 
 /// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.

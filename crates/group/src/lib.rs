@@ -2,8 +2,11 @@
 
 pub mod credit;
 pub mod delivery;
+pub mod device;
+pub mod edge;
 mod error;
 mod event;
+pub mod headers;
 mod limits;
 mod methods;
 mod name;

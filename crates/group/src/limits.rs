@@ -35,7 +35,7 @@ const MIN_RETENTION_MS: u64 = 100;
 const MAX_PERIOD_MS: u64 = 3650 * 24 * 3600 * 1000;
 const MAX_WAIT_MS: u128 = 3600 * 1000;
 
-fn check_range<T: PartialOrd + Display>(
+pub(crate) fn check_range<T: PartialOrd + Display>(
     subject: &str,
     value: T,
     range: RangeInclusive<T>,
@@ -64,6 +64,9 @@ fn check_page_limit(limit: u32) -> Result<(), OperationError> {
 impl Operation {
     /// Returns an error that names the first parameter which is outside its limits.
     pub fn check_limits(&self, max_payload_bytes: u32) -> Result<(), OperationError> {
+        if let Self::Device(call) = self {
+            return call.check_limits(max_payload_bytes);
+        }
         if let Some(send) = self.as_send() {
             check_length("the idempotency key length", send.idempotency_key, 1..=MAX_IDEMPOTENCY_KEY_BYTES)?;
             check_length("the key length", send.key, 1..=MAX_KEY_BYTES)?;
@@ -77,6 +80,7 @@ impl Operation {
                 check_range("the count of further admins", options.admins.len(), 0..=MAX_GROUP_MEMBERS - 1)?;
                 check_settings(options.settings)
             }
+            Self::DeviceAcks(acks) => crate::device::check_acks(acks),
             Self::Update(update) => check_settings(GroupSettings::default().apply_update(update)),
             Self::ReplaceAdmins { admins, expected_admins } => {
                 let expected_count = expected_admins.as_ref().map_or(0, Vec::len);

@@ -124,6 +124,10 @@ pub enum Operation {
         /// The options, with a key.
         options: Box<SendOptions>,
     },
+    /// Acts for a device. Only an edge submits it.
+    Device(Box<crate::device::DeviceCall>),
+    /// Advances the cursors of devices. Only an edge submits it.
+    DeviceAcks(Vec<crate::device::DeviceAck>),
 }
 
 /// The fields of any kind of send.
@@ -146,6 +150,9 @@ impl Operation {
             Self::Send { payload, idempotency_key } => (payload, idempotency_key, None, None),
             Self::SendWithOptions { payload, options } | Self::SendLeased { payload, options } => {
                 (payload, &options.idempotency_key, options.key.as_deref(), options.expected_sequence)
+            }
+            Self::Device(call) if let crate::device::DeviceAction::Send(send) = &call.action => {
+                return Some(send.as_send());
             }
             _ => return None,
         };
@@ -182,6 +189,8 @@ impl Operation {
             Self::ReplaceAdmins { admins, expected_admins } => {
                 admins.len() + expected_admins.as_ref().map_or(0, Vec::len)
             }
+            Self::Device(call) => return call.get_heap_bytes(),
+            Self::DeviceAcks(acks) => return size_of_val(&acks[..]),
             Self::ReadState { after, .. } => return after.as_ref().map_or(0, String::len),
             Self::ListGroups(query) => return query.prefix.len() + query.after.as_ref().map_or(0, String::len),
             _ => 0,

@@ -49,6 +49,8 @@ pub enum ToShard {
     Probe(GroupName),
     /// Says that the application has read `long_absence` since the drop. Answered by [`ToMember::AbsenceAckSaved`].
     AckAbsence(NoticeId),
+    /// A message of an edge to the shard that has this hash.
+    Edge(u64, crate::edge::FromEdge),
 }
 
 /// Names the `long_absence` that a shard owes a peer.
@@ -182,4 +184,6 @@ pub enum ToMember {
     },
     /// The answer to [`ToShard::AckAbsence`].
     AbsenceAckSaved(NoticeId),
+    /// A message for the receiver's edge.
+    Edge(crate::edge::ToEdge),
 }

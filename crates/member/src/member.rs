@@ -7,6 +7,7 @@ use crate::queries::Queries;
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::Broadcast;
+use listcast_group::edge::EDGE_ID_FLAG;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{
     ErrorCode, EventId, EventSink, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId,
@@ -226,6 +227,7 @@ impl Member {
             ToMember::Serving(group) => self.calls.handle_serving(context, &mut self.outbox, &group),
             ToMember::NoQuorum { counter } => self.calls.handle_no_quorum(context, &mut self.outbox, counter),
             ToMember::AbsenceNotice { id, age_millis } => self.inbox.absence.handle_notice(context, id, age_millis),
+            ToMember::Edge(_) => {}
             ToMember::AbsenceAckSaved(id) => self.inbox.absence.handle_saved_ack(id),
             ToMember::Statuses(statuses) => {
                 statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status))
@@ -279,7 +281,22 @@ impl Member {
 
     /// Returns the next finished operation.
     pub fn poll_completion(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
+        // The result of an edge's call stays until the edge takes it.
+        if self.calls.completions.front().is_some_and(|(token, _)| token & EDGE_ID_FLAG != 0) {
+            return None;
+        }
         self.queries.poll_completion(&mut self.calls).or_else(|| self.inbox.poll_ack_result())
+    }
+
+    /// Removes and returns the finished operations whose tokens have [`EDGE_ID_FLAG`].
+    pub fn take_edge_completions(&mut self) -> VecDeque<(u64, Result<Response, OperationError>)> {
+        if self.calls.completions.iter().all(|(token, _)| token & EDGE_ID_FLAG == 0) {
+            return VecDeque::new();
+        }
+        let taken;
+        (taken, self.calls.completions) =
+            self.calls.completions.drain(..).partition(|(token, _)| token & EDGE_ID_FLAG != 0);
+        taken
     }
 
     /// Returns the next result of an ack or a subscription.

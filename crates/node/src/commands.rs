@@ -22,6 +22,7 @@ pub(crate) struct Callers {
     absent_peer_queries: FxHashMap<u64, Reply<listcast_directory::AbsentPeerPage>>,
     operator_commands: FxHashMap<u64, Reply<()>>,
     traces: FxHashMap<u64, Reply<Trace>>,
+    devices: crate::device::DeviceQueues,
     /// Whether a drain was requested. The peer reads the results of its commands among those of the operator's.
     has_drain: bool,
 }
@@ -36,6 +37,7 @@ impl Callers {
     }
 
     pub(crate) fn forward_results(&mut self, peer: &mut Peer) {
+        self.devices.forward_events(peer);
         if self.count_calls() == 0 && !self.has_drain {
             return;
         }
@@ -98,6 +100,7 @@ impl EventLoop<'_> {
                 peer.set_given_seed_count(resolved_seeds.given_count);
                 self.supervisor.update_source_ip();
             }
+            Command::Device(request) => callers.devices.apply_request(peer, now, &self.supervisor.inbox, *request),
             Command::CreateSession(reply) => drop(reply.send(peer.create_session(now))),
             Command::Evacuate(reply) => {
                 callers.has_drain = true;

@@ -53,6 +53,7 @@ pub(crate) enum Command {
     Operate(OperatorCommand, Reply<()>),
     SetSecrets(Secrets, Reply<SecretFingerprints>),
     Trace(GroupName, Reply<Trace>),
+    Device(Box<crate::device::DeviceRequest>),
 }
 
 impl Command {
@@ -78,6 +79,7 @@ impl Command {
         match self {
             // Each of these ends something that was within a limit when it began.
             Self::Unsubscribe(_) | Self::CompleteQuery(..) | Self::SetAddresses { .. } => usize::MAX,
+            Self::Device(request) if !request.is_refusable() => usize::MAX,
             _ => MAX_QUEUED_BYTES,
         }
     }
@@ -92,6 +94,7 @@ impl Command {
             Self::Subscribe(_, _, reply) | Self::Operate(_, reply) => drop(reply.send(Err(error))),
             Self::CreateSession(reply) => drop(reply.send(Err(error))),
             Self::SetSecrets(_, reply) => drop(reply.send(Err(error))),
+            Self::Device(request) => request.reject(error),
             Self::Trace(_, reply) => drop(reply.send(Err(error))),
             Self::Evacuate(reply) => drop(reply.send(Err(error))),
             Self::GetStatus(reply) => drop(reply.send(Err(error))),

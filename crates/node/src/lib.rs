@@ -38,6 +38,7 @@ mod blocking;
 mod commands;
 mod counters;
 mod data_directory;
+mod device;
 mod directory_file;
 mod drain;
 mod error;
@@ -65,6 +66,7 @@ mod supervisor;
 mod tenancy;
 
 pub use counters::{count_dropped_log_line, get_counter_help};
+pub use device::Device;
 pub use error::NodeError;
 pub use handle::Node;
 pub use init::{InitOutcome, belongs_to_cluster, init_cluster, load_peer_id};
@@ -72,6 +74,10 @@ pub use listcast_directory::control::UnavailableShard;
 pub use listcast_directory::{
     ClusterSettings, ClusterToken, Directory, DirectoryCache, Namespace, PeerRecord, PeerState, Prefix, ProtocolRange,
     ProtocolVersion, Release, Right, Rights, ShardId, Tenancy, TokenId,
+};
+pub use listcast_edge::{
+    ConnectOptions, Delivery, DeviceCommand, DeviceEvent, DeviceMessage, Filter, Headers, Publication, Subscribe, Will,
+    get_device_id,
 };
 pub use listcast_group::{
     ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError,

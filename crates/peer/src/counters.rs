@@ -35,6 +35,7 @@ pub fn get_counter_help(name: &str) -> Option<&'static str> {
     let help = match role {
         "cluster" => listcast_cluster::ClusterStatistics::get_field_docs(field),
         "controller" => listcast_controller::ControllerStatistics::get_field_docs(field),
+        "edge" => listcast_edge::EdgeStatistics::get_field_docs(field),
         "forward" => listcast_forward::ForwardStatistics::get_field_docs(field),
         "holder" => listcast_holder::HolderStatistics::get_field_docs(field),
         "member" => listcast_member::MemberStatistics::get_field_docs(field),

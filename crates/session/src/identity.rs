@@ -62,6 +62,8 @@ fn get_operation_rule(operation: &Operation, local_id: PeerId) -> Rule {
         | Operation::Purge
         | Operation::SetAdmin { .. }
         | Operation::ReplaceAdmins { .. } => (Role::Application, &[Admin]),
+        // Only an edge makes these calls. The peer refuses them from every application.
+        Operation::Device(_) | Operation::DeviceAcks(_) => (Role::Application, &[]),
     }
 }
 

@@ -98,6 +98,8 @@ pub struct ShardStatistics {
     pub owed_notices: u64,
     /// Records of peers' recent calls, by which retries are recognized, that are in memory now.
     pub callers: u64,
+    /// Records of devices' sessions and fences in the copies held now.
+    pub device_records: u64,
 }
 
 /// The shard replicas of one peer, and the services of those that it leads. Call [`ShardHost::flush`] after each batch
@@ -496,6 +498,7 @@ impl ShardHost {
             statistics.recipients += state.sizes.recipient_count;
             statistics.archived_recipients += state.archive.len() as u64;
             statistics.owed_notices += state.notices.len() as u64;
+            statistics.device_records += state.devices.len() as u64;
             statistics.callers += state.history.callers.len() as u64;
         }
         statistics
@@ -505,6 +508,7 @@ impl ShardHost {
 fn get_routing_hash(message: &ToShard) -> Option<u64> {
     match message {
         ToShard::AckAbsence(id) => Some(id.hash),
+        &ToShard::Edge(hash, _) => Some(hash),
         _ => get_routing_group(message).map(GroupName::get_hash),
     }
 }
@@ -516,7 +520,7 @@ fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
         ToShard::GetDestinations { group, .. } | ToShard::ConfirmFanOut(group, _) | ToShard::Probe(group) => {
             Some(group)
         }
-        ToShard::AckAbsence(_) => None,
+        ToShard::AckAbsence(_) | ToShard::Edge(..) => None,
         ToShard::Reports(reports) => reports.first().map(|report| &report.group),
         ToShard::Fetches(fetches) => fetches.first().map(|fetch| &fetch.report.group),
     }

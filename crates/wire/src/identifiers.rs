@@ -9,6 +9,26 @@ use std::{fmt, str::FromStr};
 #[cbor(transparent)]
 pub struct PeerId(#[cbor(with = "minicbor::bytes")] pub [u8; 16]);
 
+/// The first bytes of every device's ID. The ID of a peer has them with a probability of 2^-40.
+const DEVICE_PREFIX: [u8; 5] = [0xde, 0x71, 0xce, 0, 0];
+
+impl PeerId {
+    /// Returns the ID of a device, which is a member and a sender but not in the directory.
+    pub const fn from_device_hash(hash: [u8; 11]) -> Self {
+        let mut bytes = [0; 16];
+        let (prefix, rest) = bytes.split_at_mut(DEVICE_PREFIX.len());
+        prefix.copy_from_slice(&DEVICE_PREFIX);
+        rest.copy_from_slice(&hash);
+        Self(bytes)
+    }
+
+    /// Returns whether this is the ID of a device.
+    #[inline]
+    pub fn is_device(self) -> bool {
+        self.0.starts_with(&DEVICE_PREFIX)
+    }
+}
+
 /// The text is not a peer ID.
 #[derive(Debug, thiserror::Error)]
 #[error("a peer ID must be 32 hex digits, got {0:?}")]

@@ -128,7 +128,10 @@ fn has_filter(record: Record) -> bool {
 }
 
 fn is_matched(record: Record, sequence: u8) -> bool {
-    record.filters.and_then(|filters| filters[usize::from(sequence) % FILTER_COUNT]).is_some_and(|first| first <= sequence)
+    record
+        .filters
+        .and_then(|filters| filters[usize::from(sequence) % FILTER_COUNT])
+        .is_some_and(|first| first <= sequence)
 }
 
 impl TakeoverModel {
@@ -272,7 +275,8 @@ impl Model for TakeoverModel {
     fn next_state(&self, state: &TakeoverState, action: TakeoverAction) -> Option<TakeoverState> {
         use TakeoverAction::*;
         let mut next = state.clone();
-        let set_filter = |filter: usize, first| move |record: &mut Record| record.filters.get_or_insert_default()[filter] = first;
+        let set_filter =
+            |filter: usize, first| move |record: &mut Record| record.filters.get_or_insert_default()[filter] = first;
         match action {
             Claim { is_clean } => self.claim_session(&mut next, is_clean),
             SendMessage => next.last_sequence += 1,
@@ -324,7 +328,8 @@ impl Model for TakeoverModel {
             Property::<Self>::always("no message after a removal is delivered", |_, state| !state.is_removal_ignored),
             Property::<Self>::sometimes("a group refuses an earlier owner", |_, state| state.was_call_fenced),
             Property::<Self>::sometimes("a message is acknowledged, or a will is saved", |_, state| {
-                state.will_mask != 0 || (state.delivered_mask != 0 && state.membership.is_some_and(|next| next.cursor > 0))
+                state.will_mask != 0
+                    || (state.delivered_mask != 0 && state.membership.is_some_and(|next| next.cursor > 0))
             }),
         ]
     }

@@ -148,6 +148,8 @@ pub struct RunConfiguration {
     pub has_primary_multicast: bool,
     /// Whether the workload reads the receipts of its messages.
     pub reads_receipts: bool,
+    /// Whether the workload has devices.
+    pub has_devices: bool,
     /// The number of group names that the workload uses.
     pub group_count: usize,
     /// The mean time between two steps of the workload.
@@ -191,6 +193,7 @@ impl RunConfiguration {
             worker_count: 1,
             has_primary_multicast: seed % 5 == 1,
             reads_receipts: false,
+            has_devices: false,
             group_count: 4,
             workload_interval: Duration::from_millis(100),
             large_payload_probability: 0.02,
@@ -280,6 +283,7 @@ impl RunConfiguration {
             changes_group_settings: random.random_bool(0.4),
             lowered_thresholds: ThresholdKind::ALL.into_iter().filter(|_| random.random_bool(0.3)).collect(),
             reads_receipts: seed % 3 == 2,
+            has_devices: seed % 4 == 1,
             spool_bytes: [0, 16 << 10, 1 << 30][(seed / 3 % 3) as usize],
             spool_loss_interval: (seed % 7 < 3).then_some(3),
             ..Self::new(seed, 0, 0)

@@ -237,6 +237,8 @@ pub struct History {
     pub records: Vec<SubscriberRecord>,
     /// The calls and events of the groups that use further features.
     pub features: FeatureHistory,
+    /// What devices did and saw.
+    pub devices: crate::devices::DeviceHistory,
     /// The start and the end of each period in which some disk may have had no room for a call, in order.
     pub disk_shortages: Vec<(Time, Time)>,
     /// The prefixes of the namespaces whose quotas may refuse a send.

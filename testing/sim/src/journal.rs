@@ -95,6 +95,11 @@ impl Simulation {
                 }
             }
             Entry::Observation(observation) => history.record_observation(time, peer, observation),
+            Entry::FeatureResult(index, result)
+                if let Some(index) = index.checked_sub(crate::devices::FIRST_CALL_INDEX) =>
+            {
+                history.devices.calls[index].end = Some((history.create_stamp(time), result));
+            }
             Entry::FeatureResult(index, result) => {
                 history.features.calls[index].end = Some((history.create_stamp(time), result));
             }

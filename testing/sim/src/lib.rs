@@ -12,6 +12,7 @@ mod client;
 mod cluster;
 mod configuration;
 mod convergence;
+pub mod devices;
 mod disk;
 mod driver;
 mod fault;

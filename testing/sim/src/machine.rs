@@ -237,6 +237,7 @@ impl Process {
             self.peer.check_member_invariants();
             self.peer.check_controller_invariants();
             self.dispatcher.check_invariants();
+            self.peer.check_edge_invariants();
         }
         self.absence.update_mark(&mut self.peer, now, || wall_time);
         self.dispatcher.write_streams(now);

@@ -65,6 +65,7 @@ impl Summary {
             ("decommissions", report.decommission_count as u64),
             ("long absences", report.absence_count as u64),
             ("deliveries", report.delivery_count as u64),
+            ("deliveries to devices", report.device_delivery_count as u64),
             ("gap notices", report.gap_count as u64),
             ("sealed messages compared", report.compared_message_count as u64),
             ("sealed segments", report.segment_count as u64),

@@ -41,6 +41,8 @@ pub struct RunReport {
     pub segment_count: usize,
     /// The number of comparisons of a sealed message with its row.
     pub compared_message_count: usize,
+    /// The number of messages, values, gaps and removals that devices received.
+    pub device_delivery_count: usize,
     /// The number of datagrams sent.
     pub datagram_count: u64,
     /// A hash of the times of all results and deliveries.
@@ -124,6 +126,7 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
         split_count: shard_count.saturating_sub(initial_shard_count),
         segment_count: simulation.segment_checker.known_segments.len(),
         compared_message_count: simulation.segment_checker.compared_message_count,
+        device_delivery_count: simulation.history.devices.count_deliveries(),
         datagram_count: simulation.get_datagram_count(),
         fingerprint: hasher.finish(),
     }

@@ -63,6 +63,11 @@ impl Simulation {
 
     /// Kills `peer`, and turns its rows of `group` whose keys have the byte `kind` into a hole, as the loss of their blocks does.
     pub fn lose_rows(&mut self, peer: PeerNumber, group: GroupNumber, kind: u8) {
+        self.lose_named_rows(peer, &format_group_name(group), kind);
+    }
+
+    /// Like [`Self::lose_rows`], for any group.
+    pub fn lose_named_rows(&mut self, peer: PeerNumber, name: &listcast_group::GroupName, kind: u8) {
         self.drive_machine(peer, |driver| driver.stop_process(Some(CrashOutcome::KEEP_ALL)));
         self.segment_checker.has_lost_rows = true;
         let image = &mut self.cluster.machines[peer].volumes[SHARD_VOLUME].image;
@@ -77,7 +82,7 @@ impl Simulation {
             .load_state(&mut |_| {})
             .and(storage.replay_log(&mut collect_record))
             .expect("memory has no read errors");
-        let prefix = [&format_group_name(group).get_hash().to_be_bytes()[..], &[kind]].concat();
+        let prefix = [&name.get_hash().to_be_bytes()[..], &[kind]].concat();
         storage.discard_rows(KeyRange::from_prefix(&prefix).into());
         storage.add_hole(KeyRange::from_prefix(&prefix).into());
         // The checkpoint discards the log.

@@ -30,6 +30,7 @@ pub struct Simulation {
     pub(crate) scheduled_call_indexes: Vec<usize>,
     pub(crate) workload: Workload,
     pub(crate) feature_workload: FeatureWorkload,
+    pub(crate) devices: crate::devices::Devices,
     pub(crate) scheduled_faults: EventQueue<Fault>,
     pub(crate) limited_disks: LimitedDisks,
     pub(crate) segment_checker: crate::segments::SegmentChecker,
@@ -63,6 +64,7 @@ impl Simulation {
             },
             workload: Workload::new(configuration.group_count),
             feature_workload: FeatureWorkload::new(configuration.seed),
+            devices: crate::devices::Devices::new(configuration.seed),
             cluster: Cluster::new(configuration),
             scheduled_call_indexes: Vec::new(),
             scheduled_faults: EventQueue::default(),
@@ -151,7 +153,7 @@ impl Simulation {
     pub fn advance_time(&mut self, duration: Duration) -> Result<(), Violation> {
         let end = self.cluster.now + duration;
         loop {
-            let limit = [self.scheduled_faults.peek_time(), self.workload.next_step_time]
+            let limit = [self.scheduled_faults.peek_time(), self.workload.next_step_time, self.devices.next_step_time]
                 .into_iter()
                 .flatten()
                 .fold(end, Time::min);
@@ -164,6 +166,8 @@ impl Simulation {
                 self.apply_fault(fault)?;
             } else if self.workload.next_step_time == Some(limit) {
                 self.run_workload_step();
+            } else if self.devices.next_step_time == Some(limit) {
+                self.run_device_step();
             } else {
                 return Ok(());
             }

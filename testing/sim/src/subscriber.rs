@@ -179,7 +179,9 @@ impl Subscriber {
             && instance.is_reading()
             && let Some(event) = instance.client.take_event(instance.subscription_id)
         {
-            if let Some((group, sequence, _)) = event.get_ack().filter(|ack| ack.0.as_str().starts_with(NAME_PREFIX)) {
+            let is_feature =
+                |group: &str| group.starts_with(NAME_PREFIX) || group.starts_with(crate::devices::GROUP_PREFIX);
+            if let Some((group, sequence, _)) = event.get_ack().filter(|ack| is_feature(ack.0.as_str())) {
                 tracing::debug!(?event, "received");
                 if sequence > 0 {
                     instance.client.record_ack(group, sequence, 0);

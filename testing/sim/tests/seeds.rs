@@ -13,6 +13,7 @@ fn fixed_seeds_keep_every_promise() {
     let compute_total = |get_count: fn(&RunReport) -> usize| reports.iter().map(get_count).sum::<usize>();
     let totals = [
         compute_total(|report| report.delivery_count),
+        compute_total(|report| report.device_delivery_count),
         compute_total(|report| report.unknown_count),
         compute_total(|report| report.gap_count),
         compute_total(|report| report.split_count),

@@ -372,7 +372,7 @@ impl Calls {
             if let Some(primary) = fan_out.needs_confirmation.then(|| outbox.find_primary(context, &group)).flatten() {
                 outbox.send_to_shard(primary, Lane::Recoverable, ToShard::ConfirmFanOut(group.clone(), sequence));
             }
-            let body = fan_out.encode_message(&group, sequence, context.local_id, send);
+            let body = fan_out.encode_message(&group, sequence, operation.get_actor(context.local_id), send);
             outbox.outputs.push_back(MemberOutput::Multicast {
                 destinations: fan_out.destinations,
                 lane: Lane::Data,

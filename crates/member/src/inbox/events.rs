@@ -218,6 +218,7 @@ impl Inbox {
                 }
                 Step::Messages(first, last) => match self.buffers.find_message(key, first) {
                     Lookup::Found(&Message { sequence, sender, ref key, ref payload }) if sequence <= last => {
+                        let payload = listcast_group::headers::strip_headers(sender, payload);
                         let event = EventRef::Message { group, sequence, sender, key: key.as_deref(), payload };
                         (event, Position::from_sequence(sequence))
                     }

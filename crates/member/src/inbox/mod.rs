@@ -287,6 +287,7 @@ impl Inbox {
         if subscriber.is_full || !membership.is_streaming || membership.head.checked_add(1) != Some(sequence) {
             return false;
         }
+        let payload = listcast_group::headers::strip_headers(sender, payload);
         let event = EventRef::Message { group, sequence, sender, key: message_key, payload };
         if !sink.push_event(subscriber.id, event) {
             subscriber.is_full = !sink.accepts_other_groups();
@@ -305,6 +306,7 @@ impl Inbox {
     fn record_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
         match broadcast {
             Broadcast::Message(message) => self.record_message(context, message),
+            Broadcast::ForEdges(_) => {}
             Broadcast::Repair(group, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
                 self.handle_repair(context, key, batch);

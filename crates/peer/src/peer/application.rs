@@ -12,6 +12,10 @@ impl Peer {
     /// admission and during a drain it fails at once as `unavailable`, except that a drain takes acks, and any
     /// operation while [`Self::set_acks_expected`] makes it wait.
     pub fn submit_request(&mut self, now: Time, token: u64, request: Request) {
+        if request.operation.is_for_devices() {
+            let error = OperationError::refused(ErrorCode::InvalidRequest, "only an edge acts for a device");
+            return self.rejections.push_back((token, error));
+        }
         let is_ack = matches!(request.operation, listcast_group::Operation::Ack { .. });
         let drain_phase = if is_ack { DrainPhase::Serving } else { self.drain_phase.get_phase_for_requests() };
         match get_serving_context(&self.cluster, drain_phase, now) {
@@ -52,7 +56,9 @@ impl Peer {
 
     /// Returns the next finished operation.
     pub fn poll_completion(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
-        self.member.poll_completion().or_else(|| self.rejections.pop_front().map(|(token, error)| (token, Err(error))))
+        let mut completion = self.member.poll_completion();
+        completion.iter_mut().flat_map(|(_, result)| result).for_each(Response::strip_headers);
+        completion.or_else(|| self.rejections.pop_front().map(|(token, error)| (token, Err(error))))
     }
 
     /// Returns a session ID that is greater than every earlier one of this peer.

@@ -73,7 +73,12 @@ impl Peer {
             if !is_listed_as_primary(&context) || deadline - now <= HANDOVER_TIMEOUT - CONTROLLER_DELAY {
                 self.controller.begin_drain(now);
             }
-            if are_acks_expected || self.member.has_pending_calls() || self.member.has_unsaved_acks() {
+            let has_device_calls = self.edge.as_ref().is_some_and(|edge| edge.has_pending_calls());
+            if are_acks_expected
+                || has_device_calls
+                || self.member.has_pending_calls()
+                || self.member.has_unsaved_acks()
+            {
                 return;
             }
             if has_successor(&context) {

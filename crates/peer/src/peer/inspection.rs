@@ -200,6 +200,7 @@ impl Peer {
             "holder",
             self.holder.as_ref().map(|holder| holder.statistics()).unwrap_or_default(),
         );
+        add_counters(&mut counters, "edge", self.edge.as_ref().map(|edge| edge.statistics()).unwrap_or_default());
         add_counters(&mut counters, "member", self.member.statistics());
         counters
     }

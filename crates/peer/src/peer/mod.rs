@@ -1,6 +1,7 @@
 //! The peer's construction and its interface to the driver's socket and timer.
 
 mod application;
+mod devices;
 mod drain;
 pub(crate) mod evacuation;
 mod inspection;
@@ -57,6 +58,8 @@ pub struct Peer {
     report_merger: EnvelopeMerger,
     report_queue: report_queue::ReportQueue,
     member: Member,
+    /// Present once a device has connected, or a session has been adopted.
+    edge: Option<Box<listcast_edge::Edge>>,
     shards: ShardHost,
     /// Present on a peer that has a store for sealed segments.
     holder: Option<Box<listcast_holder::Holder>>,
@@ -148,6 +151,7 @@ impl Peer {
             report_merger: EnvelopeMerger::default(),
             report_queue: report_queue::ReportQueue::default(),
             member: Member::new(member_seed),
+            edge: None,
             shards: ShardHost::open(shard_storage)?,
             holder: None,
             controller,
@@ -379,6 +383,7 @@ impl Peer {
             self.member.poll_timeout().filter(|_| is_admitted),
             self.shard_timeout.filter(|_| is_admitted),
             self.holder_timeout.filter(|_| is_admitted),
+            self.edge.as_ref().and_then(|edge| edge.poll_timeout()).filter(|_| is_admitted),
             self.drain_phase.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()

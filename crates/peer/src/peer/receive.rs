@@ -39,6 +39,7 @@ impl Peer {
         self.forwarder.handle_directory_update(&context);
         self.shards.handle_directory_update(&context, &update);
         self.member.handle_directory_update(&context, &update);
+        self.edge.iter_mut().for_each(|edge| edge.handle_directory_update(&context, &update));
         (self.unflushed.member, self.unflushed.shards) = (true, true);
     }
 
@@ -96,7 +97,10 @@ impl Peer {
         match listcast_wire::decode(body) {
             Ok(broadcast) => {
                 listcast_wire::audit_variants(&broadcast);
-                self.unflushed.member |= self.member.handle_broadcast(&context, broadcast, sink);
+                match broadcast {
+                    listcast_group::delivery::Broadcast::ForEdges(update) => self.dispatch_edge_update(now, *update),
+                    broadcast => self.unflushed.member |= self.member.handle_broadcast(&context, broadcast, sink),
+                }
             }
             Err(error) => self.drop_malformed_frame(&error),
         }
@@ -134,6 +138,9 @@ impl Peer {
             (Message::Replica(message), Source::Admitted { endpoint }, Some(context)) => {
                 self.shards.handle_replica_message(&context, endpoint, message);
                 self.unflushed.shards = true;
+            }
+            (Message::ToMember(message), Source::Admitted { .. }, _) if super::devices::is_for_edge(&message) => {
+                self.dispatch_edge_message(now, message)
             }
             (Message::ToMember(message), Source::Admitted { endpoint }, Some(context)) => {
                 let is_remote_reply = endpoint != context.local && matches!(message, ToMember::Reply { .. });

@@ -59,6 +59,9 @@ impl Peer {
         }
         if take(&mut self.unflushed.member) {
             self.flush_member(now, sink);
+            if self.edge.is_some() {
+                self.flush_edge(now);
+            }
         }
         self.send_merged_reports(now);
         // The member's calls to local shards join the same group commit as the calls from the network.

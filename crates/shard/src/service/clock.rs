@@ -144,6 +144,7 @@ impl Server<'_> {
         if self.service.reviews.get_next_clock().is_none()
             && !self.state.header.generations.has_expiring_rows()
             && self.state.sizes.key_bytes == 0
+            && self.state.devices.len() == 0
         {
             self.service.clock.deadline = None;
             return;

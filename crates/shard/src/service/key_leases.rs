@@ -39,9 +39,10 @@ impl Server<'_> {
             let (key, sequence) = (key.to_owned(), group.get_next_sequence(&self.state.header));
             self.append_entry(Entry::RemoveLeasedKey { group: name.clone(), key: key.clone(), sequence });
             self.schedule_expiry(name);
+            let send =
+                SendRef { payload: &Bytes::new(), idempotency_key: None, key: Some(&key), expected_sequence: None };
+            self.send_to_edges(name, sequence, owner, send);
             if let Some(fan_out) = self.begin_fan_out(name, sequence) {
-                let send =
-                    SendRef { payload: &Bytes::new(), idempotency_key: None, key: Some(&key), expected_sequence: None };
                 let body = fan_out.encode_message(name, sequence, owner, send);
                 let destinations = fan_out.destinations;
                 self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, body }, None);

@@ -16,6 +16,7 @@ mod reconciler;
 mod restores;
 mod scans;
 mod segments;
+mod sessions;
 mod sharing;
 
 use crate::outbox::{Environment, ShardOutput};
@@ -56,6 +57,7 @@ pub(crate) struct Service {
     load: load::LoadMeter,
     namespaces: namespaces::Namespaces,
     scans: scans::Scans,
+    sessions: sessions::SessionReviews,
     segments: segments::Segments,
     key_counter: earlier_keys::KeyCounter,
 }
@@ -79,6 +81,7 @@ impl Service {
             self.decommissions.deadline,
             self.absent_backlog.deadline,
             self.scans.poll_timeout(),
+            self.sessions.poll_timeout(),
             self.segments.poll_timeout(),
         ];
         deadlines.into_iter().flatten().chain(self.reconciler.poll_timeout()).chain(self.notices.poll_timeout()).min()
@@ -107,6 +110,7 @@ impl Server<'_> {
         self.start_scan(Scan::RestoreLivePeers);
         self.restore_outdated_recipients();
         self.start_scan(Scan::ScheduleNotices);
+        self.start_device_scan();
         self.start_scan(Scan::RemoveLeasedKeys);
         self.schedule_absent_backlog();
         self.schedule_decommissions();
@@ -115,6 +119,8 @@ impl Server<'_> {
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
         self.state.follow_namespaces(self.context.directory);
         self.notify_arrivals(update);
+        self.drop_departed_edges();
+        self.follow_session_owners();
         self.restore_arrivals(update);
         self.schedule_arrival_notices(update);
         self.schedule_decommissions();
@@ -134,6 +140,7 @@ impl Server<'_> {
             ToShard::Reports(reports) => {
                 reports.iter().for_each(|report| self.record_report((from, from_id), report));
             }
+            ToShard::Edge(hash, message) => self.handle_edge_message(from, hash, message),
             ToShard::AckAbsence(id) => self.handle_absence_ack((from, from_id), id),
             ToShard::ConfirmFanOut(group, sequence) => self.confirm_fan_out(&group, sequence),
             ToShard::GetDestinations { token, group } => self.handle_get_destinations(from, token, &group),
@@ -146,6 +153,7 @@ impl Server<'_> {
         self.run_decommissions();
         self.run_absent_backlog();
         self.run_scans();
+        self.run_session_reviews();
         self.count_earlier_keys();
         self.run_segments();
         self.run_restores();

@@ -87,7 +87,8 @@ impl Server<'_> {
                     | Effect::Join(_),
                 ),
             ..
-        }) = entry
+        })
+        | Entry::DeviceSend(..) = entry
         {
             self.log.record_new_data();
         }

@@ -1,5 +1,7 @@
 //! Applies log entries.
 
+mod devices;
+
 use super::archive::{ArchivedRecipient, Locator};
 use super::entry::{CallEntry, ClockMillis, Effect, Entry, GroupProgress, MAX_COUNTER};
 use super::group::{Group, Lifecycle, StoredMessage};
@@ -21,7 +23,13 @@ impl ShardState {
     /// Applies the entry at `index`. An entry from before a split may name groups of the other half, which are skipped.
     pub fn apply_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: Entry) {
         match entry {
-            Entry::Call(call) => self.apply_call((storage, index), call),
+            Entry::Call(call) => self.apply_call((storage, index), call.caller, call),
+            Entry::Device(entry) => self.apply_device_entry((storage, index), *entry),
+            Entry::DeviceSend(device, call) => {
+                let name = call.group.clone();
+                self.apply_call((storage, index), device, call);
+                self.delete_unused_group((storage, index), &name);
+            }
             Entry::Progress(groups) => {
                 for GroupProgress { group: name, recipients } in groups {
                     self.update_group((storage, index), &name, |group, header| {
@@ -42,7 +50,7 @@ impl ShardState {
                     unaware_peers = group.apply_expiry(&stalled_peers, &outdated_peers, header);
                 });
                 let notice = OwedNotice { log_index: index, clock: self.header.clock };
-                for peer in unaware_peers.into_iter().filter(|_| self.header.is_upgraded()) {
+                for peer in unaware_peers.into_iter().filter(|peer| self.header.is_upgraded() && !peer.is_device()) {
                     self.notices.record_drop((peer, name.get_hash()), notice);
                 }
             }
@@ -180,12 +188,13 @@ impl ShardState {
         }
     }
 
-    fn apply_call(&mut self, (storage, index): Target, call: CallEntry) {
+    /// `caller` is the device that acts, or else the peer that has made the call.
+    fn apply_call(&mut self, (storage, index): Target, caller: PeerId, call: CallEntry) {
         let hash = call.group.get_hash();
         if self.history.record_call(&call, self.header.clock, self.header.is_upgraded()) {
             self.dirty_keys.push_back(RecordKey::Caller(call.caller));
         }
-        let CallEntry { caller, group: name, verdict: Ok(sequence), effect: Some(effect), .. } = call else { return };
+        let CallEntry { group: name, verdict: Ok(sequence), effect: Some(effect), .. } = call else { return };
         if !self.shard.contains_hash(hash) || sequence >= MAX_COUNTER {
             return;
         }

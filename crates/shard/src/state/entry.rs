@@ -112,6 +112,10 @@ pub(crate) enum Entry {
         key: String,
         sequence: Sequence,
     },
+    /// Changes a device's fence, session or membership.
+    Device(Box<super::devices::DeviceEntry>),
+    /// A call that saves a message of this device.
+    DeviceSend(PeerId, CallEntry),
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.
@@ -192,7 +196,8 @@ pub(crate) enum Effect {
 impl Entry {
     pub fn encode(&self) -> Bytes {
         let (name_length, payload) = match self {
-            Self::Call(CallEntry { group, effect: Some(Effect::Send { payload, .. }), .. }) => {
+            Self::Call(CallEntry { group, effect: Some(Effect::Send { payload, .. }), .. })
+            | Self::DeviceSend(_, CallEntry { group, effect: Some(Effect::Send { payload, .. }), .. }) => {
                 (group.as_str().len(), &payload[..])
             }
             _ => (0, &[][..]),
@@ -206,7 +211,9 @@ impl Entry {
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
         let mut rest = &bytes[..];
         let mut entry = take_decoded(&mut rest)?;
-        if let Self::Call(CallEntry { effect: Some(Effect::Send { payload, .. }), .. }) = &mut entry {
+        if let Self::Call(call) | Self::DeviceSend(_, call) = &mut entry
+            && let Some(Effect::Send { payload, .. }) = &mut call.effect
+        {
             *payload = bytes.slice_ref(rest);
         }
         Ok(entry)

@@ -3,6 +3,8 @@
 //! A golden file is a log with checkpoints. One replica may load a checkpoint while another replays the entries before
 //! it, so both must give the same state.
 
+mod devices;
+
 use super::call_history::RequestDigest;
 use super::entry::{CallEntry, EarlierKeys, Effect, Entry, GroupProgress};
 use super::extents::{self, PackedSegment, SegmentPacker};
@@ -23,6 +25,8 @@ use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 const LOG_COUNT: u64 = 6;
+/// These further logs also have the entries of devices.
+const DEVICE_LOG_COUNT: u64 = 2;
 const ENTRY_COUNT: u64 = 300;
 const CHECKPOINT_INTERVAL: u64 = 60;
 /// The entries before it follow the rules of format version 2.
@@ -180,11 +184,14 @@ fn create_checkpoint(state: &mut ShardState, storage: &mut dyn Storage) -> Vec<L
 fn create_lines() -> Vec<Line> {
     let PackedSegment { data, list_offset, .. } = pack_segment();
     let mut lines = vec![Line::new("segment", &[&data, &data[list_offset as usize..]])];
-    for log_number in 0..LOG_COUNT {
+    for log_number in 0..LOG_COUNT + DEVICE_LOG_COUNT {
         let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
         lines.push(Line::new("log", &[]));
         for index in 1..=ENTRY_COUNT {
-            let entry = create_entry(&state, storage, index, xxh3_64(&encode(&(log_number, index))));
+            let (random, has_devices) =
+                (xxh3_64(&encode(&(log_number, index))), log_number >= LOG_COUNT && index > UPGRADE_INDEX);
+            let entry = has_devices.then(|| devices::create_device_entry(&state, index, random)).flatten();
+            let entry = entry.unwrap_or_else(|| create_entry(&state, storage, index, random));
             lines.push(Line::new("entry", &[&entry.encode()]));
             state.apply_entry(storage, index, entry);
             if index % CHECKPOINT_INTERVAL == 0 {

@@ -7,6 +7,7 @@
 mod apply;
 pub(crate) mod archive;
 pub(crate) mod call_history;
+pub(crate) mod devices;
 pub(crate) mod entry;
 pub(crate) mod entry_parts;
 pub(crate) mod extents;
@@ -117,6 +118,7 @@ enum RecordKey {
     Locators(Bucket),
     Notice(NoticeKey),
     Segment(segments::SegmentKey),
+    Device(devices::DeviceKey),
 }
 
 pub(crate) struct ShardState {
@@ -127,6 +129,7 @@ pub(crate) struct ShardState {
     pub history: CallHistory,
     pub archive: Archive,
     pub notices: Notices,
+    pub devices: devices::DeviceTable,
     pub segments: segments::SegmentTable,
     /// The sum over `groups`.
     pub sizes: Sizes,

@@ -26,6 +26,8 @@ const PREFETCHED_ENTRY_COUNT: usize = 32;
 const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
 const FIRST_LOCATOR_CURSOR: u64 = 2 * FIRST_CALLER_CURSOR;
 const FIRST_NOTICE_CURSOR: u64 = FIRST_LOCATOR_CURSOR + 1;
+/// The records of devices come last.
+const FIRST_DEVICE_CURSOR: u64 = 1 << 48;
 
 fn convert_error(error: DecodeError) -> StorageError {
     StorageError(error.to_string())
@@ -51,6 +53,7 @@ impl ShardState {
         Bytes::from(match key {
             RecordKey::Group(name) => rows::create_key(name.get_hash(), kind::GROUP, &[name.as_str().as_bytes()]),
             RecordKey::Caller(peer) => rows::create_key(*self.shard.get_hash_range().start(), kind::CALLER, &[&peer.0]),
+            RecordKey::Device((hash, device)) => rows::create_key(*hash, kind::DEVICE, &[&device.0]),
             RecordKey::Notice((peer, hash)) => rows::create_key(*hash, kind::NOTICE, &[&peer.0]),
             RecordKey::Segment((hash, index)) => rows::create_key(*hash, kind::SEGMENT, &[&index.to_be_bytes()]),
             RecordKey::Locators(bucket) => {
@@ -65,6 +68,7 @@ impl ShardState {
                 rows::parse_name(name).filter(|name| name.get_hash() == hash).map(RecordKey::Group)
             }
             (_, kind::CALLER, peer) => Some(RecordKey::Caller(PeerId(peer.try_into().ok()?))),
+            (hash, kind::DEVICE, device) => Some(RecordKey::Device((hash, PeerId(device.try_into().ok()?)))),
             (hash, kind::NOTICE, peer) => Some(RecordKey::Notice((PeerId(peer.try_into().ok()?), hash))),
             (hash, kind::SEGMENT, index) => {
                 Some(RecordKey::Segment((hash, u64::from_be_bytes(index.try_into().ok()?))))
@@ -110,6 +114,7 @@ impl StateMachine for ShardState {
             history,
             archive,
             notices,
+            devices: Default::default(),
             segments: Default::default(),
             sizes,
             namespace_sizes: Default::default(),
@@ -169,11 +174,16 @@ impl StateMachine for ShardState {
             Self { header, groups, history, archive, notices: self.notices.extract_shard(high), ..Self::new(high) };
         other.groups.iter_mut().for_each(|(_, group)| other.sizes.replace_part(Sizes::default(), group.get_sizes()));
         other.segments = self.segments.split_off([low, high]);
+        other.devices = self.devices.split_off(high);
         self.sizes.replace_part(other.sizes, Sizes::default());
         self.namespace_sizes = Default::default();
         (other.dirty_keys, self.dirty_keys) = self.dirty_keys.drain(..).partition(|key| match key {
             RecordKey::Group(name) => high.contains_hash(name.get_hash()),
-            RecordKey::Caller(_) | RecordKey::Locators(_) | RecordKey::Notice(_) | RecordKey::Segment(_) => false,
+            RecordKey::Caller(_)
+            | RecordKey::Device(_)
+            | RecordKey::Locators(_)
+            | RecordKey::Notice(_)
+            | RecordKey::Segment(_) => false,
         });
         (other.trimmed_messages, self.trimmed_messages) =
             self.trimmed_messages.drain(..).partition(|(_, name, _)| high.contains_hash(name.get_hash()));
@@ -214,12 +224,16 @@ impl StateMachine for ShardState {
             let keys = self.archive.list_buckets().into_iter().map(RecordKey::Locators);
             let keys = keys.chain(self.segments.iter_keys(self.shard).map(RecordKey::Segment));
             (keys.collect(), (self.notices.len() > 0).then_some(FIRST_NOTICE_CURSOR))
+        } else if let Some(cursor) = cursor.checked_sub(FIRST_DEVICE_CURSOR) {
+            let (keys, next_cursor) = self.devices.list_keys(cursor);
+            (keys.into_iter().map(RecordKey::Device).collect(), next_cursor.map(|next| FIRST_DEVICE_CURSOR + next))
         } else {
             let (keys, next_cursor) = self.notices.list_keys((cursor - FIRST_NOTICE_CURSOR) as u32);
             let next_cursor = next_cursor.map(|next| FIRST_NOTICE_CURSOR + u64::from(next));
             (keys.into_iter().map(RecordKey::Notice).collect(), next_cursor)
         };
-        (keys.iter().map(|key| self.encode_key(key)).collect(), next_cursor)
+        let device_cursor = (cursor < FIRST_DEVICE_CURSOR && self.devices.len() > 0).then_some(FIRST_DEVICE_CURSOR);
+        (keys.iter().map(|key| self.encode_key(key)).collect(), next_cursor.or(device_cursor))
     }
 
     fn encode_record(&self, key: &[u8]) -> Bytes {
@@ -230,6 +244,7 @@ impl StateMachine for ShardState {
             }
             RecordKey::Locators(bucket) => self.archive.get_record(bucket).as_ref().map(encode),
             RecordKey::Segment((_, index)) => self.segments.get_segment(index).map(encode_tagged),
+            RecordKey::Device(key) => self.devices.get_record(key).map(encode_tagged),
             RecordKey::Notice(key) => self.notices.get_notice(key).map(encode_tagged),
         });
         value.unwrap_or_default()
@@ -244,6 +259,9 @@ impl StateMachine for ShardState {
                     }
                     group => self.replace_group(name, group),
                 }
+            }
+            RecordKey::Device(key) => {
+                self.devices.restore_record(key, decode_record(value, |value| listcast_wire::decode_tagged(value))?);
             }
             RecordKey::Caller(peer) => match value {
                 [] => _ = self.history.callers.remove(&peer),
@@ -271,6 +289,7 @@ impl StateMachine for ShardState {
         self.dirty_keys.len()
             + self.archive.dirty_buckets.len()
             + self.notices.dirty_keys.len()
+            + self.devices.dirty_keys.len()
             + self.segments.dirty_keys.len()
     }
 
@@ -280,6 +299,7 @@ impl StateMachine for ShardState {
             .pop_front()
             .or_else(|| self.archive.dirty_buckets.pop_first().map(RecordKey::Locators))
             .or_else(|| self.segments.dirty_keys.pop_first().map(RecordKey::Segment))
+            .or_else(|| self.devices.dirty_keys.pop_first().map(RecordKey::Device))
             .or_else(|| self.notices.dirty_keys.pop_first().map(RecordKey::Notice))?;
         if self.dirty_keys.is_empty() {
             self.segments.has_unstaged_drop = false;
@@ -316,6 +336,7 @@ impl StateMachine for ShardState {
         self.dirty_keys.extend(groups.chain(callers));
         self.archive.mark_all_dirty();
         self.notices.mark_all_dirty();
+        self.devices.mark_all_dirty();
         self.segments.mark_all_dirty(self.shard);
     }
 
@@ -335,6 +356,7 @@ impl StateMachine for ShardState {
                 + self.segments.estimate_location_bytes()
                 + CALLER_BYTES * self.history.callers.len() as u64
                 + NOTICE_BYTES * self.notices.len() as u64
+                + self.devices.estimate_stored_bytes()
                 + ARCHIVED_BYTES * self.archive.len() as u64
                 + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),

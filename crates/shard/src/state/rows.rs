@@ -26,6 +26,8 @@ pub(super) mod kind {
     pub const NOTICE: u8 = b'n';
     /// A record of a sealed segment, at its first hash in the shard. The suffix is the index of the entry that added it.
     pub const SEGMENT: u8 = b's';
+    /// A record of a device's fence or session, at the hash of the name. The suffix is the device's ID.
+    pub const DEVICE: u8 = b'v';
     /// A row with an archived former member. The suffix is a hash of the peer.
     pub const FORMER_MEMBER: u8 = b'a';
     /// A row with archived members. The suffix is a zero byte.

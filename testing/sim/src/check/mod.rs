@@ -5,6 +5,7 @@
 //! from the direct ones.
 
 mod calls;
+mod devices;
 mod features;
 mod group_model;
 mod index;
@@ -20,6 +21,7 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 
+pub use devices::{PERMANENT_GROUP, check_device_progress};
 pub use losses::AcceptedLoss;
 
 use std::collections::BTreeMap;
@@ -76,6 +78,12 @@ pub enum Promise {
     LastValuesAreDelivered,
     /// A sealed message is in a listed segment, with the bytes of its row, and a listed copy is durable and not deleted.
     SealedIsStored,
+    /// A device's session keeps its filters until it ends, and has none that the device has removed.
+    SessionsHold,
+    /// An ended session leaves its groups, and no edge keeps a connection that has lost its session.
+    SessionsEnd,
+    /// The will of a connection that was lost is saved.
+    WillsAreSent,
     /// After the faults end, the cluster serves, restores its replicas and drains its backlogs.
     Progress,
     /// No state machine panics, spins, or stops with an error.
@@ -133,6 +141,7 @@ fn check_cluster(
 ) -> Result<(), Violation> {
     calls::check_calls_end(history)?;
     features::check_features(history, floors, complete_peers)?;
+    devices::check_devices(history)?;
     losses::check_loss_notices(history, complete_peers)?;
     retention::check_absence_notices(history)
 }

@@ -3,6 +3,7 @@
 mod absences;
 mod backlog_copies;
 mod catch_up;
+mod devices;
 mod disks;
 mod drains;
 mod dropped_rows;

@@ -17,7 +17,7 @@ use listcast_wire::PeerId;
 const MAX_SENDS_PER_KEY: usize = 1024;
 
 /// The sequence of the response and the change of the group, or the refusal.
-type Decision = Result<(Sequence, Option<Effect>), Refusal>;
+pub(super) type Decision = Result<(Sequence, Option<Effect>), Refusal>;
 
 pub(super) fn is_admin(group: &Group, caller: PeerId, call: &Call) -> bool {
     call.is_operator || group.admins.contains(caller)
@@ -35,6 +35,9 @@ impl Server<'_> {
         if let Err(error) = call.operation.check_limits(self.context.directory.settings().max_payload_bytes) {
             return Err(if error.code == ErrorCode::PayloadTooLarge { PayloadTooLarge } else { OutsideLimits }.into());
         }
+        if let Operation::Device(device_call) = &call.operation {
+            return self.decide_device_call(call, device_call, row);
+        }
         if let Some(send) = call.operation.as_send() {
             return self.decide_send(caller, call, send, row);
         }
@@ -48,6 +51,7 @@ impl Server<'_> {
             Operation::CreateWithOptions { members, options } => {
                 self.decide_create(name, members, options.clone(), row)
             }
+            Operation::DeviceAcks(acks) => self.decide_device_acks(name, acks),
             &Operation::Ack { sequence, event_id } => self.decide_ack(call, caller, (sequence, event_id), row),
             operation => {
                 let group = self.state.groups.get(name).ok_or(GroupNotFound)?;
@@ -99,7 +103,7 @@ impl Server<'_> {
         None
     }
 
-    fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
+    pub(super) fn decide_send(&mut self, caller: PeerId, call: &Call, send: SendRef, row: StoredRow) -> Decision {
         if let Some(verdict) = self.find_key_verdict(caller, call, &row) {
             return Ok((verdict?, None));
         }
@@ -108,7 +112,11 @@ impl Server<'_> {
         let is_leased = matches!(call.operation, Operation::SendLeased { .. });
         require((is_admin(group, caller, call) && !is_leased) || group.find_member(caller).is_some(), NotMember)?;
         require(group.is_compact || !is_leased, NotCompact)?;
-        require(group.is_compact == send.key.is_some(), if group.is_compact { KeyRequired } else { NotCompact })?;
+        let is_retained_value = caller.is_device() && send.key.is_some();
+        require(
+            group.is_compact == send.key.is_some() || is_retained_value,
+            if group.is_compact { KeyRequired } else { NotCompact },
+        )?;
         let sequence = group.get_next_sequence(&self.state.header);
         // A sender cannot know of a skip, so the condition tests the previous message.
         if send.expected_sequence.is_some_and(|expected| expected != group.last_sequence + 1) {
@@ -134,7 +142,7 @@ impl Server<'_> {
     }
 
     /// Returns the sequence after which `name` continues.
-    fn get_last_sequence(&self, name: &GroupName, row: &StoredRow) -> Sequence {
+    pub(super) fn get_last_sequence(&self, name: &GroupName, row: &StoredRow) -> Sequence {
         let stored_sequence = if let &StoredRow::DeletedName(last_sequence) = row { last_sequence } else { 0 };
         self.state.find_last_sequence(name).unwrap_or(stored_sequence.max(self.state.header.generations.sequence_floor))
     }

@@ -1,6 +1,7 @@
 //! Executes each call of a member once and in order, logs its verdict and answers it.
 
 mod decisions;
+mod devices;
 mod keys;
 mod listing;
 mod pages;
@@ -166,7 +167,9 @@ impl Server<'_> {
         // These say nothing about the request that the session's counter stands for.
         let is_foreign = |reason| matches!(reason, RefusalReason::CounterReused | RefusalReason::SessionExpired);
         let session = call.session.filter(|_| !verdict.is_err_and(|refusal| is_foreign(refusal.reason)));
-        self.append_entry(Entry::Call(CallEntry {
+        let removes_device =
+            matches!(effect, Some(Effect::Delete)) || matches!(effect, Some(Effect::Leave(peer)) if peer.is_device());
+        let entry = CallEntry {
             caller,
             incarnation: from.incarnation,
             counter: call.counter,
@@ -175,13 +178,22 @@ impl Server<'_> {
             group: name.clone(),
             verdict,
             effect,
-        }));
+        };
+        let actor = call.operation.get_actor(caller);
+        self.append_entry(if is_effective && actor != caller {
+            Entry::DeviceSend(actor, entry)
+        } else {
+            Entry::Call(entry)
+        });
+        if removes_device {
+            self.raise_status_floor(name);
+        }
         self.measure_load(name);
         self.environment.check_budget.record_call(self.context.now);
         let mut fan_out = None;
         match (call.operation.as_send(), verdict) {
             (Some(send), Ok(sequence)) if is_effective => {
-                fan_out = self.finish_send(name, sequence, (from, caller), send)
+                fan_out = self.finish_send(name, sequence, (from, actor), send)
             }
             _ if is_effective => {
                 if let Operation::Update(_) = call.operation {
@@ -210,6 +222,7 @@ impl Server<'_> {
         self.environment.statistics.send_count += 1;
         self.schedule_expiry(name);
         self.trim_above_max_bytes(name);
+        self.send_to_edges(name, sequence, sender, send);
         let fan_out = self.begin_fan_out(name, sequence)?;
         if self.choose_multicast_source(from, &fan_out) == MulticastSource::Sender {
             return Some(fan_out);
@@ -234,7 +247,10 @@ impl Server<'_> {
                 Operation::Send { .. } | Operation::SendWithOptions { .. } | Operation::SendLeased { .. },
                 Ok(sequence),
             ) => Ok(Response::Sent { sequence }),
-            (Operation::Ack { .. }, Ok(sequence)) => Ok(Response::Acked { sequence }),
+            (Operation::Device(_), Ok(sequence)) if operation.as_send().is_some() => Ok(Response::Sent { sequence }),
+            (Operation::Ack { .. } | Operation::Device(_) | Operation::DeviceAcks(_), Ok(sequence)) => {
+                Ok(Response::Acked { sequence })
+            }
             (Operation::Create { .. } | Operation::CreateWithOptions { .. }, Ok(first_sequence)) => {
                 Ok(Response::Created { first_sequence })
             }

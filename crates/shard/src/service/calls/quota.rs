@@ -84,7 +84,9 @@ impl Server<'_> {
             let is_near_limit =
                 has_max_message_count(group) || compute_excess(group, share, (added_bytes, key_bytes)) != [0; 2];
             let is_freed = |&(sequence, _): &(Sequence, u64)| {
-                is_near_limit && !(compaction.precedes_leave(sequence) && group.is_owed_after_leave(sequence))
+                is_near_limit
+                    && group.is_compact
+                    && !(compaction.precedes_leave(sequence) && group.is_owed_after_leave(sequence))
             };
             if let Some((sequence, replaced_bytes)) = compaction.find_latest(key).filter(is_freed) {
                 (added_bytes, replaced_sequence) = (added_bytes.saturating_sub(replaced_bytes), Some(sequence));

@@ -2,6 +2,7 @@
 
 use super::ReceivedCall;
 use super::decisions::get_protected_sequence;
+use super::devices::{list_device_locators, may_create_group};
 use crate::service::Server;
 use crate::state::archive::Locator;
 use crate::state::call_history::CallStatus;
@@ -75,7 +76,10 @@ impl ReceivedCall {
 
     fn get_idempotency_row_key(&self) -> Option<Bytes> {
         let idempotency_key = self.call.operation.as_send()?.idempotency_key?;
-        Some(rows::get_idempotency_key(&self.call.group, self.caller, idempotency_key).into())
+        Some(
+            rows::get_idempotency_key(&self.call.group, self.call.operation.get_actor(self.caller), idempotency_key)
+                .into(),
+        )
     }
 }
 
@@ -167,6 +171,7 @@ impl Server<'_> {
             Operation::ListGroups(query) => {
                 return query.member.into_iter().flat_map(|peer| state.archive.iter_peer_locators(peer)).collect();
             }
+            operation if operation.is_for_devices() => return list_device_locators(state, name, operation),
             _ => std::slice::from_ref(caller),
         };
         peers.iter().filter_map(|&peer| state.find_archived(name, peer)).collect()
@@ -175,10 +180,12 @@ impl Server<'_> {
     /// Returns the row that the call's verdict depends on, unless that is being read.
     pub(super) fn poll_row(&mut self, received: &mut ReceivedCall) -> Option<Result<StoredRow, RowUnavailable>> {
         let name = &received.call.group;
-        let needs_name = matches!(
-            received.call.operation,
-            Operation::Create { .. } | Operation::CreateWithOptions { .. } | Operation::Ack { .. }
-        ) && self.state.find_last_sequence(name).is_none()
+        let needs_name = (may_create_group(&received.call.operation)
+            || matches!(
+                received.call.operation,
+                Operation::Create { .. } | Operation::CreateWithOptions { .. } | Operation::Ack { .. }
+            ))
+            && self.state.find_last_sequence(name).is_none()
             && self.state.header.generations.get_name_bytes() > 0;
         let name_key = needs_name.then(|| rows::get_deleted_name_key(name).into());
         let Some(row_key) = name_key.or_else(|| received.get_idempotency_row_key()) else {

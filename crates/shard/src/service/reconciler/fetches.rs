@@ -70,9 +70,12 @@ impl Server<'_> {
     pub(in crate::service) fn queue_fetches(&mut self, process: Process, fetches: Vec<Fetch>) {
         self.environment.statistics.fetch_count += fetches.len() as u64;
         for fetch in fetches {
-            self.record_report(process, &fetch.report);
-            self.record_reader(process, &fetch);
-            let is_collected = self.collect_hole(process.1, &fetch);
+            // A device has no report, and no multicast to members reaches it.
+            let is_collected = !process.1.is_device() && {
+                self.record_report(process, &fetch.report);
+                self.record_reader(process, &fetch);
+                self.collect_hole(process.1, &fetch)
+            };
             let queue = &mut self.service.reconciler.fetches;
             if !is_collected
                 && queue.open_ids.len() < MAX_QUEUED_FETCH_COUNT

@@ -6,6 +6,7 @@
 
 mod check_budget;
 mod checks;
+mod edges;
 mod fan_out;
 mod fetches;
 mod lag_index;
@@ -44,6 +45,7 @@ pub(super) struct Reconciler {
     /// The groups whose check is due.
     due_groups: VecDeque<GroupName>,
     lag_index: LagIndex,
+    routes: edges::Routes,
     /// The peers that have just arrived. They have really missed what they do not report, so overload defers no reminder.
     arrivals: Timers<PeerIndex>,
     statuses: TurnQueue<statuses::QueuedStatuses>,
@@ -102,6 +104,7 @@ impl Server<'_> {
     pub(super) fn run_reconciler(&mut self) {
         let now = self.context.now;
         self.service.reconciler.resume_time = None;
+        self.resume_edge_requests();
         loop {
             if self.service.reconciler.budget.is_exhausted(now, BURST_DURATION) || self.is_output_blocked() {
                 self.service.reconciler.resume_time = Some(now + BURST_DURATION / 4);

@@ -58,6 +58,8 @@ fn hash_operation(operation: &Operation) -> u64 {
             let GroupQuery { prefix, member, order, after, limit } = &**query;
             hash_fields(17, (prefix, member, order, after, limit))
         }
+        // An edge has no client session, so these are never stored.
+        Operation::Device(_) | Operation::DeviceAcks(_) => 0,
         Operation::DescribeBacklog => hash_fields(18, ()),
         Operation::SendLeased { payload, options } => {
             let SendOptions { idempotency_key, key, expected_sequence } = &**options;

@@ -58,6 +58,11 @@ impl Compaction {
         self.key_bytes + ELEMENT_BYTES * (self.latest.len() + self.sizes.len() + self.transient.len())
     }
 
+    /// Returns whether a key has a value, or a removal that is still owed.
+    pub fn has_keys(&self) -> bool {
+        !self.latest.is_empty()
+    }
+
     pub fn get_message_count(&self) -> usize {
         self.sizes.len()
     }

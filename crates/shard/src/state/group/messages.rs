@@ -4,6 +4,7 @@ use super::backlog::{SequenceRange, contains_sequence};
 use super::{Group, Recipient};
 use crate::state::Header;
 use itertools::Itertools;
+use listcast_group::headers::strip_headers;
 use listcast_group::protocol::Message;
 use listcast_group::{MESSAGE_OVERHEAD_BYTES, Sequence};
 use smallvec::SmallVec;
@@ -40,16 +41,25 @@ fn compute_union(mut ranges: SequenceRanges) -> SequenceRanges {
 impl Group {
     /// Appends the next message.
     pub(in crate::state) fn add_message(&mut self, stored: StoredMessage, header: &Header) {
-        let Message { sequence, ref key, ref payload, .. } = stored.message;
+        let Message { sequence, sender, ref key, ref payload } = stored.message;
         self.review_dormancy(stored.log_index, header);
         self.advance_sequence(sequence);
         let mut size = get_retained_size(key.as_deref(), payload);
         if let Some(key) = key {
             self.clear_key_lease(key);
             let compaction = self.extras.get_or_insert_default().compaction.get_or_insert_default();
+            if !self.is_compact && sender.is_device() {
+                // A replaced retained value stays while anybody is owed it.
+                compaction.last_leave_sequence = sequence;
+            }
             let needs_trim = compaction.find_latest(key).is_some_and(|(latest, _)| compaction.precedes_leave(latest));
             self.untrimmed_count = self.untrimmed_count.max((needs_trim && header.is_upgraded()).into());
-            compaction.add_message(key, sequence, std::mem::take(&mut size) as u32, payload.is_empty());
+            compaction.add_message(
+                key,
+                sequence,
+                std::mem::take(&mut size) as u32,
+                strip_headers(sender, payload).is_empty(),
+            );
         }
         let follows_boundary =
             self.backlog.get_clock_after(sequence.saturating_sub(2)) < Some(header.span_boundaries.get_last_clock());
@@ -94,7 +104,10 @@ impl Group {
         let start = readable_after.filter(|_| !self.is_compact).unwrap_or(0);
         let ranges = self.iter_retained(after.max(start).max(self.get_inherited_sequence()), Sequence::MAX);
         merge_ranges(ranges.filter(move |&(first, _)| {
-            self.get_compaction().zip(readable_after).is_none_or(|(next, after)| next.is_public(first, after))
+            self.get_compaction()
+                .zip(readable_after)
+                .filter(|_| self.is_compact)
+                .is_none_or(|(next, after)| next.is_public(first, after))
         }))
     }
 
@@ -155,9 +168,10 @@ impl Group {
             retained = compute_union(retained);
         }
         self.backlog.retain_ranges(&retained);
+        let kept_if_replaced = if self.has_retained_values() { &retained } else { &owed_after_leave };
         if let Some(extras) = &mut self.extras {
             extras.compaction.take_if(|compaction| {
-                compaction.retain_ranges(&retained, &owed_after_leave);
+                compaction.retain_ranges(&retained, kept_if_replaced);
                 compaction.sizes.is_empty()
             });
             extras.held_ranges.take_if(|_| extras.hold.is_none());

@@ -3,6 +3,7 @@
 mod admins;
 pub(crate) mod backlog;
 mod compaction;
+mod devices;
 mod expiry;
 mod gaps;
 mod idleness;

@@ -76,7 +76,8 @@ impl Recipient {
             .get_peer(PeerIndex(self.index_hint.0.load(Relaxed)))
             .is_none_or(|record| record.peer_id != self.peer)
         {
-            self.index_hint.0.store(directory.find_index(&self.peer)?.0, Relaxed);
+            let index = (!self.peer.is_device()).then(|| directory.find_index(&self.peer))??;
+            self.index_hint.0.store(index.0, Relaxed);
         }
         directory.get_live_endpoint(PeerIndex(self.index_hint.0.load(Relaxed)))
     }

@@ -1,0 +1,485 @@
+//! One connection, from its claim of a session until its last call has ended. An *adoption* is a connection without a
+//! device, which does what is due in a session that has no owner.
+
+use crate::edge::Shared;
+use crate::outbox::{Caller, is_transient};
+use crate::stream::{Change, Stream};
+use crate::subject::check_pattern;
+use crate::{ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
+use listcast_directory::Context;
+use listcast_group::device::{
+    DeviceAction, DeviceCall, DeviceSend, Epoch, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, StoredWill,
+};
+use listcast_group::edge::Attachment;
+use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
+use listcast_wire::PeerId;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+pub(crate) struct Identity {
+    pub session: GroupName,
+    pub device: PeerId,
+    /// The owner's epoch, once its claim is answered.
+    pub epoch: Epoch,
+}
+
+impl Identity {
+    pub fn create_operation(&self, action: DeviceAction) -> Operation {
+        Operation::Device(DeviceCall { device: self.device, epoch: self.epoch, action }.into())
+    }
+
+    /// A session's fence is its epoch, which a call to a group of the same name would confuse with that of a group.
+    pub fn check_group(&self, group: &GroupName) -> Result<(), OperationError> {
+        if group.get_hash() == self.session.get_hash() {
+            let message = format!("the session {:?} cannot use a group of its own name", self.session);
+            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+        }
+        Ok(())
+    }
+}
+
+/// The deliveries that the device has yet to acknowledge.
+#[derive(Default)]
+pub(crate) struct Window {
+    size: u32,
+    /// The group of each, and the last sequence that its ack covers.
+    deliveries: VecDeque<(GroupName, Sequence)>,
+    last_id: DeliveryId,
+    /// The streams that wait for room, which they get in turn.
+    pub blocked_groups: VecDeque<GroupName>,
+}
+
+impl Window {
+    pub fn has_room(&self) -> bool {
+        self.deliveries.len() < self.size as usize
+    }
+}
+
+/// What a stream needs of its connection and its edge.
+pub(crate) struct Link<'a> {
+    pub context: &'a Context<'a>,
+    pub shared: &'a mut Shared,
+    pub id: ConnectionId,
+    pub identity: &'a Identity,
+    pub window: &'a mut Window,
+    /// Whether a device takes deliveries.
+    pub is_serving: bool,
+}
+
+impl Link<'_> {
+    pub fn push_event(&mut self, event: DeviceEvent) {
+        self.shared.outbox.events.push_back((self.id, event));
+    }
+
+    pub fn push_delivery(&mut self, group: &GroupName, sequence: Sequence, delivery: Delivery) {
+        let statistics = &mut self.shared.outbox.statistics;
+        statistics.delivery_count += u64::from(matches!(delivery, Delivery::Message(..)));
+        statistics.gap_count += u64::from(matches!(delivery, Delivery::Gap { .. }));
+        self.window.deliveries.push_back((group.clone(), sequence));
+        self.window.last_id += 1;
+        self.push_event(DeviceEvent::Delivery(self.window.last_id, group.clone(), delivery));
+    }
+
+    pub fn attach(&mut self, name: &GroupName, needs_session: bool) -> u64 {
+        let Shared { routes, outbox, .. } = self.shared;
+        routes.attach((self.context, outbox), (self.id, self.identity.device), name, needs_session)
+    }
+
+    pub fn fetch_messages(&mut self, group: &GroupName, range: (Sequence, Sequence)) {
+        let Shared { routes, outbox, .. } = self.shared;
+        routes.fetch_messages((self.context, outbox), (self.id, self.identity.device), group, range, self.window.size);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
+enum Phase {
+    Claiming,
+    /// Waits for the session's record.
+    Loading,
+    /// Sends the will of an earlier connection, and clears it.
+    SendingWill,
+    Established,
+}
+
+/// The call to the session's name or the send that the connection waits for.
+#[derive(Clone, Copy)]
+enum ConnectionCall {
+    Claim,
+    Send,
+    CreateGroup,
+    ClearDueWill,
+    Release,
+}
+
+struct Closing {
+    discards_will: bool,
+    expiry: Option<Duration>,
+    is_released: bool,
+}
+
+struct QueuedSend {
+    /// `None` for a will.
+    token: Option<u64>,
+    group: GroupName,
+    /// An invalid publication waits for its turn too, so that the answers are in order.
+    send: Result<DeviceSend, OperationError>,
+}
+
+pub(crate) struct Connection {
+    id: ConnectionId,
+    pub identity: Identity,
+    phase: Phase,
+    /// Whether a device gets the events. That ends with [`DeviceEvent::Closed`].
+    has_device: bool,
+    closing: Option<Closing>,
+    /// Whether a later owner has the session, so that nothing is left to do.
+    is_superseded: bool,
+    call: Option<ConnectionCall>,
+    /// The attach to the session's name, and the log index of its last answer. A later one shows a takeover.
+    attach_id: Option<u64>,
+    verified_index: u64,
+    sends: VecDeque<QueuedSend>,
+    streams: BTreeMap<GroupName, Stream>,
+    window: Window,
+}
+
+impl Connection {
+    /// Starts the claim or the adoption. Without a `window_size`, it has no device.
+    pub fn start(
+        (context, shared): (&Context, &mut Shared),
+        id: ConnectionId,
+        identity: Identity,
+        window_size: Option<u32>,
+        create_action: impl FnOnce(Owner) -> DeviceAction,
+    ) -> Self {
+        let operation = identity.create_operation(create_action(Owner { edge: context.local, connection: id.0 }));
+        // A repeated claim could take the session from the device's next connection.
+        shared.outbox.start_call(Caller::Connection(id), &identity.session, operation, false);
+        Self {
+            id,
+            identity,
+            phase: Phase::Claiming,
+            has_device: window_size.is_some(),
+            closing: None,
+            is_superseded: false,
+            call: Some(ConnectionCall::Claim),
+            attach_id: None,
+            verified_index: 0,
+            sends: VecDeque::new(),
+            streams: BTreeMap::new(),
+            window: Window { size: window_size.unwrap_or(0), ..Window::default() },
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.has_device && self.closing.is_none()
+    }
+
+    /// Returns whether the edge can drop the connection.
+    pub fn is_finished(&self) -> bool {
+        self.is_superseded || (self.closing.as_ref().is_some_and(|next| next.is_released) && self.streams.is_empty())
+    }
+
+    pub fn find_stream(&mut self, group: &GroupName) -> Option<&mut Stream> {
+        self.streams.get_mut(group)
+    }
+
+    fn open_link<'a>(
+        &'a mut self,
+        context: &'a Context<'a>,
+        shared: &'a mut Shared,
+    ) -> (Link<'a>, &'a mut BTreeMap<GroupName, Stream>) {
+        let is_serving = self.is_open() && self.phase == Phase::Established;
+        let Self { id, identity, window, streams, .. } = self;
+        (Link { context, shared, id: *id, identity, window, is_serving }, streams)
+    }
+
+    fn push_event(&self, shared: &mut Shared, event: DeviceEvent) {
+        shared.outbox.events.extend(self.has_device.then_some((self.id, event)));
+    }
+
+    /// Gives the device its last event.
+    pub fn dismiss_device(&mut self, shared: &mut Shared, result: Result<(), OperationError>) {
+        self.push_event(shared, DeviceEvent::Closed(result));
+        self.has_device = false;
+    }
+
+    fn begin_closing(&mut self, context: &Context, shared: &mut Shared, discards_will: bool, expiry: Option<Duration>) {
+        if self.closing.is_none() {
+            self.closing = Some(Closing { discards_will, expiry, is_released: false });
+            let (mut link, streams) = self.open_link(context, shared);
+            streams.values_mut().for_each(|stream| stream.abandon_device(&mut link));
+            self.advance_all_streams(context, shared);
+        }
+    }
+
+    /// Ends the connection without the device's request. A publication that has not started never will.
+    pub fn fail(&mut self, context: &Context, shared: &mut Shared, error: OperationError) {
+        // The will of a connection that was never established is void.
+        let discards_will = self.window.size > 0 && self.phase != Phase::Established;
+        self.dismiss_device(shared, Err(error));
+        self.sends.truncate(usize::from(matches!(self.call, Some(ConnectionCall::Send | ConnectionCall::CreateGroup))));
+        self.begin_closing(context, shared, discards_will, None);
+    }
+
+    fn handle_takeover(&mut self, context: &Context, shared: &mut Shared) {
+        let message = format!("the session {:?} has another connection, or has ended", self.identity.session);
+        self.fail(context, shared, OperationError::refused(ErrorCode::TakenOver, message));
+        shared.outbox.statistics.takeover_count += 1;
+        self.is_superseded = true;
+    }
+
+    pub fn handle_command(&mut self, context: &Context, shared: &mut Shared, command: DeviceCommand) {
+        match command {
+            _ if !self.is_open() => {}
+            DeviceCommand::Ack(id) => self.handle_ack(context, shared, id),
+            DeviceCommand::Disconnect { discards_will, expiry } => {
+                let is_established = self.phase == Phase::Established;
+                self.sends.retain(|send| is_established || send.token.is_none());
+                self.begin_closing(context, shared, discards_will || !is_established, expiry);
+            }
+            _ if self.sends.len() + self.count_changes() >= MAX_PENDING_COMMANDS => {
+                let message = format!("the connection has {MAX_PENDING_COMMANDS} unanswered commands");
+                self.fail(context, shared, OperationError::refused(ErrorCode::Overloaded, message));
+            }
+            DeviceCommand::Publish(token, publication) => {
+                let group = publication.group.clone();
+                let send = self.identity.check_group(&group).and(publication.encode(&self.identity.session));
+                self.sends.push_back(QueuedSend { token: Some(token), group, send: send.map(|(_, send)| send) });
+            }
+            DeviceCommand::Subscribe(token, request) => {
+                let result = check_pattern(&request.pattern).and(self.identity.check_group(&request.group));
+                match result.and(self.check_filter_count(&request.group, &request.pattern)) {
+                    Ok(()) => {
+                        self.push_change(context, shared, request.group.clone(), token, Change::Subscribe(request))
+                    }
+                    Err(error) => self.push_event(shared, DeviceEvent::Subscribed(token, Err(error))),
+                }
+            }
+            DeviceCommand::Unsubscribe(token, group, _) if self.identity.check_group(&group).is_err() => {
+                self.push_event(shared, DeviceEvent::Unsubscribed(token, None));
+            }
+            DeviceCommand::Unsubscribe(token, group, pattern) => {
+                self.push_change(context, shared, group, token, Change::Unsubscribe(pattern));
+            }
+        }
+    }
+
+    fn count_changes(&self) -> usize {
+        self.streams.values().map(Stream::get_change_count).sum()
+    }
+
+    fn check_filter_count(&self, group: &GroupName, pattern: &str) -> Result<(), OperationError> {
+        let filters = self.streams.get(group).map_or(&[][..], Stream::get_filters);
+        let count = self.streams.values().map(Stream::count_possible_filters).sum::<usize>();
+        if count >= MAX_SUBSCRIPTION_COUNT && filters.iter().all(|filter| filter.pattern != pattern) {
+            let message = format!("a session has at most {MAX_SUBSCRIPTION_COUNT} subscriptions");
+            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+        }
+        Ok(())
+    }
+
+    fn push_change(&mut self, context: &Context, shared: &mut Shared, group: GroupName, token: u64, change: Change) {
+        self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group.clone())).push_change(token, change);
+        self.advance_stream(context, shared, &group);
+    }
+
+    fn handle_ack(&mut self, context: &Context, shared: &mut Shared, id: DeliveryId) {
+        let kept_count = self.window.last_id.saturating_sub(id);
+        while self.window.deliveries.len() as u64 > kept_count
+            && let Some((group, sequence)) = self.window.deliveries.pop_front()
+        {
+            let (mut link, streams) = self.open_link(context, shared);
+            let stream = streams.get_mut(&group).expect("a stream outlives its deliveries while the device is there");
+            if stream.handle_ack(&mut link, sequence) {
+                self.advance_stream(context, shared, &group);
+            }
+        }
+        while self.window.has_room()
+            && let Some(group) = self.window.blocked_groups.pop_front()
+        {
+            self.streams.get_mut(&group).into_iter().for_each(|stream| stream.is_blocked = false);
+            self.advance_stream(context, shared, &group);
+        }
+    }
+
+    pub fn advance_stream(&mut self, context: &Context, shared: &mut Shared, group: &GroupName) {
+        let (is_established, is_open) = (self.phase == Phase::Established, self.is_open());
+        let (mut link, streams) = self.open_link(context, shared);
+        let Some(stream) = streams.get_mut(group) else { return };
+        if is_established {
+            stream.advance(&mut link);
+        }
+        // The streams of a connection that was never established are left to the next owner.
+        if stream.is_finished(!is_open) || !(is_open || is_established) {
+            streams.remove(group);
+        }
+    }
+
+    fn advance_all_streams(&mut self, context: &Context, shared: &mut Shared) {
+        Vec::from_iter(self.streams.keys().cloned())
+            .iter()
+            .for_each(|group| self.advance_stream(context, shared, group));
+    }
+
+    fn start_call(&mut self, shared: &mut Shared, call: ConnectionCall, action: DeviceAction) {
+        // A device repeats its own publications, but nobody else would repeat a will.
+        let (name, is_repeated) = match (call, self.sends.front()) {
+            (ConnectionCall::Send | ConnectionCall::CreateGroup, Some(send)) => (&send.group, send.token.is_none()),
+            _ => (&self.identity.session, true),
+        };
+        shared.outbox.start_call(
+            Caller::Connection(self.id),
+            name,
+            self.identity.create_operation(action),
+            is_repeated,
+        );
+        self.call = Some(call);
+    }
+
+    /// Takes the connection's own next steps.
+    pub fn advance(&mut self, context: &Context, shared: &mut Shared) {
+        if self.phase == Phase::Established && self.window.size == 0 && self.streams.is_empty() {
+            self.begin_closing(context, shared, false, None);
+        }
+        self.verify_ownership(context, shared);
+        while self.call.is_none() && !self.is_superseded {
+            let may_send = |send: &&QueuedSend| send.token.is_none() || self.phase == Phase::Established;
+            match (self.sends.front().filter(may_send).map(|queued| queued.send.clone()), &self.closing) {
+                (Some(Ok(send)), _) => self.start_call(shared, ConnectionCall::Send, DeviceAction::Send(send)),
+                (Some(Err(error)), _) => self.finish_send(context, shared, Err(error)),
+                (None, &Some(Closing { discards_will, expiry, is_released: false })) => {
+                    let owner = Owner { edge: context.local, connection: self.id.0 };
+                    let action = DeviceAction::Release { owner, discards_will, expiry_millis: expiry.map(get_millis) };
+                    self.start_call(shared, ConnectionCall::Release, action);
+                }
+                (None, None) if self.phase == Phase::SendingWill => {
+                    self.start_call(shared, ConnectionCall::ClearDueWill, DeviceAction::ClearDueWill);
+                }
+                (None, _) => return,
+            }
+        }
+    }
+
+    /// Keeps the connection attached to its session's name, whose floor rises with each takeover.
+    fn verify_ownership(&mut self, context: &Context, shared: &mut Shared) {
+        let name = &self.identity.session;
+        if self.closing.is_some() {
+            return shared.routes.detach(&mut shared.outbox, self.id, name, self.attach_id.take());
+        }
+        let is_verified = self.verified_index > 0
+            && shared.routes.get_route(name).is_some_and(|route| route.is_current(self.verified_index));
+        if self.phase != Phase::Claiming && self.attach_id.is_none() && !is_verified {
+            let (name, needs_session) = (name.clone(), self.phase == Phase::Loading);
+            self.attach_id = Some(self.open_link(context, shared).0.attach(&name, needs_session));
+        }
+    }
+
+    pub fn handle_attachment(&mut self, context: &Context, shared: &mut Shared, attachment: Attachment) {
+        let Attachment { epoch, status, session, .. } = attachment;
+        let (name, is_session) = (status.group.clone(), status.group == self.identity.session);
+        if epoch > self.identity.epoch || (is_session && epoch < self.identity.epoch) {
+            self.handle_takeover(context, shared);
+        } else if is_session {
+            (self.attach_id, self.verified_index) = (None, status.log_index);
+            if self.phase == Phase::Loading {
+                self.load_session(context, shared, session.unwrap_or_default());
+            }
+        } else if let Some(stream) = self.streams.get_mut(&name) {
+            stream.handle_attachment(status);
+            self.advance_stream(context, shared, &name);
+        }
+    }
+
+    fn load_session(
+        &mut self,
+        context: &Context,
+        shared: &mut Shared,
+        SessionState { groups, due_will }: SessionState,
+    ) {
+        for (group, filters) in groups {
+            self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group)).load_filters(filters);
+        }
+        let Some((epoch, StoredWill { group, send, .. })) = due_will else { return self.establish(context, shared) };
+        let send = DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send };
+        self.sends.push_front(QueuedSend { token: None, group, send: Ok(send) });
+        self.phase = Phase::SendingWill;
+    }
+
+    fn establish(&mut self, context: &Context, shared: &mut Shared) {
+        self.phase = Phase::Established;
+        let subscriptions = self
+            .streams
+            .iter()
+            .flat_map(|(group, stream)| stream.get_filters().iter().map(move |filter| (group.clone(), filter.clone())));
+        self.push_event(shared, DeviceEvent::Connected { subscriptions: subscriptions.collect() });
+        self.advance_all_streams(context, shared);
+    }
+
+    fn finish_send(&mut self, context: &Context, shared: &mut Shared, result: Result<Sequence, OperationError>) {
+        let Some(QueuedSend { token, group, .. }) = self.sends.pop_front() else { return };
+        self.sends.shrink_to(2 * self.sends.len());
+        let error = result.as_ref().err().cloned();
+        shared.outbox.statistics.publication_count += u64::from(error.is_none());
+        match (token, &error) {
+            (Some(token), _) => self.push_event(shared, DeviceEvent::Published(token, result)),
+            (None, Some(error)) => tracing::debug!(?group, %error, "a will was refused"),
+            (None, None) => {}
+        }
+        error.filter(is_transient).into_iter().for_each(|error| self.fail(context, shared, error));
+    }
+
+    /// Handles the result of a call of the stream of `group`, or else of the connection's own.
+    pub fn handle_result(
+        &mut self,
+        (context, shared): (&Context, &mut Shared),
+        group: Option<&GroupName>,
+        result: Result<Response, OperationError>,
+    ) {
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Superseded) {
+            return self.handle_takeover(context, shared);
+        }
+        if let Some(group) = group {
+            let (mut link, streams) = self.open_link(context, shared);
+            streams.get_mut(group).expect("a stream outlives its call").handle_result(&mut link, result);
+            return self.advance_stream(context, shared, group);
+        }
+        let number = result.map(|response| match response {
+            Response::Sent { sequence } | Response::Acked { sequence } => sequence,
+            _ => 0,
+        });
+        let creates_group =
+            self.sends.front().is_some_and(|next| next.send.as_ref().is_ok_and(|send| send.creates_group));
+        match (self.call.take().expect("only a connection with a call gets a result"), number) {
+            (ConnectionCall::Claim, Ok(epoch)) => (self.identity.epoch, self.phase) = (epoch, Phase::Loading),
+            (ConnectionCall::Claim, Err(error)) => self.fail(context, shared, error),
+            (ConnectionCall::Send, Err(error)) if error.code == ErrorCode::GroupNotFound && creates_group => {
+                self.start_call(shared, ConnectionCall::CreateGroup, DeviceAction::Create);
+            }
+            (ConnectionCall::CreateGroup, Ok(_)) => {}
+            (ConnectionCall::Send | ConnectionCall::CreateGroup, result) => self.finish_send(context, shared, result),
+            (ConnectionCall::ClearDueWill, _) if self.closing.is_none() => self.establish(context, shared),
+            (ConnectionCall::ClearDueWill, _) => {}
+            (ConnectionCall::Release, _) => self.closing.iter_mut().for_each(|closing| closing.is_released = true),
+        }
+    }
+
+    /// Panics if the window, the streams and the routes disagree.
+    pub fn check_invariants(&self, shared: &Shared) {
+        assert!(
+            self.window.deliveries.len() <= self.window.size as usize,
+            "connection {} exceeds its window",
+            self.id.0
+        );
+        assert!(!self.is_finished(), "connection {} is finished", self.id.0);
+        for (group, stream) in &self.streams {
+            let delivery_count = self.window.deliveries.iter().filter(|(next, _)| next == group).count();
+            let is_routed = shared.routes.get_route(group).is_some_and(|route| route.connections.contains(&self.id));
+            stream.check_invariants(delivery_count, is_routed);
+        }
+    }
+}
+
+pub(crate) fn get_millis(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
+}

@@ -1,0 +1,210 @@
+//! What a front end gives to an edge, and gets from it.
+
+use crate::subject::{check_subject, get_value_key};
+use aws_lc_rs::digest::{SHA256, digest};
+use bytes::Bytes;
+use listcast_group::device::{DeviceSend, Filter};
+use listcast_group::headers::{Headers, strip_headers};
+use listcast_group::protocol::Message;
+use listcast_group::{GapReason, GroupName, OperationError, Sequence};
+use listcast_wire::PeerId;
+use smallvec::SmallVec;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The largest [`ConnectOptions::window`].
+pub const MAX_WINDOW: u32 = 1024;
+/// A connection with more unanswered publications, subscribes and unsubscribes is closed as `overloaded`.
+pub const MAX_PENDING_COMMANDS: usize = 512;
+
+/// Names a connection among those of one edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Counts the deliveries of one connection, from 1.
+pub type DeliveryId = u64;
+
+/// Returns the ID under which the session `name` is a member and a sender.
+pub fn get_device_id(name: &GroupName) -> PeerId {
+    let hash = digest(&SHA256, name.as_str().as_bytes());
+    PeerId::from_device_hash(*hash.as_ref().first_chunk().expect("a SHA-256 hash has 32 bytes"))
+}
+
+/// The parameters of a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConnectOptions {
+    /// The name of the session. An earlier connection with this name is closed, on any edge.
+    pub session: GroupName,
+    /// Whether the session's earlier subscriptions end.
+    pub is_clean: bool,
+    /// How long the session outlives the connection. The default is the cluster's retention period.
+    pub expiry: Option<Duration>,
+    /// The message for an end of the connection other than by [`DeviceCommand::Disconnect`].
+    pub will: Option<Will>,
+    /// The largest number of unacknowledged deliveries, 1 to [`MAX_WINDOW`].
+    pub window: u32,
+}
+
+impl ConnectOptions {
+    /// Returns the options that resume `session`, with a window of 32 and no will.
+    pub fn new(session: GroupName) -> Self {
+        Self { session, is_clean: false, expiry: None, will: None, window: 32 }
+    }
+}
+
+/// A message that the cluster sends for a device that is gone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Will {
+    /// The message. It is saved once, whatever its idempotency key.
+    pub publication: Publication,
+    /// A connection that resumes the session within this time cancels the will. The session's end makes it due.
+    pub delay: Duration,
+}
+
+/// A message from a device.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Publication {
+    /// The group, of which the device need not be a member.
+    pub group: GroupName,
+    /// See [`Headers::subject`].
+    pub subject: String,
+    /// The application's bytes.
+    pub payload: Bytes,
+    /// See [`Headers::properties`].
+    pub properties: Vec<(String, String)>,
+    /// Whether it also becomes the value of its subject. An empty payload removes the value.
+    pub is_retained: bool,
+    /// Within the retention period, the session's publications to one group with the same key take effect once.
+    pub idempotency_key: Option<String>,
+    /// Whether a retained value creates its group, if that is absent.
+    pub creates_group: bool,
+}
+
+impl Publication {
+    /// Returns a publication without options.
+    pub fn new(group: GroupName, subject: impl Into<String>, payload: impl Into<Bytes>) -> Self {
+        let (subject, payload, properties) = (subject.into(), payload.into(), Vec::new());
+        Self { group, subject, payload, properties, is_retained: false, idempotency_key: None, creates_group: false }
+    }
+
+    pub(crate) fn encode(self, session: &GroupName) -> Result<(GroupName, DeviceSend), OperationError> {
+        let Self { group, subject, payload, properties, is_retained, idempotency_key, creates_group } = self;
+        check_subject(&subject)?;
+        let key = is_retained.then(|| get_value_key(&subject));
+        let creates_group = creates_group && is_retained && !payload.is_empty();
+        let payload = Headers { subject, session: Some(session.to_string()), properties }.prepend_to(&payload);
+        Ok((group, DeviceSend { payload, key, idempotency_key, creates_group }))
+    }
+}
+
+/// Adds a filter, or replaces the options of the one with the same group and pattern.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Subscribe {
+    /// The group.
+    pub group: GroupName,
+    /// See [`Filter::pattern`].
+    pub pattern: String,
+    /// See [`Filter::options`].
+    pub options: u64,
+    /// Whether the matching retained values follow [`DeviceEvent::Subscribed`].
+    pub needs_values: bool,
+    /// Whether the group is created if it is absent.
+    pub creates_group: bool,
+}
+
+impl Subscribe {
+    /// Returns a request that creates an absent group, and asks for its values.
+    pub fn new(group: GroupName, pattern: impl Into<String>) -> Self {
+        Self { group, pattern: pattern.into(), options: 0, needs_values: true, creates_group: true }
+    }
+}
+
+/// What a device does. A `u64` is a token, which its answer has. Publications take effect in order, and so do the
+/// subscribes and unsubscribes of one group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DeviceCommand {
+    /// Answered by [`DeviceEvent::Subscribed`].
+    Subscribe(u64, Subscribe),
+    /// Removes the filter with this group and pattern. Answered by [`DeviceEvent::Unsubscribed`].
+    Unsubscribe(u64, GroupName, String),
+    /// Answered by [`DeviceEvent::Published`].
+    Publish(u64, Publication),
+    /// Acknowledges the deliveries up to this one.
+    Ack(DeliveryId),
+    /// Ends the connection after its publications.
+    Disconnect {
+        /// False if the connection was lost, or the device asks for its will.
+        discards_will: bool,
+        /// Replaces [`ConnectOptions::expiry`].
+        expiry: Option<Duration>,
+    },
+}
+
+/// A message of a peer or a device. All connections of an edge share it.
+#[derive(Debug, PartialEq, Eq)]
+pub struct DeviceMessage {
+    /// Its position in the group.
+    pub sequence: Sequence,
+    /// The peer or the device that sent it.
+    pub sender: PeerId,
+    /// The subject of a peer's message is its key, or empty.
+    pub headers: Headers,
+    /// Whether it has replaced the value of its subject.
+    pub is_retained: bool,
+    /// The application's bytes.
+    pub payload: Bytes,
+}
+
+impl From<Message> for DeviceMessage {
+    fn from(Message { sequence, sender, key, payload }: Message) -> Self {
+        let is_retained = key.is_some();
+        let headers = Headers::decode_prefix(sender, &payload)
+            .unwrap_or_else(|| Headers { subject: key.unwrap_or_default(), ..Headers::default() });
+        Self { sequence, sender, headers, is_retained, payload: payload.slice_ref(strip_headers(sender, &payload)) }
+    }
+}
+
+/// What a device must acknowledge. The deliveries of one group are in its order, except for values.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// A message, and the options of each filter that matches it.
+    Message(Arc<DeviceMessage>, SmallVec<[u64; 2]>),
+    /// A retained value from before a subscribe, and the options of that filter. A later connection does not repeat it.
+    Value(Arc<DeviceMessage>, u64),
+    /// Messages that the device will not receive. They need not have matched a filter.
+    Gap {
+        /// The first missed message.
+        first_sequence: Sequence,
+        /// The last missed message.
+        last_sequence: Sequence,
+        /// The cause.
+        reason: GapReason,
+    },
+    /// An admin has removed the device or deleted the group. Its ack removes the group's filters.
+    Removed {
+        /// The last message of the membership. It is `None` if the shard has forgotten that, with what was owed.
+        last_sequence: Option<Sequence>,
+    },
+}
+
+/// What happens to a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DeviceEvent {
+    /// The connection owns its session. It is the first event, unless the connection fails.
+    Connected {
+        /// The filters that the session has kept. A new or an expired session has none.
+        subscriptions: Vec<(GroupName, Filter)>,
+    },
+    /// The filter is saved, and gets every matching message from this sequence on.
+    Subscribed(u64, Result<Sequence, OperationError>),
+    /// The filter is removed, after all deliveries up to this sequence. It is `None` if there was no such filter.
+    Unsubscribed(u64, Option<Sequence>),
+    /// The message is saved with this sequence. After `unavailable`, `overloaded` or an unknown outcome, the connection
+    /// closes, and its later publications have no effect.
+    Published(u64, Result<Sequence, OperationError>),
+    /// An item of a group.
+    Delivery(DeliveryId, GroupName, Delivery),
+    /// The last event. It is `Ok` after [`DeviceCommand::Disconnect`], once the acks are saved. The outcome of each
+    /// unanswered command is unknown.
+    Closed(Result<(), OperationError>),
+}

@@ -1,0 +1,219 @@
+//! The calls that an edge makes for a device. See `journal/device-sessions.md`.
+//!
+//! A device is a member whose ID [has a reserved prefix](PeerId::is_device). Its *session* is a record in the shard of the
+//! session's name, and one connection at a time *owns* it. Each call carries the owner's [`Epoch`]. For every name and
+//! device, a shard keeps the highest epoch as a *fence*, and refuses a lower one as `superseded`.
+
+use crate::headers::{MAX_HEADER_BYTES, strip_headers};
+use crate::limits::check_range;
+use crate::{
+    ErrorCode, GroupName, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_BYTES, Operation, OperationError, SendRef, Sequence,
+};
+use bytes::Bytes;
+use listcast_wire::{Endpoint, PeerId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The largest number of filters of one session, and of its groups.
+pub const MAX_SUBSCRIPTION_COUNT: usize = 256;
+/// The length limit of a subject, and of a filter's pattern.
+pub const MAX_SUBJECT_BYTES: usize = MAX_KEY_BYTES;
+/// The length limit of [`Operation::DeviceAcks`].
+pub const MAX_ACK_COUNT: usize = 4096;
+/// The only admin of a group that a device has created. Such a group is deleted once it has no member and no value.
+pub const AUTOMATIC_ADMIN: PeerId = PeerId::from_device_hash([0; 11]);
+
+/// The index of the log entry that gave a session to its owner. It grows with every claim, also of an ended session.
+pub type Epoch = u64;
+
+/// One connection of one edge process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// The edge.
+    pub edge: Endpoint,
+    /// The number of the connection.
+    pub connection: u64,
+}
+
+/// Selects messages of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter {
+    /// The subjects, with `+` for one level and a final `#` for any number.
+    pub pattern: String,
+    /// The application's bits, which come with each matching message.
+    pub options: u64,
+    /// No earlier message matches.
+    pub first_sequence: Sequence,
+}
+
+/// A message of a device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceSend {
+    /// The result of [`crate::headers::Headers::prepend_to`].
+    pub payload: Bytes,
+    /// The key whose value it becomes. The group need not be compact.
+    pub key: Option<String>,
+    /// See [`crate::SendOptions::idempotency_key`]. It belongs to the device, whichever edge sends it.
+    pub idempotency_key: Option<String>,
+    /// Whether the edge creates the group if it is absent.
+    pub creates_group: bool,
+}
+
+/// A message that is sent if its connection ends without discarding it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredWill {
+    /// The group.
+    pub group: GroupName,
+    /// The message.
+    pub send: DeviceSend,
+    /// A connection that resumes the session within this time cancels the will.
+    pub delay_millis: u64,
+}
+
+/// The part of a session that its owner acts on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionState {
+    /// Every group in which the device may be a member. The owner leaves each that has no filter.
+    pub groups: BTreeMap<GroupName, Vec<Filter>>,
+    /// The will that the owner must send before anything else, and the epoch of its connection.
+    pub due_will: Option<(Epoch, StoredWill)>,
+}
+
+/// What a new connection asks of its session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionTerms {
+    /// Whether the session loses its filters.
+    pub is_clean: bool,
+    /// How long the session outlives the connection.
+    pub expiry_millis: u64,
+    /// The connection's will.
+    pub will: Option<StoredWill>,
+}
+
+/// What a [`DeviceCall`] does. The first five are calls to the session's name, and the others to a group. A send is
+/// answered by [`crate::Response::Sent`], and any other by [`crate::Response::Acked`] with the number named here, or 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeviceAction {
+    /// Takes the session over, whatever the call's epoch. Yields the new epoch.
+    Claim(Owner, SessionTerms),
+    /// Takes a session without an owner that still has the call's epoch, to do what is due. Yields the new epoch.
+    Adopt(Owner),
+    /// Gives the session up, if `owner` has it.
+    Release {
+        /// The connection, which need not have learned its epoch.
+        owner: Owner,
+        /// Whether its will is dropped.
+        discards_will: bool,
+        /// Replaces [`SessionTerms::expiry_millis`].
+        expiry_millis: Option<u64>,
+    },
+    /// Replaces or removes an entry of [`SessionState::groups`].
+    SetFilters(GroupName, Option<Vec<Filter>>),
+    /// Clears [`SessionState::due_will`].
+    ClearDueWill,
+    /// Creates the group if it is absent, with [`AUTOMATIC_ADMIN`].
+    Create,
+    /// Starts a membership, and drops any earlier one. Yields its first sequence.
+    Join {
+        /// Whether [`Self::Create`] comes first.
+        creates_group: bool,
+    },
+    /// Only raises the fence. Yields the sequence after the group's newest message.
+    Mark,
+    /// Drops the membership with all that it is owed.
+    Leave,
+    /// Sends a message. The device need not be a member.
+    Send(DeviceSend),
+}
+
+/// An operation of an edge for one device. The edge has authorized it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceCall {
+    /// The device.
+    pub device: PeerId,
+    /// The caller's epoch.
+    pub epoch: Epoch,
+    /// What to do.
+    pub action: DeviceAction,
+}
+
+/// A device's cursor. It is fenced, because an earlier owner may have passed messages that a later one's filter matches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceAck {
+    /// The device.
+    pub device: PeerId,
+    /// The caller's epoch.
+    pub epoch: Epoch,
+    /// The highest processed sequence.
+    pub sequence: Sequence,
+}
+
+impl DeviceSend {
+    /// Returns the fields as those of any send.
+    pub fn as_send(&self) -> SendRef<'_> {
+        let (key, idempotency_key) = (self.key.as_deref(), self.idempotency_key.as_deref());
+        SendRef { payload: &self.payload, idempotency_key, key, expected_sequence: None }
+    }
+
+    /// Returns an error that names the first field which is outside its limits.
+    pub fn check_limits(&self, max_payload_bytes: u32) -> Result<(), OperationError> {
+        let get_length = |text: &Option<String>| text.as_ref().map_or(1, String::len);
+        check_range("the idempotency key length", get_length(&self.idempotency_key), 1..=MAX_IDEMPOTENCY_KEY_BYTES)?;
+        check_range("the key length", get_length(&self.key), 1..=MAX_KEY_BYTES)?;
+        let body_bytes = strip_headers(AUTOMATIC_ADMIN, &self.payload).len();
+        check_range("the header length", self.payload.len() - body_bytes, 1..=MAX_HEADER_BYTES)
+            .and(check_range("the payload length", body_bytes, 0..=max_payload_bytes as usize))
+            .map_err(|error| OperationError { code: ErrorCode::PayloadTooLarge, ..error })
+    }
+}
+
+fn check_device(device: PeerId) -> Result<(), OperationError> {
+    let create_error = || OperationError::refused(ErrorCode::InvalidRequest, format!("{device} is no device ID"));
+    (device.is_device() && device != AUTOMATIC_ADMIN).then_some(()).ok_or_else(create_error)
+}
+
+pub(crate) fn check_acks(acks: &[DeviceAck]) -> Result<(), OperationError> {
+    check_range("the ack count", acks.len(), 1..=MAX_ACK_COUNT)?;
+    acks.iter().try_for_each(|ack| check_device(ack.device))
+}
+
+impl DeviceCall {
+    pub(crate) fn check_limits(&self, max_payload_bytes: u32) -> Result<(), OperationError> {
+        check_device(self.device)?;
+        match &self.action {
+            DeviceAction::Send(send)
+            | DeviceAction::Claim(_, SessionTerms { will: Some(StoredWill { send, .. }), .. }) => {
+                send.check_limits(max_payload_bytes)
+            }
+            DeviceAction::SetFilters(_, Some(filters)) => {
+                check_range("the filter count", filters.len(), 0..=MAX_SUBSCRIPTION_COUNT)?;
+                let longest = filters.iter().map(|filter| filter.pattern.len()).max();
+                check_range("the pattern length", longest.unwrap_or(0), 0..=MAX_SUBJECT_BYTES)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn get_heap_bytes(&self) -> usize {
+        match &self.action {
+            DeviceAction::Claim(_, terms) => terms.will.as_ref().map_or(0, |will| will.send.payload.len()),
+            DeviceAction::SetFilters(_, filters) => {
+                filters.iter().flatten().map(|filter| size_of::<Filter>() + filter.pattern.len()).sum()
+            }
+            _ => 0,
+        }
+    }
+}
+
+impl Operation {
+    /// Returns whether only an edge may submit the operation.
+    pub fn is_for_devices(&self) -> bool {
+        matches!(self, Self::Device(_) | Self::DeviceAcks(_))
+    }
+
+    /// Returns who acts when `caller` makes the call: a device, or the caller itself.
+    #[inline]
+    pub fn get_actor(&self, caller: PeerId) -> PeerId {
+        if let Self::Device(call) = self { call.device } else { caller }
+    }
+}

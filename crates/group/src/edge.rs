@@ -1,0 +1,116 @@
+//! The unlogged messages between edges and shard primaries. Each may be lost, repeated or reordered.
+//!
+//! A primary has a *route* for each name that an edge has attached to, and multicasts the name's messages to its edges.
+//! Routes are soft state: an edge polls each of its shards, and attaches again when its route table there has another ID.
+
+use crate::delivery::{Fetch, GroupStatus, MessageBatch};
+use crate::device::{Epoch, SessionState};
+use crate::{GroupName, Sequence};
+use listcast_wire::PeerId;
+use serde::{Deserialize, Serialize};
+
+/// Is set in the tokens of an edge's calls and in the IDs of its fetches, and in none of the member's own.
+pub const EDGE_ID_FLAG: u64 = 1 << 63;
+
+/// Names the routes of one edge at one primary. A table that has lost a route has another ID.
+pub type RouteTableId = u64;
+
+/// The committed state of a name, as far as all its devices share it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Head {
+    /// The shard log index at which it was taken.
+    pub log_index: u64,
+    /// A status from before this index may miss a removal or a takeover, so it permits no delivery.
+    pub status_floor: u64,
+    /// The group's newest message.
+    pub last_sequence: Sequence,
+}
+
+/// Asks for a route, and for the state of one device under a name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attach {
+    /// Grows with each attach and detach of the edge.
+    pub id: u64,
+    /// A group, or a session's name.
+    pub name: GroupName,
+    /// The device.
+    pub device: PeerId,
+    /// Whether the answer includes the session.
+    pub needs_session: bool,
+}
+
+/// The answer to an [`Attach`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The ID of the request.
+    pub id: u64,
+    /// The table that has the route.
+    pub table_id: RouteTableId,
+    /// The name's head.
+    pub head: Head,
+    /// The device's fence, or 0.
+    pub epoch: Epoch,
+    /// Its membership.
+    pub status: GroupStatus,
+    /// Its session, if that was asked for and exists.
+    pub session: Option<SessionState>,
+}
+
+/// A message from an edge to a primary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromEdge {
+    /// Answered by [`ToEdge::Attachments`], except for the names of other shards.
+    Attach(Vec<Attach>),
+    /// Removes the routes that no later attach has asked for. Not answered.
+    Detach {
+        /// Counts like [`Attach::id`].
+        id: u64,
+        /// The names.
+        names: Vec<GroupName>,
+    },
+    /// Answered by [`ToEdge::Heads`].
+    Poll {
+        /// The table and the batch of the last answer that has arrived.
+        confirmed: (RouteTableId, u64),
+    },
+    /// Answered like a member's fetch.
+    Fetch(PeerId, Box<Fetch>),
+}
+
+/// A message from a primary to one edge.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToEdge {
+    /// The answers to attaches.
+    Attachments(Vec<Attachment>),
+    /// The names that have changed since the last confirmed batch. It repairs a lost multicast.
+    Heads {
+        /// The hash that the poll was sent to.
+        hash: u64,
+        /// The edge's table.
+        table_id: RouteTableId,
+        /// The number of this batch.
+        batch_number: u64,
+        /// The changed names.
+        heads: Vec<(GroupName, Head)>,
+    },
+    /// Asks the primary's own edge to adopt a session whose will or expiry is due.
+    Adopt {
+        /// The session's name.
+        name: GroupName,
+        /// Its device.
+        device: PeerId,
+        /// Its epoch.
+        epoch: Epoch,
+    },
+}
+
+/// A multicast to the edges of a name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeUpdate {
+    /// The name.
+    pub name: GroupName,
+    /// Its head after the change.
+    pub head: Head,
+    /// The new message, if there is one.
+    pub batch: MessageBatch,
+}

@@ -1,0 +1,182 @@
+//! Decides the calls that edges make for devices. All but a send take effect by an entry that precedes that of the call.
+
+use super::decisions::Decision;
+use super::require;
+use super::waiting::StoredRow;
+use crate::service::Server;
+use crate::state::archive::Locator;
+use crate::state::devices::{DeviceEntry, DeviceKey};
+use crate::state::entry::Entry;
+use crate::state::{ShardState, rows};
+use listcast_group::RefusalReason::{GroupNotFound, OutsideLimits, PredecessorKey, Superseded, TooManyMembers};
+use listcast_group::device::{DeviceAck, DeviceAction, DeviceCall, MAX_SUBSCRIPTION_COUNT, Owner, SessionTerms};
+use listcast_group::protocol::Call;
+use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Refusal};
+use listcast_wire::PeerId;
+
+/// Returns whether a device's `operation` may create its group, and so needs the row of a deleted name.
+pub(super) fn may_create_group(operation: &Operation) -> bool {
+    let Operation::Device(call) = operation else { return false };
+    matches!(call.action, DeviceAction::Create | DeviceAction::Join { creates_group: true })
+}
+
+/// Returns the archived recipients that the devices' `operation` on `name` concerns.
+pub(super) fn list_device_locators(state: &ShardState, name: &GroupName, operation: &Operation) -> Vec<Locator> {
+    match operation {
+        Operation::DeviceAcks(acks) => acks.iter().filter_map(|ack| state.find_archived(name, ack.device)).collect(),
+        Operation::Device(call) if matches!(call.action, DeviceAction::Join { .. } | DeviceAction::Leave) => {
+            state.find_archived(name, call.device).into_iter().collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Server<'_> {
+    pub(in crate::service) fn append_device_entry(&mut self, entry: DeviceEntry) {
+        self.append_lazy_entry(Entry::Device(entry.into()));
+    }
+
+    pub(super) fn decide_device_acks(&mut self, name: &GroupName, acks: &[DeviceAck]) -> Decision {
+        let hash = name.get_hash();
+        // A restore for a call does not end an absence, and no directory shows the return of a device.
+        acks.iter().for_each(|ack| self.service.restores.forget_absent_clock(name, ack.device));
+        let current = acks.iter().filter(|ack| ack.epoch >= self.state.devices.get_epoch((hash, ack.device)));
+        self.append_device_entry(DeviceEntry::Acks(name.clone(), current.copied().collect()));
+        self.review_after_device_change(name);
+        Ok((0, None))
+    }
+
+    pub(super) fn decide_device_call(&mut self, call: &Call, device_call: &DeviceCall, row: StoredRow) -> Decision {
+        let (name, &DeviceCall { device, epoch, ref action }) = (&call.group, device_call);
+        let key = (name.get_hash(), device);
+        let number = match *action {
+            DeviceAction::Claim(owner, ref terms) => self.claim_session(name, device, owner, Some(terms))?,
+            DeviceAction::Adopt(owner) => {
+                self.require_session(key, epoch)?;
+                require(self.state.devices.find_session(key).is_some_and(|next| next.owner.is_none()), Superseded)?;
+                self.claim_session(name, device, owner, None)?
+            }
+            DeviceAction::Release { owner, discards_will, expiry_millis } => {
+                if self.state.devices.find_session(key).is_some_and(|session| session.owner == Some(owner)) {
+                    self.append_device_entry(DeviceEntry::Release { key, discards_will, expiry_millis });
+                    self.review_device(key);
+                }
+                0
+            }
+            DeviceAction::SetFilters(ref group, ref filters) => {
+                self.require_session(key, epoch)?;
+                let groups = self.state.devices.find_session(key).map(|session| &session.state.groups);
+                if let Some(groups) = groups.filter(|groups| filters.is_some() && !groups.contains_key(group)) {
+                    require(groups.len() < MAX_SUBSCRIPTION_COUNT, OutsideLimits)?;
+                    self.require_admin_space(1)?;
+                }
+                self.append_device_entry(DeviceEntry::SetFilters(key, group.clone(), filters.clone()));
+                0
+            }
+            DeviceAction::ClearDueWill => {
+                self.require_session(key, epoch)?;
+                self.append_device_entry(DeviceEntry::ClearDueWill(key));
+                0
+            }
+            DeviceAction::Create => {
+                self.pass_fence(key, epoch).and_then(|()| self.create_group(name, &row)).map(|()| 0)?
+            }
+            DeviceAction::Join { creates_group } => {
+                self.pass_fence(key, epoch)?;
+                if creates_group {
+                    self.create_group(name, &row)?;
+                }
+                self.join_group(name, device)?
+            }
+            DeviceAction::Mark => self.pass_fence(key, epoch).map(|()| self.state.get_sequence_bound(name) + 1)?,
+            DeviceAction::Leave => {
+                self.pass_fence(key, epoch)?;
+                self.service.restores.forget_absent_clock(name, device);
+                self.append_device_entry(DeviceEntry::Leave(name.clone(), device));
+                self.review_after_device_change(name);
+                0
+            }
+            DeviceAction::Send(ref send) => {
+                self.pass_fence(key, epoch)?;
+                return match self.decide_send(device, call, send.as_send(), row) {
+                    // A device's group comes and goes with its members, so its deletion says nothing about the key.
+                    Err(Refusal { reason: PredecessorKey, value }) => Ok((value, None)),
+                    decision => decision,
+                };
+            }
+        };
+        Ok((number, None))
+    }
+
+    /// Refuses an earlier epoch than that of `key`, and records a later one.
+    fn pass_fence(&mut self, key: DeviceKey, epoch: u64) -> Result<(), Refusal> {
+        let fence = self.state.devices.get_epoch(key);
+        if epoch > fence {
+            self.append_device_entry(DeviceEntry::RaiseFence(key, epoch));
+        }
+        require(epoch >= fence, Superseded)
+    }
+
+    fn require_session(&self, key: DeviceKey, epoch: u64) -> Result<(), Refusal> {
+        let record = self.state.devices.get_record(key);
+        require(record.is_some_and(|record| record.epoch == epoch && record.session.is_some()), Superseded)
+    }
+
+    /// Returns the epoch of `owner`.
+    fn claim_session(
+        &mut self,
+        name: &GroupName,
+        device: PeerId,
+        owner: Owner,
+        terms: Option<&SessionTerms>,
+    ) -> Result<u64, Refusal> {
+        let key = (name.get_hash(), device);
+        let lapse = match self.state.devices.find_session(key) {
+            // A failover has kept the entry of the claim, but not that of its call.
+            Some(session) if session.owner == Some(owner) => return Ok(self.state.devices.get_epoch(key)),
+            Some(session) => {
+                let age_millis = session.disconnect_clock.map_or(0, |clock| self.get_age_millis(clock));
+                session.get_lapse(age_millis, terms.is_some_and(|terms| terms.is_clean))
+            }
+            None => self.require_admin_space(1).map(|()| Default::default())?,
+        };
+        self.append_device_entry(DeviceEntry::Claim {
+            name: name.clone(),
+            device,
+            owner,
+            terms: terms.cloned(),
+            lapse,
+        });
+        self.raise_status_floor(name);
+        self.review_device(key);
+        Ok(self.state.devices.get_epoch(key))
+    }
+
+    fn create_group(&mut self, name: &GroupName, row: &StoredRow) -> Result<(), Refusal> {
+        if self.state.find_live_group(name).is_none() {
+            self.require_member_space(name, 1)?;
+            let first_sequence = self.get_last_sequence(name, row).max(self.state.header.skip_index) + 1;
+            self.discard_row(&rows::get_deleted_name_key(name));
+            self.append_device_entry(DeviceEntry::CreateGroup { name: name.clone(), first_sequence });
+        }
+        Ok(())
+    }
+
+    /// Returns the first sequence of the new membership.
+    fn join_group(&mut self, name: &GroupName, device: PeerId) -> Result<u64, Refusal> {
+        let group = self.state.find_live_group(name).ok_or(GroupNotFound)?;
+        let first_sequence = group.last_sequence + 1;
+        require(group.get_member_count() < MAX_GROUP_MEMBERS, TooManyMembers)?;
+        self.require_member_space(name, 1)?;
+        self.service.restores.forget_absent_clock(name, device);
+        self.append_device_entry(DeviceEntry::Join(name.clone(), device));
+        self.log.record_new_data();
+        self.review_after_device_change(name);
+        Ok(first_sequence)
+    }
+
+    /// Schedules the trim that a large group has put off.
+    fn review_after_device_change(&mut self, name: &GroupName) {
+        self.review_changed_group(name, &Operation::Ack { sequence: 0, event_id: 0 });
+    }
+}

@@ -1,0 +1,48 @@
+//! The memberships of devices. A device is told of its join and its own leave by their answers, so it is owed no event.
+
+use super::{Group, Lifecycle};
+use crate::state::Header;
+use crate::state::entry::ClockMillis;
+use listcast_group::device::AUTOMATIC_ADMIN;
+use listcast_group::{Position, Sequence};
+use listcast_wire::PeerId;
+
+impl Group {
+    /// Starts a membership of `device` in place of any earlier one.
+    pub(in crate::state) fn add_device(&mut self, device: PeerId, index: u64, clock: ClockMillis) {
+        if self.lifecycle == Lifecycle::Live {
+            self.remove_device(device);
+            self.add_member(device, index, clock);
+            let join = Position { sequence: self.last_sequence, event_id: index };
+            self.find_recipient_mut(device).into_iter().for_each(|member| member.acknowledged = join);
+        }
+    }
+
+    /// Drops the membership of `device` with all that it is owed.
+    pub(in crate::state) fn remove_device(&mut self, device: PeerId) {
+        if self.remove_recipient(device).is_some() {
+            self.untrimmed_count = self.untrimmed_count.saturating_add(1);
+            self.trim_if_due();
+        }
+    }
+
+    /// Returns the position of `device` after an ack of `sequence`, if that is progress.
+    pub fn find_advanced_position(&self, device: PeerId, sequence: Sequence, header: &Header) -> Option<Position> {
+        let (recipient, sequence) = (self.find_recipient(device)?, self.resolve_sequence(sequence, header));
+        let position = recipient.acknowledged.advance(&recipient.intervals, sequence, 0);
+        (position > recipient.acknowledged && sequence <= self.last_sequence).then_some(position)
+    }
+
+    /// Returns whether devices have sent retained values to a group that is not compact. It skips no replaced message.
+    pub fn has_retained_values(&self) -> bool {
+        !self.is_compact && self.get_compaction().is_some_and(|compaction| compaction.has_keys())
+    }
+
+    /// Returns whether a device has created the group, and it has neither a member nor a value.
+    pub(in crate::state) fn is_unused(&self) -> bool {
+        self.get_member_count() == 0
+            && self.admins.len() == 1
+            && self.admins.contains(AUTOMATIC_ADMIN)
+            && self.get_compaction().is_none_or(|compaction| compaction.iter_values(None).next().is_none())
+    }
+}

@@ -1,0 +1,552 @@
+//! Devices under the faults that random seeds reach too seldom, and what their checker cannot demand.
+
+use std::time::Duration;
+
+use listcast_edge::{
+    ConnectOptions, Delivery, DeviceCommand, DeviceEvent, MAX_SUBSCRIPTION_COUNT, Publication, Subscribe, Will,
+    get_device_id,
+};
+use listcast_group::device::{DeviceAction, DeviceCall};
+use listcast_group::{ErrorCode, Event, GapReason, GroupName, Operation, Response, Sequence};
+use listcast_sim::check::{PERMANENT_GROUP, Violation, check_device_progress};
+use listcast_sim::devices::ConnectionNumber;
+use listcast_sim::history::PeerNumber;
+use listcast_sim::{DiskCondition, Fault, Partition, RunConfiguration, Simulation};
+
+use crate::support::*;
+
+const EDGES: [PeerNumber; 2] = [7, 8];
+
+fn parse_name(name: &str) -> GroupName {
+    name.parse().unwrap()
+}
+
+fn get_group() -> GroupName {
+    parse_name(PERMANENT_GROUP)
+}
+
+fn call_group(
+    simulation: &mut Simulation,
+    group: GroupName,
+    operation: Operation,
+) -> Result<Result<Response, ErrorCode>, Violation> {
+    Ok(simulation.complete_device_group_call(SENDER, group, operation)?.unwrap().map_err(|error| error.code))
+}
+
+fn start_with_group(adjust: fn(&mut RunConfiguration)) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(1, 4, adjust)?;
+    call_group(&mut simulation, get_group(), Operation::Create { members: Vec::new(), is_open: false })?.unwrap();
+    Ok(simulation)
+}
+
+/// Lets time pass until `connection` has had an event that `select` accepts, and returns the result for the last one.
+#[track_caller]
+fn wait_for_event<T>(
+    simulation: &mut Simulation,
+    connection: ConnectionNumber,
+    select: impl Fn(&DeviceEvent) -> Option<T>,
+) -> Result<T, Violation> {
+    let find_event =
+        |simulation: &Simulation| simulation.get_history().devices.iter_events(connection).rev().find_map(&select);
+    simulation.wait_until(SECOND * 20, |simulation| find_event(simulation).is_some())?;
+    let events = Vec::from_iter(simulation.get_history().devices.iter_events(connection));
+    Ok(find_event(simulation).unwrap_or_else(|| panic!("the expected event is not among {events:?}")))
+}
+
+/// Returns the connection, and the number of the session's filters.
+fn connect(
+    simulation: &mut Simulation,
+    edge: PeerNumber,
+    options: ConnectOptions,
+) -> Result<(ConnectionNumber, usize), Violation> {
+    let connection = simulation.connect_device(edge, options).unwrap();
+    let count_filters =
+        |event: &_| if let DeviceEvent::Connected { subscriptions } = event { Some(subscriptions.len()) } else { None };
+    Ok((connection, wait_for_event(simulation, connection, count_filters)?))
+}
+
+fn create_options(session: &str) -> ConnectOptions {
+    ConnectOptions { expiry: Some(RunConfiguration::LONG_RETENTION), ..ConnectOptions::new(parse_name(session)) }
+}
+
+fn create_token(simulation: &Simulation) -> u64 {
+    simulation.get_history().devices.items.len() as u64
+}
+
+fn subscribe(
+    simulation: &mut Simulation,
+    connection: ConnectionNumber,
+    request: Subscribe,
+) -> Result<Result<Sequence, ErrorCode>, Violation> {
+    let token = create_token(simulation);
+    simulation
+        .send_device_command(connection, DeviceCommand::Subscribe(token, Subscribe { options: token, ..request }));
+    wait_for_event(simulation, connection, |event| match event {
+        DeviceEvent::Subscribed(next, result) if *next == token => Some(result.clone().map_err(|error| error.code)),
+        _ => None,
+    })
+}
+
+fn connect_subscriber(
+    simulation: &mut Simulation,
+    edge: PeerNumber,
+    options: ConnectOptions,
+) -> Result<ConnectionNumber, Violation> {
+    let (connection, _) = connect(simulation, edge, options)?;
+    subscribe(simulation, connection, Subscribe::new(get_group(), "#"))?.unwrap();
+    Ok(connection)
+}
+
+fn publish(
+    simulation: &mut Simulation,
+    connection: ConnectionNumber,
+    publication: Publication,
+) -> Result<Result<Sequence, ErrorCode>, Violation> {
+    let token = create_token(simulation);
+    let properties = vec![("number".into(), token.to_string())];
+    simulation
+        .send_device_command(connection, DeviceCommand::Publish(token, Publication { properties, ..publication }));
+    wait_for_event(simulation, connection, |event| match event {
+        DeviceEvent::Published(next, result) if *next == token => Some(result.clone().map_err(|error| error.code)),
+        _ => None,
+    })
+}
+
+fn send_from_peer(simulation: &mut Simulation, message_count: usize) -> TestResult {
+    (0..message_count).try_for_each(|_| {
+        let payload = format!("{:1000}", simulation.get_history().devices.calls.len()).into();
+        call_group(simulation, get_group(), Operation::Send { payload, idempotency_key: None })
+            .map(|result| drop(result.unwrap()))
+    })
+}
+
+fn wait_for_closing(
+    simulation: &mut Simulation,
+    connection: ConnectionNumber,
+) -> Result<Result<(), ErrorCode>, Violation> {
+    wait_for_event(simulation, connection, |event| match event {
+        DeviceEvent::Closed(result) => Some(result.clone().map_err(|error| error.code)),
+        _ => None,
+    })
+}
+
+fn disconnect(simulation: &mut Simulation, connection: ConnectionNumber, discards_will: bool) -> TestResult {
+    simulation.send_device_command(connection, DeviceCommand::Disconnect { discards_will, expiry: None });
+    wait_for_closing(simulation, connection).map(Result::unwrap)
+}
+
+/// Describes each delivery of `connection` in one word.
+fn describe_deliveries(simulation: &Simulation, connection: ConnectionNumber) -> String {
+    let words = simulation.get_history().devices.iter_events(connection).filter_map(|event| match event {
+        DeviceEvent::Delivery(_, _, Delivery::Message(message, _)) if message.headers.subject.is_empty() => {
+            Some(message.sequence.to_string())
+        }
+        DeviceEvent::Delivery(_, _, Delivery::Message(message, _)) => Some(message.headers.subject.clone()),
+        DeviceEvent::Delivery(_, _, Delivery::Value(value, _)) => {
+            Some(format!("{}={}", value.headers.subject, value.sequence))
+        }
+        DeviceEvent::Delivery(_, _, Delivery::Gap { first_sequence, last_sequence, reason }) => {
+            Some(format!("{reason:?}:{first_sequence}-{last_sequence}"))
+        }
+        DeviceEvent::Delivery(_, _, Delivery::Removed { last_sequence }) => {
+            Some(format!("removed:{}", last_sequence.unwrap_or(0)))
+        }
+        _ => None,
+    });
+    Vec::from_iter(words).join(" ")
+}
+
+#[track_caller]
+fn expect_deliveries(
+    simulation: &mut Simulation,
+    connection: ConnectionNumber,
+    delay: Duration,
+    expected: &str,
+) -> TestResult {
+    simulation.advance_time(delay)?;
+    assert_eq!(describe_deliveries(simulation, connection), expected);
+    Ok(())
+}
+
+fn create_will(subject: &str, delay: Duration) -> Option<Will> {
+    Some(Will { publication: Publication::new(get_group(), subject, subject.to_owned()), delay })
+}
+
+fn isolate_peer(peer: PeerNumber) -> Partition {
+    Partition { is_symmetric: true, ..block_links(peer, 0..=EDGES[1]) }
+}
+
+#[test]
+fn device_resumes_at_another_edge_after_its_edge_is_killed() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let first = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    send_from_peer(&mut simulation, 2)?;
+    expect_deliveries(&mut simulation, first, SECOND, "1 2")?;
+    simulation.apply_fault(Fault::Kill(EDGES[0]))?;
+    send_from_peer(&mut simulation, 3)?;
+    let (second, filter_count) = connect(&mut simulation, EDGES[1], create_options("phone"))?;
+    assert_eq!(filter_count, 1);
+    expect_deliveries(&mut simulation, second, SECOND, "3 4 5")?;
+    assert!(
+        matches!(call_group(&mut simulation, get_group(), Operation::Describe)?, Ok(Response::Group(info)) if info.retained_message_count == 0)
+    );
+    simulation.check_convergence()
+}
+
+#[test]
+fn edge_attaches_again_after_a_failover_and_a_split() -> TestResult {
+    let mut simulation = start_with_group(|configuration| configuration.settings.peers_per_shard = 3)?;
+    let connection = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    let count_shards = |simulation: &Simulation| simulation.find_newest_directory().unwrap().shard_count();
+    let shard_count = count_shards(&simulation);
+    simulation.apply_fault(Fault::Kill(simulation.find_primary(GROUP).unwrap()))?;
+    send_from_peer(&mut simulation, 1)?;
+    expect_deliveries(&mut simulation, connection, SECOND * 2, "1")?;
+    simulation.heal_faults()?;
+    (0..8).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+    assert!(simulation.wait_until(SECOND * 60, |simulation| count_shards(simulation) > shard_count)?);
+    simulation.wait_until_healthy()?;
+    // A multicast brings this one, because no poll follows within the delay.
+    send_from_peer(&mut simulation, 1)?;
+    expect_deliveries(&mut simulation, connection, MILLISECOND * 40, "1 2")?;
+    assert_eq!(connect(&mut simulation, EDGES[1], create_options("phone"))?.1, 1);
+    assert_eq!(wait_for_closing(&mut simulation, connection)?, Err(ErrorCode::TakenOver));
+    simulation.check_convergence()
+}
+
+#[test]
+fn delayed_publication_of_an_old_edge_follows_none_of_a_later_connection() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let observer = connect_subscriber(&mut simulation, SENDER, create_options("observer"))?;
+    let (old, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    simulation.apply_fault(Fault::SetDelay(EDGES[0], MILLISECOND * 400))?;
+    simulation.send_device_command(old, DeviceCommand::Publish(1, Publication::new(get_group(), "old", "old")));
+    let (new, _) = connect(&mut simulation, EDGES[1], create_options("phone"))?;
+    assert_eq!(publish(&mut simulation, new, Publication::new(get_group(), "new", "new"))?, Ok(1));
+    expect_deliveries(&mut simulation, observer, SECOND * 3, "new")?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn publication_that_times_out_cancels_the_later_ones() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let (connection, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    apply_faults(
+        &mut simulation,
+        STORAGE_PEERS.map(|peer| Fault::SetDiskCondition(peer, DiskCondition::Delayed(SECOND * 11))),
+    )?;
+    for (token, payload) in [(1, "first"), (2, "second")] {
+        simulation
+            .send_device_command(connection, DeviceCommand::Publish(token, Publication::new(get_group(), "", payload)));
+    }
+    assert_eq!(wait_for_closing(&mut simulation, connection)?, Err(ErrorCode::Unavailable));
+    let events = Vec::from_iter(simulation.get_history().devices.iter_events(connection));
+    assert!(
+        matches!(events[1..], [DeviceEvent::Published(1, Err(error)), DeviceEvent::Closed(Err(cause))] if error == cause),
+        "{events:?}"
+    );
+    simulation.check_convergence()?;
+    let info = call_group(&mut simulation, get_group(), Operation::Describe)?;
+    assert!(matches!(info, Ok(Response::Group(info)) if info.last_sequence <= 1));
+    Ok(())
+}
+
+#[test]
+fn delayed_ack_of_an_old_edge_skips_no_message_of_a_new_filter() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let (old, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    subscribe(&mut simulation, old, Subscribe::new(get_group(), "a"))?.unwrap();
+    simulation.advance_time(SECOND)?;
+    // The old edge gets the multicasts at once, and the answers that show its takeover late.
+    simulation.apply_fault(Fault::SetDelay(EDGES[0], MILLISECOND * 300))?;
+    let (new, _) = connect(&mut simulation, EDGES[1], create_options("phone"))?;
+    subscribe(&mut simulation, new, Subscribe::new(get_group(), "#"))?.unwrap();
+    simulation.set_device_acknowledging(new, false);
+    send_from_peer(&mut simulation, 1)?;
+    simulation.advance_time(SECOND * 3)?;
+    let (last, _) = connect(&mut simulation, EDGES[1], create_options("phone"))?;
+    expect_deliveries(&mut simulation, last, SECOND, "1")?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn removed_device_gets_no_later_message_from_the_multicasts_of_its_edge() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let member = connect_subscriber(&mut simulation, EDGES[0], create_options("member"))?;
+    let banned = connect_subscriber(&mut simulation, EDGES[0], create_options("banned"))?;
+    send_from_peer(&mut simulation, 1)?;
+    simulation.apply_fault(Fault::SetDelay(EDGES[0], MILLISECOND * 300))?;
+    let removal = Operation::Leave { peer: Some(get_device_id(&parse_name("banned"))) };
+    assert_eq!(call_group(&mut simulation, get_group(), removal)?, Ok(Response::Left { last_sequence: 1 }));
+    send_from_peer(&mut simulation, 2)?;
+    expect_deliveries(&mut simulation, member, SECOND * 3, "1 2 3")?;
+    expect_deliveries(&mut simulation, banned, SECOND, "1 removed:1")?;
+    assert_eq!(connect(&mut simulation, EDGES[1], create_options("banned"))?.1, 0);
+    simulation.check_convergence()
+}
+
+#[test]
+fn slow_device_delays_no_other_and_is_served_later_from_its_cursor() -> TestResult {
+    let mut simulation =
+        start_with_group(|configuration| configuration.lowered_thresholds = vec![listcast_wire::ThresholdKind::Scan])?;
+    let fast = connect_subscriber(&mut simulation, EDGES[0], create_options("fast"))?;
+    let slow = connect_subscriber(&mut simulation, EDGES[0], ConnectOptions { window: 2, ..create_options("slow") })?;
+    simulation.set_device_acknowledging(slow, false);
+    send_from_peer(&mut simulation, 8)?;
+    expect_deliveries(&mut simulation, fast, MILLISECOND * 40, "1 2 3 4 5 6 7 8")?;
+    expect_deliveries(&mut simulation, slow, SECOND, "1 2")?;
+    assert_eq!(simulation.get_counter(EDGES[0], "edge_fetch_count"), 0);
+    simulation.send_device_command(slow, DeviceCommand::Unsubscribe(0, get_group(), "#".into()));
+    simulation.advance_time(SECOND)?;
+    send_from_peer(&mut simulation, 1)?;
+    simulation.set_device_acknowledging(slow, true);
+    expect_deliveries(&mut simulation, slow, SECOND, "1 2 3 4 5 6 7 8")?;
+    assert!(
+        simulation.get_history().devices.iter_events(slow).any(|event| *event == DeviceEvent::Unsubscribed(0, Some(8)))
+    );
+    assert!(simulation.get_counter(EDGES[0], "edge_fetch_count") > 0);
+    simulation.check_convergence()
+}
+
+#[test]
+fn poll_repairs_a_lost_last_multicast_with_one_fetch_for_all_devices() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let connections =
+        ["a", "b", "c"].map(|name| connect_subscriber(&mut simulation, EDGES[0], create_options(name)).unwrap());
+    simulation.advance_time(SECOND)?;
+    // The partition is too short for the edge to be marked down, which would give it a new route table.
+    simulation.apply_fault(Fault::AddPartition(isolate_peer(EDGES[0])))?;
+    send_from_peer(&mut simulation, 1)?;
+    simulation.advance_time(MILLISECOND * 20)?;
+    simulation.heal_faults()?;
+    simulation.advance_time(SECOND * 2)?;
+    connections
+        .into_iter()
+        .try_for_each(|connection| expect_deliveries(&mut simulation, connection, Duration::ZERO, "1"))?;
+    assert_eq!(simulation.get_counter(EDGES[0], "edge_fetch_count"), 1);
+    simulation.check_convergence()
+}
+
+#[test]
+fn device_catches_up_from_sealed_segments() -> TestResult {
+    let mut simulation = start_with_group(|configuration| {
+        configuration.enable_sealing(1000);
+        configuration.storage_size_shift = 14;
+    })?;
+    let first = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    disconnect(&mut simulation, first, true)?;
+    let (sender, _) = connect(&mut simulation, EDGES[0], create_options("sender"))?;
+    for subject in ["a", "b", "c"] {
+        publish(&mut simulation, sender, Publication::new(get_group(), subject, subject.repeat(1000)))?.unwrap();
+    }
+    assert!(simulation.wait_until(SECOND * 30, |simulation| simulation.list_sealed_segments().len() == 3)?);
+    simulation.wait_until_segments_settle()?;
+    // The backups turn their last messages into rows at a deferred checkpoint.
+    simulation.advance_time(SECOND * 20)?;
+    STORAGE_PEERS.for_each(|peer| simulation.lose_named_rows(peer, &get_group(), b'm'));
+    simulation.heal_faults()?;
+    simulation.advance_time(SECOND * 20)?;
+    let (second, _) = connect(&mut simulation, EDGES[1], create_options("phone"))?;
+    expect_deliveries(&mut simulation, second, SECOND * 20, "a b c")?;
+    assert!(STORAGE_PEERS.map(|peer| simulation.get_counter(peer, "shard_sealed_read_count")).sum::<u64>() > 0);
+    Ok(())
+}
+
+#[test]
+fn absent_device_gets_a_gap_and_an_expired_session_leaves_its_groups() -> TestResult {
+    let mut simulation = start_with_group(|configuration| configuration.settings.retention = SECOND * 5)?;
+    let temporary_group = parse_name("device/temporary");
+    let first = connect_subscriber(
+        &mut simulation,
+        EDGES[0],
+        ConnectOptions { expiry: Some(SECOND * 60), ..create_options("phone") },
+    )?;
+    subscribe(&mut simulation, first, Subscribe::new(temporary_group.clone(), "#"))?.unwrap();
+    disconnect(&mut simulation, first, true)?;
+    send_from_peer(&mut simulation, 2)?;
+    simulation.advance_time(SECOND * 30)?;
+    assert!(STORAGE_PEERS.map(|peer| simulation.get_counter(peer, "shard_archived_recipients")).sum::<u64>() > 0);
+    send_from_peer(&mut simulation, 1)?;
+    let (second, _) =
+        connect(&mut simulation, EDGES[1], ConnectOptions { expiry: Some(SECOND * 30), ..create_options("phone") })?;
+    expect_deliveries(&mut simulation, second, SECOND * 2, "Expired:1-2 3")?;
+    simulation.apply_fault(Fault::Kill(EDGES[1]))?;
+    let count_members = |simulation: &mut Simulation, group: &GroupName| match call_group(
+        simulation,
+        group.clone(),
+        Operation::Describe,
+    )
+    .unwrap()
+    {
+        Ok(Response::Group(info)) => Some(info.member_count),
+        _ => None,
+    };
+    for (delay, expected) in [(35, [Some(1), Some(1)]), (25, [Some(0), None])] {
+        simulation.advance_time(SECOND * delay)?;
+        assert_eq!([&get_group(), &temporary_group].map(|group| count_members(&mut simulation, group)), expected);
+    }
+    assert_eq!(connect(&mut simulation, EDGES[0], create_options("phone"))?.1, 0);
+    simulation.check_convergence()
+}
+
+#[test]
+fn will_is_sent_once_after_its_delay_unless_it_is_cancelled() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let observer = connect_subscriber(&mut simulation, SENDER, create_options("observer"))?;
+    let connect_with_will = |simulation: &mut Simulation, subject, delay| {
+        connect(simulation, EDGES[0], ConnectOptions { will: create_will(subject, delay), ..create_options("phone") })
+            .map(|next| next.0)
+    };
+    let discarded = connect_with_will(&mut simulation, "discarded", Duration::ZERO)?;
+    disconnect(&mut simulation, discarded, true)?;
+    let cancelled = connect_with_will(&mut simulation, "cancelled", SECOND * 5)?;
+    disconnect(&mut simulation, cancelled, false)?;
+    simulation.advance_time(SECOND * 4)?;
+    connect_with_will(&mut simulation, "replaced", Duration::ZERO)?;
+    let delayed = connect_with_will(&mut simulation, "delayed", SECOND * 5)?;
+    disconnect(&mut simulation, delayed, false)?;
+    expect_deliveries(&mut simulation, observer, SECOND * 4, "replaced")?;
+    expect_deliveries(&mut simulation, observer, SECOND * 2, "replaced delayed")?;
+    connect_with_will(&mut simulation, "killed", Duration::ZERO)?;
+    let faults = [EDGES[0], simulation.find_primary(GROUP).unwrap()].map(Fault::Kill);
+    apply_faults(&mut simulation, faults)?;
+    expect_deliveries(&mut simulation, observer, SECOND * 9, "replaced delayed")?;
+    expect_deliveries(&mut simulation, observer, SECOND * 30, "replaced delayed killed")?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn edge_that_returns_after_the_will_closes_its_device() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let observer = connect_subscriber(&mut simulation, SENDER, create_options("observer"))?;
+    let (paused, _) = connect(
+        &mut simulation,
+        EDGES[0],
+        ConnectOptions { will: create_will("offline", Duration::ZERO), ..create_options("phone") },
+    )?;
+    simulation.apply_fault(Fault::Pause(EDGES[0]))?;
+    expect_deliveries(&mut simulation, observer, SECOND * 25, "offline")?;
+    simulation.apply_fault(Fault::Resume(EDGES[0]))?;
+    assert!(wait_for_closing(&mut simulation, paused)?.is_err());
+    simulation.check_convergence()
+}
+
+#[test]
+fn subscriber_gets_the_current_values_and_members_get_every_replaced_one() -> TestResult {
+    let mut simulation = start_cluster(1, 4, |_| {})?;
+    let group = parse_name("device/values");
+    let (sender, _) = connect(&mut simulation, EDGES[0], create_options("sender"))?;
+    let create_value = |subject: &str, payload: &'static str| Publication {
+        is_retained: true,
+        creates_group: true,
+        ..Publication::new(group.clone(), subject, payload)
+    };
+    assert_eq!(
+        publish(&mut simulation, sender, Publication::new(group.clone(), "a", "x"))?,
+        Err(ErrorCode::GroupNotFound)
+    );
+    assert_eq!(publish(&mut simulation, sender, create_value("a/kept", "x"))?, Ok(1));
+    let (absent, _) = connect(&mut simulation, EDGES[1], create_options("absent"))?;
+    subscribe(&mut simulation, absent, Subscribe { needs_values: false, ..Subscribe::new(group.clone(), "a/+") })?
+        .unwrap();
+    disconnect(&mut simulation, absent, true)?;
+    for (subject, payload) in
+        [("a/replaced", "x"), ("a/replaced", "y"), ("a/removed", "x"), ("a/removed", ""), ("a", "x"), ("ab", "x")]
+    {
+        publish(&mut simulation, sender, create_value(subject, payload))?.unwrap();
+    }
+    let others = Vec::from_iter((0..70).map(|index| format!("b/{index:02}")));
+    others.iter().try_for_each(|subject| publish(&mut simulation, sender, create_value(subject, "x")).map(drop))?;
+    let other_values =
+        Vec::from_iter(others.iter().zip(8..).map(|(subject, sequence)| format!("{subject}={sequence}")));
+    for (pattern, expected) in [("a/#", "a=6 a/kept=1 a/replaced=3"), ("b/+", &other_values.join(" "))] {
+        let (late, _) = connect(&mut simulation, EDGES[1], create_options(pattern))?;
+        subscribe(&mut simulation, late, Subscribe::new(group.clone(), pattern))?.unwrap();
+        expect_deliveries(&mut simulation, late, SECOND, expected)?;
+    }
+    let (returned, _) = connect(&mut simulation, EDGES[1], create_options("absent"))?;
+    expect_deliveries(&mut simulation, returned, SECOND * 2, "a/replaced a/replaced a/removed a/removed")?;
+    assert!(
+        matches!(call_group(&mut simulation, group, Operation::Describe)?, Ok(Response::Group(info)) if info.retained_message_count == 74)
+    );
+    simulation.check_convergence()
+}
+
+#[test]
+fn peers_get_the_payloads_of_devices_and_cannot_act_as_one() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let (device, receiver) = (get_device_id(&parse_name("phone")), simulation.get_peer_id(RECEIVER));
+    call_group(&mut simulation, get_group(), Operation::Join { peer: Some(receiver) })?.unwrap();
+    let (connection, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    publish(&mut simulation, connection, Publication::new(get_group(), "chat", "live"))?.unwrap();
+    simulation.advance_time(SECOND * 2)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    publish(&mut simulation, connection, Publication::new(get_group(), "chat", "fetched"))?.unwrap();
+    let page = call_group(&mut simulation, get_group(), Operation::ReadMessages { after: 1, limit: 1 })?;
+    assert!(matches!(page, Ok(Response::Messages(page)) if page.messages[0].payload == "fetched"));
+    let forged = Operation::Device(DeviceCall { device, epoch: u64::MAX, action: DeviceAction::Mark }.into());
+    assert_eq!(call_group(&mut simulation, get_group(), forged)?, Err(ErrorCode::InvalidRequest));
+    simulation.check_convergence()?;
+    let messages = simulation.get_history().features.events.iter().filter_map(|(.., event)| match event {
+        Event::Message { sender, payload, .. } => Some((*sender, &payload[..])),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(messages), [(device, &b"live"[..]), (device, b"fetched")]);
+    Ok(())
+}
+
+#[test]
+fn device_that_has_read_undone_messages_gets_a_gap() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let connection = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    send_from_peer(&mut simulation, 1)?;
+    simulation.advance_time(SECOND * 2)?;
+    let images = Vec::from_iter(STORAGE_PEERS.map(|peer| simulation.copy_image(peer)));
+    send_from_peer(&mut simulation, 1)?;
+    simulation.advance_time(SECOND)?;
+    simulation.apply_fault(Fault::Pause(EDGES[0]))?;
+    STORAGE_PEERS.zip(&images).try_for_each(|(peer, image)| simulation.restore_image(peer, image))?;
+    simulation.heal_faults()?;
+    simulation.advance_time(SECOND * 15)?;
+    send_from_peer(&mut simulation, 1)?;
+    simulation.advance_time(SECOND * 2)?;
+    let deliveries = describe_deliveries(&simulation, connection);
+    assert!(
+        deliveries.starts_with(&format!("1 2 {:?}:3-", GapReason::Lost)) && deliveries.split(' ').count() == 4,
+        "{deliveries}"
+    );
+    Ok(())
+}
+
+#[test]
+fn requests_beyond_the_limits_are_refused() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    assert_eq!(simulation.connect_device(EDGES[0], ConnectOptions { window: 0, ..create_options("phone") }), None);
+    let (connection, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    let large_property = vec![(String::new(), "x".repeat(4096))];
+    simulation.send_device_command(
+        connection,
+        DeviceCommand::Publish(0, Publication { properties: large_property, ..Publication::new(get_group(), "", "") }),
+    );
+    let is_too_large =
+        |event: &_| matches!(event, DeviceEvent::Published(0, Err(error)) if error.code == ErrorCode::PayloadTooLarge);
+    wait_for_event(&mut simulation, connection, |event| is_too_large(event).then_some(()))?;
+    for (group, subject, byte_count, expected) in [
+        (get_group(), "a/+", 1, Err(ErrorCode::InvalidRequest)),
+        (parse_name("phone"), "a", 1, Err(ErrorCode::InvalidRequest)),
+        (get_group(), "a", 4097, Err(ErrorCode::PayloadTooLarge)),
+        (get_group(), "a", 4096, Ok(1)),
+    ] {
+        assert_eq!(
+            publish(&mut simulation, connection, Publication::new(group, subject, vec![0; byte_count]))?,
+            expected
+        );
+    }
+    let absent = Subscribe { creates_group: false, ..Subscribe::new(parse_name("device/absent"), "#") };
+    assert_eq!(subscribe(&mut simulation, connection, absent)?, Err(ErrorCode::GroupNotFound));
+    for index in 0..=MAX_SUBSCRIPTION_COUNT {
+        let result = subscribe(&mut simulation, connection, Subscribe::new(get_group(), index.to_string()))?;
+        assert_eq!(result, if index < MAX_SUBSCRIPTION_COUNT { Ok(2) } else { Err(ErrorCode::InvalidRequest) });
+    }
+    check_device_progress(simulation.get_history(), &[connection])
+}
