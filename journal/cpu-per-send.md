@@ -86,7 +86,8 @@ Commits e8586bd4 and 89f3294f, alternately, on 32 idle cores, with thin link-tim
 The search stops at half of the saturated rate, because of the p99, whose cause was not examined. The suspects are the acks and reports, which arrive for thousands of groups at once, the checkpoints' writes,
 and the zeros with which a log file grows. Below saturation a loop simply runs more often, with 0.2 syncs per send, so all five threads are busy at any of these rates. **That figure is therefore 5.6 cores divided by the rate.**
 
-SPARSE
+**The sparse case has not gained.** Two thirds of its time are wake-ups and system calls. In two simultaneous pairs on the shared machine, 100 nodes at 600 sends/s took 1,728 and 1,865 µs per send, against 1,654 and 1,705 before.
+That build had other changes too, and still prefetched for a batch of one call, which it now skips.
 
 ## What did not work, and wrong guesses
 
