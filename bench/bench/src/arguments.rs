@@ -131,6 +131,11 @@ pub struct CommonArguments {
     // floor's application has no such pause. Turn it on if CPU time is the limit. See `journal/fleet-driver.md`.
     #[arg(long, value_parser = parse_duration)]
     pub driver_poll_interval: Option<Duration>,
+
+    /// Make each application's calls on a thread and a connection of their own, so that an overload does not slow its subscriber
+    // It doubles the driver's threads and connections, so use it only with few nodes. See `journal/flow-control.md`.
+    #[arg(long, conflicts_with = "embedded")]
+    pub separate_senders: bool,
     /// Time before each phase's start and end over which the nodes' usage is read, at about 1 ms of CPU time per node
     /// [default: 2 ms per node in a fleet, else 0]
     #[arg(long, value_parser = parse_duration)]

@@ -16,7 +16,10 @@ use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
-use tokio::sync::{Notify, mpsc};
+use tokio::{
+    runtime,
+    sync::{Notify, mpsc},
+};
 
 /// When this many calls wait for the application's thread, the scheduler waits too. Their latency includes the wait.
 const CALL_QUEUE_CAPACITY: usize = 1 << 16;
@@ -58,7 +61,7 @@ pub struct Application {
     shared: Arc<Shared>,
     recorder: Arc<Mutex<Recorder>>,
     calls: mpsc::Sender<Call>,
-    /// Taken by [`Self::run`].
+    /// Taken by [`Self::start_calls`].
     call_receiver: Mutex<Option<mpsc::Receiver<Call>>>,
     unfinished_call_count: AtomicUsize,
     /// The time at which the node last became ready, or [`OFFLINE`].
@@ -131,10 +134,16 @@ impl Application {
         let _ = self.calls.send(call).await;
     }
 
+    /// Makes the queued calls through `connection` on `runtime`, unless that has been started before.
+    pub fn start_calls(self: &Arc<Self>, runtime: &runtime::Handle, connection: Arc<dyn Connection>) {
+        if let Some(calls) = self.call_receiver.lock().take() {
+            runtime.spawn(self.clone().run_calls(connection, calls));
+        }
+    }
+
     /// Runs until the worker stops.
     pub async fn run(self: Arc<Self>, events: Box<dyn EventSource>) {
-        let Some(calls) = self.call_receiver.lock().take() else { return };
-        tokio::spawn(self.clone().run_calls(calls));
+        self.start_calls(&runtime::Handle::current(), self.connection.clone());
         tokio::select! {
             biased;
             () = self.departure_signal.notified() => {}
@@ -145,19 +154,19 @@ impl Application {
         }
     }
 
-    async fn run_calls(self: Arc<Self>, mut calls: mpsc::Receiver<Call>) {
+    async fn run_calls(self: Arc<Self>, connection: Arc<dyn Connection>, mut calls: mpsc::Receiver<Call>) {
         let mut unfinished_calls = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
                 Some(finished_call) = unfinished_calls.next() => self.finish_call(finished_call),
-                Some(call) = calls.recv() => unfinished_calls.push(self.start_call(call)),
+                Some(call) = calls.recv() => unfinished_calls.push(self.start_call(&*connection, call)),
                 else => return,
             }
         }
     }
 
-    fn start_call(&self, call: Call) -> impl Future<Output = FinishedCall> + use<> {
+    fn start_call(&self, connection: &dyn Connection, call: Call) -> impl Future<Output = FinishedCall> + use<> {
         let mut ledger = self.ledger.lock();
         let (group, counter, operation) = match call.action {
             Action::Send(send) => {
@@ -177,7 +186,8 @@ impl Application {
                 (group, 0, Operation::Leave { peer: None })
             }
         };
-        let result = self.connection.submit_operation(create_group_name(group), operation);
+        drop(ledger);
+        let result = connection.submit_operation(create_group_name(group), operation);
         result.map(move |result| FinishedCall { call, counter, result })
     }
 

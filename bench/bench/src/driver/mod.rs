@@ -69,6 +69,8 @@ pub struct Driver {
     pub shared: Arc<Shared>,
     pub machine: Machine,
     workers: Vec<Worker>,
+    /// With `--separate-senders`, the thread that makes the calls of each node's application.
+    sender_workers: Vec<Worker>,
     /// The pacer's own thread. Workers that pause do not need its precision.
     pacer_worker: Option<Worker>,
     applications: Applications,
@@ -112,6 +114,10 @@ impl Driver {
             shared: Arc::new(Shared { clock, workload, latency_limit_us: arguments.latency_limit.as_micros() as u64 }),
             machine,
             workers: (0..thread_count.min(machine.node_count as usize)).map(start_worker).collect::<Result<_>>()?,
+            sender_workers: (0..machine.node_count as usize)
+                .filter(|_| arguments.separate_senders)
+                .map(|index| Worker::start(format!("bench-sender-{index}"), poll_interval))
+                .collect::<Result<_>>()?,
             applications: Arc::new([]),
             departed_applications: Mutex::default(),
             absent_application: OnceLock::new(),

@@ -27,7 +27,15 @@ impl Driver {
         let connection = worker.runtime.spawn(async move { backend.connect_application(index).await }).await?;
         let connection = connection.with_context(|| format!("cannot connect to node {index}"))?;
         let peer = self.machine.get_peers().start + index as u32;
-        Ok(Arc::new(Application::new(peer, is_replacement, connection, self.shared.clone(), worker.recorder.clone())))
+        let application =
+            Arc::new(Application::new(peer, is_replacement, connection, self.shared.clone(), worker.recorder.clone()));
+        if let Some(sender) = self.sender_workers.get(index) {
+            let backend = self.backend.clone();
+            let connection = sender.runtime.spawn(async move { backend.connect_application(index).await }).await?;
+            let connection = connection.with_context(|| format!("cannot connect a sender to node {index}"))?;
+            application.start_calls(&sender.runtime, connection);
+        }
+        Ok(application)
     }
 
     /// Returns the IDs of the local peers.
