@@ -71,3 +71,17 @@ An edge keeps one cache per group, from which all its devices read, and one fetc
 
 They reuse the table of a compact group, with one difference: a replaced value stays while anybody is owed it. A group is in that mode exactly if it has keys and is not compact, which no earlier release could store, so it needs no flag.
 A group that a device creates has a reserved ID as its only admin, which marks it for deletion when it is unused.
+
+## What the simulator found
+
+A quarter of the random seeds have devices. Their checker compares each connection's deliveries with the committed log. Three bugs passed the scripts and failed a seed:
+
+| Bug | Fix |
+|---|---|
+| The primary queued fetches by endpoint, so one device's fetch was served under the membership of another on the same edge | The queue's key includes the device |
+| An archived device was restored for its attach, and archived again before the edge repeated it (seed 577) | The request waits for the restore |
+| A restore for a call kept the device's time of absence, so it became dormant early (seed 3661) | Its joins, leaves and acks reset that time |
+
+All three come from treating a device as a peer that is never in the directory. Code that keys state by endpoint, or learns of a member's return from the directory, needs the same review.
+
+`mutants.toml` has 16 mutants whose names start with `devices-`. The [MQTT adapter](mqtt-adapter.md) lists the work that remains.
