@@ -21,7 +21,7 @@ All figures are calculated, for 25 departures a second, of which a tenth destroy
 Erasure coding needs 48 hosts, so small clusters would still need copies. An object store cannot be the default of a peer-to-peer product, but fits behind `SegmentStore` later.
 Sorting 512 MiB by group before cutting it into segments needs 14 times fewer reads for a returning member than segments in time order.
 
-The tier comes in steps. **This entry describes step 2: segments exist and are maintained, but the replicas keep their rows.** Step 3 drops the sealed rows, and is what ends the splits.
+The tier came in steps. The design and the first results below are of step 2, release 0.4.0, in which the replicas kept their rows. [Step 3](#step-3-dropping-the-rows) drops them, and says what it has replaced.
 
 ## Design
 
@@ -69,7 +69,7 @@ Up to three copies of absent holders stay listed, and count again on return. `ex
 | 5 | An ID whose position is not in this log, or that precedes an accepted loss, is kept for seven retention periods | `orphans.rs` |
 | 6 | A copy counts only once its holder's current process has confirmed it | `copies.rs` |
 | 7 | A result stays complete only if both lookups were complete, the table did not change during the second, and every needed extent was read | `reads.rs` |
-| 8 | A drain ends when its copies are released | **Not built.** A draining holder's copies are replaced, but the drain does not wait |
+| 8 | A drain ends when its copies are released | `orphans.rs`, `holder/space.rs`, since step 3 |
 
 ## Decisions of step 2
 
@@ -112,21 +112,81 @@ The simulator found two bugs, both of liveness:
 - A repair from sources that were all damaged failed, and each failure was charged to the receiving holder. Soon every holder counted as refusing, so the segment could not be built again either. Such a failure is now charged to the segment.
 - With more copies configured than there are hosts, an unlisted copy on a host that already had one was kept as a spare for ever.
 
-## What step 3 must do
+## Step 3: dropping the rows
 
-No stored type needs to change, apart from one appended variant of `SegmentEntry` and one field of `Sealing`.
+### The review of step 2's deletion paths
 
-1. **Make the copies required.** Order with `is_evictable: false`, count only such copies, and unlist an evictable one when its holder has the required one. Existing copies convert by hard links, without a transfer.
-   A required copy is no longer free space for the shards' storage, but it must count toward `--disk-quota`, which today covers only `shards/` and evictable copies.
-2. **Drop rows.** Add `dropped_index`, raised by a new entry to at most `sealed_index` once every segment up to it has its target of confirmed required copies. `is_row_live` then rejects a message row up to that index
-   unless it has a compact key. Raise `loss_index` with it, which ends rebuilding from rows. Before the first drop, a shard with `loss_index > 0` must seal again from index 0: location rows may have been given up with their messages kept.
-3. **Never give up by itself.** Today a placement that its holder denies is unlisted, and a segment without placements is replaced from whatever rows exist. Without rows, that needs a forced recovery.
-   So the primary must report such a segment to the controllers like a hole that no holder supplies. `status`, `shard recover` and the check of a decommission then need each shard's lowest copy count.
-4. **Drains.** Unlist a draining holder's copy once the segment has its target, and let `get_drain_progress` wait for an empty holder. `PeerState::Draining` also marks a process that merely stops, whose copies should stay.
-5. **Rewrites.** `AddSegment` already takes several `replaced` segments. The draft needs extents of segments as a second source besides `RowScan`, and `expiry.rs` the live fraction, for which it must read the lists periodically.
-6. **Space.** `estimate_stored_bytes` and a name's share must leave out the sealed bytes. Then delete `MAX_BACKLOG_COUNT`, the extra replica, the deferred copy and `NEEDS_HOST_WITHOUT_REPLICA`.
-7. **Reads.** The fallback reads up to 256 KiB of extents per result, one lookup prefix at a time. As the usual path it needs read-ahead across prefixes. Direct reads (step 4) can use `RangeReader` in the member, with a third `Role`; holders now answer only storage peers.
-8. **Backup.** A pin has to defer only `hold_release`. A restored holder's files are adopted as spare copies whatever its identity, because a report of an unlisted copy of a listed segment leads to a link.
+No path deleted a listed copy. Five were right only while the rows existed:
 
-Known limits: the quarantine's clock is in the holder's memory, so a restart starts it again. A review costs time in proportion to the table, about 900 segments per shard and day.
-The two settings are fixed by `init`, so an upgraded cluster has the defaults. The directory counts hosts only up to five or `replica_count`, so a higher `segment_copy_count` that the hosts cannot meet shows every segment as under-replicated.
+| Finding | Change |
+|---|---|
+| A copy that its holder denied was unlisted and released, even the last one. An unmounted volume or a delayed report would do | It stays listed until the segment has its target |
+| A segment without placements was replaced by whatever rows existed | Only undropped rows replace a segment. Otherwise it is reported as missing after 10 s |
+| A forced recovery of a backlog keeps the epoch, so the copies of a segment that it gave up had no quarantine | An orphan from before `loss_index` has one |
+| The least number of copies followed the current configuration, which can shrink to two of five | It is the write quorum of the settings, within the host count |
+| `--segment-copies 1` was harmless, and would have lowered the durability of an upgraded cluster | The count is at least the write quorum |
+
+### Decisions
+
+**`DropRows` has no argument.** It copies the progress of sealing, so it also drops the sealed part of a run. That happens at a run's end, every `seal_bytes`, and when the run is stuck.
+A backlog of an earlier release is one run, and would otherwise need room for a whole second copy.
+
+**Lost location rows are restored, not sealed again.** The plan was to seal again from index 0 after an accepted loss. That would list two segments with one message, and the newer location row could hide
+the older one's other messages. Instead the primary adds each earlier segment again at a new index, from its list of extents. No data moves, and until then a read of its groups gives no gap.
+
+**Evictable copies were deleted, not converted.** After the activation no process of 0.4.0 runs, so nobody evicts, and the flag is only part of a file name. Nothing is sealed before the activation.
+
+**The copies reduce the capacity of the shards' storage, and are not part of its used bytes.** Otherwise a terabyte of segments would delay each compaction by a quarter of an hour.
+A holder admits new segments up to 75%, repairs up to 94%, urgent repairs up to 100%, and a rewrite up to 64 MiB beyond. With one limit, a replaced disk of a full cluster could not take its copies back.
+
+**A name's share counts at most the shard's rows.** A count of each group's dropped bytes would need a field per group. The bound costs nothing, but lets one name take 95% of a small cluster, up from 80%.
+
+**A drain and a crowded disk use one message.** `Shed` asks for the release of copies, and the primary grants it where enough others are confirmed. A process that only restarts sends none.
+
+**The controllers get a summary per shard**, and replicate only whether it has segments. A decommission waits up to 2 s for summaries that have seen the last departure, and counts the removals since.
+
+### Wrong guesses
+
+- Dropping was expected to free space by itself. On backups the dropped messages were still in memory, where they count as used and no compaction sees them. A cluster with a 1 MiB quota refused its 146th send instead of its 207th.
+  Treating a scarce disk as one that refuses data changed nothing. Now `DropRows` causes a checkpoint on every replica.
+- A run at 2 MiB/s took over four minutes for 270 MB on an idle cluster. The rate is now 64 MiB/s while the primary's process saves no send, and doubles with each quarter of a run that waits.
+- Three new scripts passed with their mutants. In one, the reader got dropped rows before their compaction. In the others, a rebuild or the rewrites had ended before the fault.
+
+### Results
+
+**Replacing a replica** (measured, one run each): 8 nodes on loopback, 3 replicas, the default seal size, payloads of 64 KiB, at a load of 100 on 32 shared cores. The time runs from the kill until the substitute is complete.
+
+| Retained, GB | Of that unsealed, MB | Copied, MB | Time, s |
+|--:|--:|--:|--:|
+| 0.5 | 498 | 498 | 6.5 |
+| 1.3 | 0 | 0.8 | 1.6 |
+| 1.9 | 524 | 525 | 7.3 |
+
+The time follows the unsealed bytes and the link. At 100 Mbit/s a full run takes about a minute (calculated), so 10 s needs about 600 Mbit/s or a smaller `--seal-size`.
+
+**A preloaded cluster** (measured, three alternating runs on 32 idle cores): `bench --nodes 16 --groups 2000 --rate 5000 --duration 15s --absent-member`, without and with `--preload-backlog 1500MB --seal-size 32MiB`.
+The nodes' CPU per delivery is 180 to 182 µs without and 186 to 192 µs with about 690 segments, and both have 8 shards. No segment was sealed or repaired during the load, and the p99 was not recorded.
+The young cluster ran commit 91a574e9, and the preloaded one 5866f257, which adds only namespaces.
+
+**Durability** (extrapolated by `bench/durability.py`) with a day of the peak retained. Detection takes 8.4 s and a replica is copied at 10.8 MB/s, both simulated at 100 Mbit/s. A repair takes 5 s, which is calculated from its ordered rate.
+
+| Departures a second | Destroyed disks | Outages a year: 5 copies; 6 | Losses a year: 5 copies; 6 | Repair, kbit/s per peer: 5 copies; 6 |
+|--:|--:|--:|--:|--:|
+| 25 | 10% | 0.26; 0.11 | 0.00002; 0.00002 | 350; 412 |
+| 25 | 100% | 0.42; 0.11 | 0.57; 0.26 | 710; 852 |
+| 50 | 10% | 8.3; 3.6 | 0.0003; 0.0003 | 700; 825 |
+| 50 | 100% | 13; 3.6 | 16; 5.9 | 1,422; 1,702 |
+
+With the measured 1.6 s and 92 MB/s of the table above, the first row has 0.009 outages. If the repairs after the loss of one of three sites take 60 s, churn makes 0.3 segments unreadable, or 0.005 with six copies. At 300 s the counts are 37 and 2.7.
+
+**Checks.** The simulator's audit now also demands a segment for every retained message without a row, and that a drained peer has no listed copy. It catches 25 mutants, at least one for each invariant.
+The check of table changes in invariant 7 still has none. One black-box run each on 2, 3, 5 and 9 hosts sealed 12 to 81 runs under kills, reboots, partitions, quotas and flipped bits, and all but the first
+also under old, empty and full disks and drains. Only one of them had a split. Backlogs of 525 MiB from 0.1.0, 0.2.0 and 0.3.0 are sealed at the default size in `tests/upgrades/test_sealed_backlogs.py`.
+
+### Limits
+
+- In one of 36 runs of the upgrade from 0.4.0, a node still had over 7 of 24 MiB of rows two minutes after the activation. Replicas had moved during the restarts. The cause is unknown.
+- A forced recovery that undoes a rewrite finds the older segments deleted, and gives a gap for messages that the quarantined rewrite has.
+- A decommission trusts the summaries, so it counts a holder that has failed and is not yet marked down. `critical_sites` ignores segments.
+- Location rows split no shard. They take about 33 MB per shard and day of the peak, so years of history lengthen a replica's copy.
+- The quarantine's clock is in the holder's memory, so a restart starts it again. A review costs time in proportion to the table, about 900 segments per shard and day.

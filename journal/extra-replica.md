@@ -1,5 +1,7 @@
 # An extra replica for a large backlog
 
+Release 0.5.0 removed this mechanism, because [sealed segments](backlog-tier.md#step-3-dropping-the-rows) keep every replica small.
+
 **Problem.** The limit is one lost shard in ten years, when a tenth of the departures destroy the disk. If every group
 retains a whole day at the peak rate, five replicas lose 0.46 shards a year (0.33 at the 11 MB/s that an earlier run copied).
 The hundred busiest groups have 22 GB each, no split divides a group, and a copy takes 35 minutes at 100 Mbit/s.
