@@ -15,7 +15,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         _ = match action % 8 {
             0 => decode(bytes).map(|broadcast| _ = member.handle_broadcast(&context, broadcast, &mut events)),
             1 => decode(bytes).map(|request| member.submit_request(&context, token, request)),
-            2 => decode(bytes).map(|options| member.subscribe(subscriber, options)),
+            2 => decode(bytes).map(|(cursors, prefix)| member.subscribe(subscriber, prefix, cursors)),
             3 => decode(bytes).map(|(group, sequence, id)| member.ack(&context, subscriber, group, sequence, id)),
             4 => decode(bytes).map(|timeout| member.flush_acks(&context, token, timeout, None)),
             _ => decode(bytes).map(|message| member.handle_shard_message(&context, get_endpoint(1), message)),
