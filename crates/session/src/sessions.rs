@@ -69,6 +69,8 @@ pub struct Sessions {
     pub(crate) holds: Holds,
     pub(crate) handover: Handover,
     last_token: u64,
+    /// The pending flushes that cover more groups than their callers may know of, so their errors must name none.
+    restricted_flushes: FxHashSet<u64>,
     flush_results: VecDeque<(u64, Result<Reply, OperationError>)>,
     queries: VecDeque<(u64, Command)>,
 }
@@ -92,7 +94,13 @@ impl Sessions {
             Command::Ack { group, sequence, event_id } => {
                 self.record_ack(peer, now, caller.id, &group, sequence, event_id)
             }
-            Command::FlushAcks { timeout, groups } => return self.start_flush(peer, now, timeout, groups.as_deref()),
+            Command::FlushAcks { timeout, groups } => {
+                let token = self.start_flush(peer, now, timeout, groups.as_deref())?;
+                if groups.is_none() && !caller.identity.get_prefix().is_empty() {
+                    self.restricted_flushes.insert(token);
+                }
+                return Ok(Progress::Pending(token));
+            }
             Command::Subscribe(subscribe) => self.subscribe(peer, now, adapter, caller, *subscribe)?,
             Command::Unsubscribe => {
                 self.remove_worker(peer, caller.id, false);
@@ -146,7 +154,7 @@ impl Sessions {
                 let message = "this peer is not admitted yet; it saves the ack once it is";
                 return Err(OperationError::unknown(ErrorCode::Unavailable, message));
             }
-            return self.start_flush(peer, now, request.timeout, Some(&[]));
+            return self.start_flush(peer, now, request.timeout, Some(&[])).map(Progress::Pending);
         }
         let (token, acknowledged_group) = (self.allocate_token(), ack.map(|_| request.group.clone()));
         peer.submit_request(now, token, request);
@@ -195,13 +203,13 @@ impl Sessions {
         now: Time,
         timeout: Duration,
         groups: Option<&[GroupName]>,
-    ) -> Result<Progress, OperationError> {
+    ) -> Result<u64, OperationError> {
         if groups.is_some_and(|groups| groups.len() > MAX_FLUSH_GROUP_COUNT) {
             return Err(refuse_invalid(format!("a flush names at most {MAX_FLUSH_GROUP_COUNT} groups")));
         }
         let token = self.allocate_token();
         peer.flush_acks(now, token, timeout, groups);
-        Ok(Progress::Pending(token))
+        Ok(token)
     }
 
     /// Runs the due timers, and resumes the workers that have room.
@@ -255,7 +263,12 @@ impl Sessions {
     pub(crate) fn handle_notices(&mut self, peer: &mut Peer, adapter: &mut impl Adapter) {
         while let Some(notice) = peer.poll_notice() {
             match notice {
-                Notice::AcksFlushed { token, result } => {
+                Notice::AcksFlushed { token, mut result } => {
+                    if self.restricted_flushes.remove(&token)
+                        && let Err(error) = &mut result
+                    {
+                        error.message = "the acks of this node were not confirmed".into();
+                    }
                     self.flush_results.push_back((token, result.map(|()| Reply::Done)))
                 }
                 Notice::AckRefused { subscriber, group, sequence, error } => {
@@ -312,7 +325,7 @@ impl Sessions {
             adapter.write_output(id, Output::Unsubscribed(error));
         }
         self.handover.take_over(peer, std::mem::take(&mut self.holds).into_holders());
-        (self.lifecycle, self.startup_groups) = Default::default();
+        (self.lifecycle, self.startup_groups, self.restricted_flushes) = Default::default();
     }
 
     /// Returns the counters.
