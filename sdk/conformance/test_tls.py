@@ -127,6 +127,19 @@ def test_new_certificate_is_loaded_and_open_connections_stay(tls_node, driver):
         tls_node.connect_http()
 
 
+@pytest.mark.parametrize(
+    ("suffix", "expected_cause"), [(".pem", "END line"), (".key", "no unencrypted PEM private key")]
+)
+def test_truncated_certificate_and_encrypted_key_name_their_cause(cluster, tmp_path, suffix, expected_cause):
+    path = create_certificate(tmp_path, "node")
+    key_path = path.with_suffix(".key")
+    encrypted_key = subprocess.check_output(["openssl", "pkcs8", "-topk8", "-in", key_path, "-passout", "pass:secret"])
+    path.with_suffix(suffix).write_bytes(path.read_bytes()[:300] if suffix == ".pem" else encrypted_key)
+    node = cluster.create_node(is_storage=False, arguments=["--tls-cert", path, "--tls-key", key_path])
+    node.start_process()
+    assert node.process.wait(30) != 0 and expected_cause in node.log_file.read_text()
+
+
 def test_plain_text_is_refused_and_stalled_handshakes_delay_nobody(tls_node):
     with pytest.raises((OSError, http.client.HTTPException)):
         tls_node.send_message(http.client.HTTPConnection(tls_node.address, timeout=10))

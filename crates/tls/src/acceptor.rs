@@ -1,6 +1,6 @@
 //! The server's handshake, with a certificate that follows its files.
 
-use crate::{create_file_error, read_certificates};
+use crate::{create_pem_error, read_certificates};
 use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::{ServerConfig, crypto::aws_lc_rs::default_provider, sign::CertifiedKey};
@@ -84,7 +84,7 @@ fn follow_files(resolver: &Weak<CertificateResolver>) {
 fn read_certified_key(certificate_path: &Path, key_path: &Path) -> io::Result<CertifiedKey> {
     let certificates = read_certificates("certificate", certificate_path)?;
     let key =
-        PrivateKeyDer::from_pem_file(key_path).map_err(|error| create_file_error("private key", key_path, error))?;
+        PrivateKeyDer::from_pem_file(key_path).map_err(|error| create_pem_error("private key", key_path, error))?;
     CertifiedKey::from_der(certificates, key, &default_provider()).map_err(|error| {
         io::Error::other(format!(
             "the key in {key_path:?} does not fit the certificate in {certificate_path:?}: {error}"
