@@ -1,0 +1,61 @@
+# Tests that changed since 0.4.0 (e8586bd4)
+
+A model that wrote none of these changes reviewed the altered and deleted tests, checkers and mutants. It read the diffs, and ran none of these tests.
+It covers the commits up to c97c60ce. Changes of signatures, imports and version numbers are left out. It found no limit that was loosened without a reason, and restored nothing.
+
+## Wider than their reason
+
+| Test | Change | What is no longer checked |
+|---|---|---|
+| sim: the checker of skips (ce8060d3) | A stop of any one storage peer before the first response counts as a lost marker | Such a run may then have any number of skips at any time. The manual allows only one, before the first groups, and only after a restart of most controllers |
+| sim: the checker of segments (93fc29ac) | `damage_segment` and `lose_rows` allow orphans and relax the audit for the rest of the run | The quarantine that justifies this needs an accepted loss, and the test of a damaged copy is exempt too. Only scripted tests call them |
+
+## Weaker, for a reason
+
+| Test | Change | Reason |
+|---|---|---|
+| sim: linearizability | It accepts `storage_full` for any send under a prefix with a quota | Only two scripted tests set such a quota, and they check the refusals themselves |
+| sim: linearizability | In an old run with devices, a new group may start above a deleted group of devices | It already could above a deleted numbered group. Runs without devices are unchanged |
+| sim: `CallsEnd` | A deadline that passes while a process waits for a core moves to its next iteration | The same holds for a pause. Only processes with a CPU cost are affected |
+| sim: `large_group_that_is_behind…` | 500 members instead of 550, with the same limits | From 512 members on the primary multicasts, so a dead sender leaves no hole |
+| sim: `both_halves_of_a_split…` | It looks for the shared segments 2 s after the split, not 30 s after its cause | Each half later rewrites its part |
+| sim: `check_active_version` | It skips directories of over 32 peers | It now also covers the current version, at each step |
+| cli: fixtures | The manifest may have version 4 or 5, and the archives of 0.4.0 must skip | Earlier releases refuse both versions, and their archives must still be consecutive. `test_rolling_upgrade.py` checks each version exactly |
+| cli: `init_runs_once…` | `api.token` has exactly mode 0640 | An application runs in the node's Unix group. A new test shows that the group can read no other secret |
+| controller: `second_voter_that_leads…` | One test of both outcomes replaces a sweep over 120 times of a crash | It asserted the behavior that let sequences recur |
+| connection: `sharing_properties` | After the timeout, released groups may repeat too, and a closed worker unsubscribes | The node now holds a released group, where the client did before. The seeds and counts are the same |
+
+## Replaced, and as strict
+
+| Tests | Change |
+|---|---|
+| connection and node: refused acks, and one of the conformance suite | An outage no longer refuses an ack. They demanded that a flush fails, and now read the saved cursor, or the close code |
+| connection: `sharing`, `order` | They use `release` with a position, and `start_id` |
+| member: two tests of an invalid cursor | The session layer now ends the subscription. The member must deliver nothing of that group |
+| conformance: three planted bugs, and several mutants | They moved with the code. The scenarios and the expected failures are the same |
+| sim and pytest: segments | They no longer erase rows by hand, because replicas drop them |
+| holder: evictable copies | No copy is evicted. The test demands that a crowded holder deletes none |
+| transport, forward: `Stalled` | Three tests of late hops replace those of the deleted event |
+
+## Deleted with their feature
+
+- The extra replica: five tests. `new_replica_copies_no_sealed_message` covers what it was for.
+- The subprotocol `listcast.binary.v1`: its golden bytes and two tests.
+- The table of refused acks: three tests. Two new ones cover invalid acks.
+- The Python client's timeout of a handover, which is now the node's and is tested there.
+- The rule that only a cluster with a spare host seals.
+
+## Stricter
+
+The first three rows undo what [the last review](changed-tests-0.4.0.md#unjustified) found unjustified.
+
+| Test | Now |
+|---|---|
+| sim: `sender_is_slowed_to_the_rate_of_its_uplink` | A delivery p99 below 1 s, and 90% of the deliveries instead of 80% |
+| `test_three_members_catch_up_after_burst…` | A lag of 1 s within 60 s again |
+| Two rehearsal tests | They keep the copy's `addresses.json` again, because the product refuses it |
+| sim: the checker of segments | An eviction no longer excuses a deleted copy, and a drained disk may have no listed copy |
+| sim: `hole_among_the_locations…` | It demands the messages after the forced recovery, instead of a gap |
+| Black-box test | Its disk faults also hit `sealed/` |
+
+Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` still demands 600 deliveries per second and member instead of 700.
