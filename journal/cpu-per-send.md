@@ -88,6 +88,10 @@ and the zeros with which a log file grows. Below saturation a loop simply runs m
 
 **The sparse case has not gained.** Two thirds of its time are wake-ups and system calls. In two simultaneous pairs on the shared machine, 100 nodes at 600 sends/s took 1,728 and 1,865 µs per send, against 1,654 and 1,705 before.
 That build had other changes too, and still prefetched for a batch of one call, which it now skips.
+On the idle machine, with `--nodes 256 --groups 5000 --shards 2 --rate 2000 --duration 6s`, e8586bd4 took 1,538; 1,602; 1,609 µs, and 89f3294f took 1,684; 1,648; 1,597: **3% more** at the median, which is above the old range.
+The resident memory of a node, shared code included, rose from 19.5 to 22.3 MiB. Which change costs the time was not examined.
+
+**A million groups have no result.** With 256 nodes, both commits exceeded the 45 s that each of their three runs was given.
 
 ## What did not work, and wrong guesses
 
