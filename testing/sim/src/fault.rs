@@ -172,10 +172,8 @@ impl Simulation {
     }
 
     fn stop_peer(&mut self, peer: PeerNumber, outcome: Option<CrashOutcome>) {
-        if self.cluster.machines[peer].is_storage && self.history.calls.iter().all(|call| call.get_response().is_none())
-        {
-            self.history.marker_loss_time.get_or_insert(self.cluster.now);
-        }
+        self.history.has_interrupted_formation |= self.cluster.machines[peer].is_storage
+            && self.history.calls.iter().all(|call| call.get_response().is_none());
         self.drive_machine(peer, |driver| driver.stop_process(outcome));
     }
 

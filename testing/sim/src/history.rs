@@ -245,8 +245,9 @@ pub struct History {
     pub quota_prefixes: Vec<String>,
     /// The sequence after which every group starts, which is 0 unless an operator accepted a loss before the first call.
     pub sequence_floor: Sequence,
-    /// When a power loss or a disk fault first left a peer without the proof that its disk is current, or a stop of a
-    /// storage peer before any acknowledged call did so for the forming cluster.
+    /// Whether a storage peer has stopped before any call was acknowledged. The first groups may then start above a skip.
+    pub has_interrupted_formation: bool,
+    /// When a power loss or a disk fault first left a peer without the proof that its disk is current.
     pub marker_loss_time: Option<Time>,
     /// The operator's recoveries that may have lost data, in order.
     pub accepted_losses: Vec<crate::check::AcceptedLoss>,

@@ -1,6 +1,6 @@
 //! The floors to which shards have skipped their sequences, and the promise that each skip has a cause.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use listcast_group::{Event, Response, Sequence};
 
@@ -49,17 +49,39 @@ fn iter_used_sequences(history: &History) -> impl Iterator<Item = (Stamp, Sequen
     results.chain(records).chain(feature_events)
 }
 
+fn precedes_marker_loss(history: &History, stamp: Stamp) -> bool {
+    history.marker_loss_time.is_none_or(|time| stamp.time < time)
+}
+
+/// Fails if a group that may have started above a skip has skipped again without a cause.
+fn check_first_skips(history: &History) -> Result<(), Violation> {
+    let mut first_sequences = BTreeMap::new();
+    for call in history.calls.iter().filter(|call| call.get_end().is_some_and(|end| precedes_marker_loss(history, end)))
+    {
+        if let Some(&Response::Sent { sequence }) = call.get_response()
+            && first_sequences.entry(call.group).or_insert(sequence).abs_diff(sequence)
+                > history.calls.len() as Sequence
+        {
+            return Promise::SkipOnlyIfUnproven.fail(format!("{call} skips before every power loss and disk fault"));
+        }
+    }
+    Ok(())
+}
+
 impl SkipFloors {
     /// Fails on a skip that precedes every loss of a marker, and on a sequence that JavaScript cannot represent.
     pub fn collect(history: &History) -> Result<Self, Violation> {
         let max_unskipped = history.sequence_floor + (history.calls.len() + history.features.calls.len()) as Sequence;
+        if history.has_interrupted_formation {
+            check_first_skips(history)?;
+        }
         let mut candidates = BTreeSet::new();
         for (stamp, sequence) in iter_used_sequences(history) {
             if sequence >= MAX_SEQUENCE {
                 return Promise::OneSequence.fail(format!("sequence {sequence} is not below 2^53"));
             }
             if sequence > MIN_FLOOR && !(history.sequence_floor..=max_unskipped + 1).contains(&sequence) {
-                if history.marker_loss_time.is_none_or(|time| stamp.time < time) {
+                if !history.has_interrupted_formation && precedes_marker_loss(history, stamp) {
                     let details = format!("sequence {sequence} at {stamp:?} precedes every power loss and disk fault");
                     return Promise::SkipOnlyIfUnproven.fail(details);
                 }

@@ -152,6 +152,9 @@ fn skip_is_accepted_only_upward_below_2_to_the_53_and_after_the_loss_of_a_marker
     let floor = 1 << 48;
     create_history(true, &[1, floor + 1, floor + 2]).assert_valid();
     create_history(false, &[1, floor + 1, floor + 2]).assert_broken(Promise::SkipOnlyIfUnproven);
+    let mut builder = create_history(false, &[1, floor + 1, floor + 2]);
+    builder.history.has_interrupted_formation = true;
+    builder.assert_broken(Promise::SkipOnlyIfUnproven);
     create_history(true, &[1, (1 << 53) + 1]).assert_broken(Promise::OneSequence);
     for sequences in [[1, floor + 1, floor + 1], [1, floor + 1, floor + 3], [1, floor + 1, 2]] {
         assert!(check_history(&create_history(true, &sequences).history, &[0, 1, 2]).is_err(), "{sequences:?}");
