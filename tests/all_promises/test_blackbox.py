@@ -46,3 +46,14 @@ def test_cluster_that_seals_segments_keeps_every_promise(run_blackbox, monkeypat
     monkeypatch.setenv("LISTCAST_SHARDS", "1")
     run_blackbox("--duration", "40s", "--faults", "kill,rollback,drain,restart-all,empty-disk", rate=100)
     assert any("sealing the retained messages" in path.read_text() for path in (tmp_path / "run").rglob("*.log"))
+
+
+@pytest.mark.parametrize("host_count", [2, 3, 5])
+def test_small_cluster_that_drops_sealed_rows_keeps_every_promise(run_blackbox, monkeypatch, tmp_path, host_count):
+    monkeypatch.setenv("LISTCAST_SEAL_SIZE", "1MiB")
+    monkeypatch.setenv("LISTCAST_SHARDS", "1")
+    faults = "kill,restart-all,reboot,partition,quota,bit-rot"
+    # Two hosts have no spare replica, so a destroyed disk would need a forced recovery.
+    faults += ",rollback,empty-disk,full-disk,lost-writes,drain" if host_count > 2 else ""
+    run_blackbox("--duration", "60s", "--hosts", str(host_count), "--namespaces", "--faults", faults, rate=100)
+    assert any("sealing the retained messages" in path.read_text() for path in (tmp_path / "run").rglob("*.log"))
