@@ -62,6 +62,9 @@ An edge keeps one cache per group, from which all its devices read, and one fetc
 
 ## What costs more than it must
 
+A send to a group without devices has the same allocations (34.63) and datagram bytes (3,164) as before, measured with `measure_sends` in the development profile. It allocates 0.7% more bytes (19,838). The CPU time was too noisy to compare.
+For devices:
+
 - A connection has one publication in flight. A pipeline would need the member to cancel the later calls when one fails, or a retransmission could be saved after them.
 - Acks are calls, one per group and edge every 250 ms. Reports would share a log entry among groups, but have no answer, and the edge needs one before it confirms a disconnect.
 - A connect takes two commits: the claim, and the attach that returns the record.

@@ -139,6 +139,8 @@ pub(crate) struct Connection {
     attach_id: Option<u64>,
     verified_index: u64,
     sends: VecDeque<QueuedSend>,
+    /// The subscribes and unsubscribes from before [`DeviceEvent::Connected`]. Their checks need the session's filters.
+    deferred_commands: Vec<DeviceCommand>,
     streams: BTreeMap<GroupName, Stream>,
     window: Window,
 }
@@ -166,6 +168,7 @@ impl Connection {
             attach_id: None,
             verified_index: 0,
             sends: VecDeque::new(),
+            deferred_commands: Vec::new(),
             streams: BTreeMap::new(),
             window: Window { size: window_size.unwrap_or(0), ..Window::default() },
         }
@@ -247,6 +250,7 @@ impl Connection {
                 let send = self.identity.check_group(&group).and(publication.encode(&self.identity.session));
                 self.sends.push_back(QueuedSend { token: Some(token), group, send: send.map(|(_, send)| send) });
             }
+            _ if self.phase != Phase::Established => self.deferred_commands.push(command),
             DeviceCommand::Subscribe(token, request) => {
                 let result = check_pattern(&request.pattern).and(self.identity.check_group(&request.group));
                 match result.and(self.check_filter_count(&request.group, &request.pattern)) {
@@ -266,7 +270,7 @@ impl Connection {
     }
 
     fn count_changes(&self) -> usize {
-        self.streams.values().map(Stream::get_change_count).sum()
+        self.deferred_commands.len() + self.streams.values().map(Stream::get_change_count).sum::<usize>()
     }
 
     fn check_filter_count(&self, group: &GroupName, pattern: &str) -> Result<(), OperationError> {
@@ -413,6 +417,9 @@ impl Connection {
             .iter()
             .flat_map(|(group, stream)| stream.get_filters().iter().map(move |filter| (group.clone(), filter.clone())));
         self.push_event(shared, DeviceEvent::Connected { subscriptions: subscriptions.collect() });
+        for command in std::mem::take(&mut self.deferred_commands) {
+            self.handle_command(context, shared, command);
+        }
         self.advance_all_streams(context, shared);
     }
 

@@ -550,3 +550,21 @@ fn requests_beyond_the_limits_are_refused() -> TestResult {
     }
     check_device_progress(simulation.get_history(), &[connection])
 }
+
+#[test]
+fn early_subscribes_are_answered_after_connected_and_count_the_stored_filters() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let (connection, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    for index in 0..MAX_SUBSCRIPTION_COUNT {
+        subscribe(&mut simulation, connection, Subscribe::new(get_group(), index.to_string()))?.unwrap();
+    }
+    disconnect(&mut simulation, connection, true)?;
+    let connection = simulation.connect_device(EDGES[1], create_options("phone")).unwrap();
+    let token = create_token(&simulation);
+    simulation.send_device_command(connection, DeviceCommand::Subscribe(token, Subscribe::new(get_group(), "a+")));
+    let result = subscribe(&mut simulation, connection, Subscribe::new(get_group(), "further"))?;
+    let events = Vec::from_iter(simulation.get_history().devices.iter_events(connection));
+    assert!(matches!(events[..2], [DeviceEvent::Connected { .. }, DeviceEvent::Subscribed(_, Err(_))]), "{events:?}");
+    assert_eq!(result, Err(ErrorCode::InvalidRequest));
+    check_device_progress(simulation.get_history(), &[connection])
+}
