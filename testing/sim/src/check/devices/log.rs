@@ -15,7 +15,7 @@ use crate::history::{History, Stamp};
 type Content<'a> = (&'a [u8], &'a [(String, String)]);
 
 /// A message that somebody has tried to send.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Send<'a> {
     group: &'a GroupName,
     sender: PeerId,
@@ -39,6 +39,8 @@ pub struct Log<'a> {
     indexes: BTreeMap<Content<'a>, usize>,
     /// The index of each message whose sequence is known.
     saved: BTreeMap<(&'a GroupName, Sequence), usize>,
+    /// The index of the copy for each further sequence of a message. See [`Self::may_be_saved_again`].
+    copies: BTreeMap<(usize, Sequence), usize>,
 }
 
 fn get_content(publication: &Publication) -> Content<'_> {
@@ -48,7 +50,8 @@ fn get_content(publication: &Publication) -> Content<'_> {
 impl<'a> Log<'a> {
     pub fn new(full_history: &'a History) -> Result<Self, Violation> {
         let history = &full_history.devices;
-        let mut log = Self { history, sends: Vec::new(), indexes: BTreeMap::new(), saved: BTreeMap::new() };
+        let (sends, indexes, saved, copies) = Default::default();
+        let mut log = Self { history, sends, indexes, saved, copies };
         for call in &history.calls {
             let Operation::Send { payload, .. } = &call.request.operation else { continue };
             let index =
@@ -140,11 +143,31 @@ impl<'a> Log<'a> {
     ) -> Result<(), Violation> {
         self.sends[index].open_attempt_count -= usize::from(result == Err(Outcome::Refused));
         let Ok(sequence) = result else { return Ok(()) };
+        self.record_sequence(index, sequence)?;
+        let index = self.saved[&(self.sends[index].group, sequence)];
         self.sends[index].end.get_or_insert(stamp);
-        self.record_sequence(index, sequence)
+        Ok(())
     }
 
-    fn record_sequence(&mut self, index: usize, sequence: Sequence) -> Result<(), Violation> {
+    /// Returns whether `send` was repeated, and a purge after its start may have dropped the key of its deleted group.
+    fn may_be_saved_again(&self, send: &Send) -> bool {
+        send.start < send.last_start
+            && self.history.calls.iter().any(|call| {
+                (&call.request.group, &call.request.operation) == (send.group, &Operation::Purge)
+                    && call.end.as_ref().is_none_or(|(end, result)| match result {
+                        Ok(_) => send.start < *end,
+                        Err(error) => error.outcome != Outcome::Refused,
+                    })
+            })
+    }
+
+    fn record_sequence(&mut self, mut index: usize, sequence: Sequence) -> Result<(), Violation> {
+        let send = &self.sends[index];
+        if send.sequence.is_some_and(|first| first != sequence) && self.may_be_saved_again(send) {
+            let copy = Send { end: None, sequence: None, ..send.clone() };
+            index = *self.copies.entry((index, sequence)).or_insert(self.sends.len());
+            self.sends.extend((index == self.sends.len()).then_some(copy));
+        }
         let send = &mut self.sends[index];
         let other = *self.saved.entry((send.group, sequence)).or_insert(index);
         if *send.sequence.get_or_insert(sequence) != sequence || other != index {

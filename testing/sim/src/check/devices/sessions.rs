@@ -37,6 +37,8 @@ struct Connection<'a> {
     last_delivery_id: DeliveryId,
     acknowledged_id: DeliveryId,
     is_disconnecting: bool,
+    /// Whether it has had an event. Until then, its claim may follow that of any later connection.
+    has_event: bool,
 }
 
 pub struct Session<'a> {
@@ -289,9 +291,8 @@ impl<'a> Session<'a> {
         };
         let missing = self.required_filters.iter().find(is_missing).filter(|_| !self.may_have_ended(stamp));
         require(missing.is_none(), Promise::SessionsHold, || format!("the session has lost the filter {missing:?}"))?;
-        let pending = self.connections[&number].commands.values();
         let (mut subscribed, mut unsubscribed) = (BTreeSet::new(), BTreeSet::new());
-        pending.for_each(|(_, command)| match command {
+        self.iter_pending_commands(number).for_each(|command| match command {
             DeviceCommand::Subscribe(_, request) => _ = subscribed.insert((&request.group, request.pattern.as_str())),
             DeviceCommand::Unsubscribe(_, group, pattern) => _ = unsubscribed.insert((group, pattern.as_str())),
             _ => {}
@@ -303,9 +304,15 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Returns whether the connection has an unanswered subscribe, or else unsubscribe, of `key`.
+    /// Returns the unanswered commands of the connection, and of those that may still take the session from it.
+    fn iter_pending_commands(&self, number: ConnectionNumber) -> impl Iterator<Item = &'a DeviceCommand> {
+        let connections = self.connections.iter().filter(move |(next, other)| **next == number || !other.has_event);
+        connections.flat_map(|(_, connection)| connection.commands.values().map(|&(_, command)| command))
+    }
+
+    /// Returns whether a subscribe, or else an unsubscribe, of `key` is among [`Self::iter_pending_commands`].
     fn has_pending_change(&self, number: ConnectionNumber, key: FilterKey, is_subscribe: bool) -> bool {
-        self.connections[&number].commands.values().any(|(_, command)| match command {
+        self.iter_pending_commands(number).any(|command| match command {
             DeviceCommand::Subscribe(_, request) => is_subscribe && (&request.group, request.pattern.as_str()) == key,
             DeviceCommand::Unsubscribe(_, group, pattern) => !is_subscribe && (group, pattern.as_str()) == key,
             _ => false,
@@ -358,6 +365,7 @@ impl<'a> Session<'a> {
 
     pub fn replay_item(&mut self, stamp: Stamp, number: ConnectionNumber, item: &'a Item) -> Result<(), Violation> {
         let connection = self.connections.entry(number).or_default();
+        connection.has_event |= matches!(item, Item::Event(_));
         match item {
             Item::Command(_) if connection.is_disconnecting => {}
             Item::Command(DeviceCommand::Disconnect { .. }) => connection.is_disconnecting = true,
