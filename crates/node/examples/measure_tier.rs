@@ -18,6 +18,7 @@ const SENDER_INDEX: usize = STORAGE_NODE_COUNT;
 const SEND_WINDOW_COUNT: usize = 2048;
 const SAMPLE_COUNT: u64 = 1000;
 const PAGE_LENGTH: u64 = 50;
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const COMPACTION_DURATION: Duration = Duration::from_secs(5);
 /// Each absent member's name, and whether it is in the group with a given rank by traffic.
 type Reader = (&'static str, fn(usize) -> bool);
@@ -81,7 +82,7 @@ impl Cluster {
 
     async fn start_node(&mut self, index: usize) -> Result<Node> {
         let (data_directory, listen) = (self.directory.join(index.to_string()), format!("127.0.1.{}:0", index + 1));
-        let node = Node::start(NodeOptions {
+        let node = Node::start_on_thread(NodeOptions {
             seeds: self.nodes.values().map(|node| node.local_address().to_string()).collect(),
             host: Some(format!("host-{index}")),
             is_storage: index < STORAGE_NODE_COUNT,
@@ -189,6 +190,9 @@ impl Cluster {
         for (index, (name, is_member)) in (SENDER_INDEX + 1..).zip(READERS) {
             let ranks = (0..self.groups.len()).filter(|&rank| is_member(rank));
             let message_count: u64 = ranks.map(|rank| self.last_sequences[rank]).sum();
+            if message_count == 0 {
+                continue;
+            }
             let (node, served_bytes) = (self.start_node(index).await?, self.sum_counter("holder_served_bytes").await?);
             let (usage, mut subscription) = (Usage::measure_now()?, node.subscribe(Default::default()).await?);
             let (mut positions, mut events, mut received_count) = (rustc_hash::FxHashMap::default(), Vec::new(), 0);
@@ -242,11 +246,17 @@ impl Cluster {
             holders.extend((counters["shard_replicas"] == 0).then(|| (counters["holder_stored_bytes"], index)));
         }
         let (lost_bytes, index) = holders.into_iter().max().ok_or("every node has a replica")?;
+        let idle_usage = Usage::measure_now()?;
+        for _ in 0..12 {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            self.sum_counter("holder_pulled_bytes").await?;
+        }
+        let (idle_seconds, idle_cpu_seconds, _) = idle_usage.measure_difference()?;
         self.stop_node(index).await?;
         let pulled_bytes = self.sum_counter("holder_pulled_bytes").await?;
         let mut usage = Usage::measure_now()?;
         loop {
-            tokio::time::sleep(Duration::from_millis(250)).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
             match self.sum_counter("holder_pulled_bytes").await? - pulled_bytes {
                 0 => usage = Usage::measure_now()?,
                 byte_count if byte_count >= lost_bytes => break,
@@ -255,11 +265,12 @@ impl Cluster {
         }
         let ((seconds, cpu_seconds, _), megabytes) = (usage.measure_difference()?, lost_bytes as f64 / 1e6);
         println!("repair: {megabytes:.0} MB in {seconds:.1} s, {:.2} ms of CPU per MB", cpu_seconds * 1e3 / megabytes);
+        println!("the idle nodes take {:.2} ms of that", idle_cpu_seconds / idle_seconds * seconds * 1e3 / megabytes);
         Ok(())
     }
 }
 
-#[tokio::main]
+#[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().collect();
     let [_, parent, group_count, message_count, payload_bytes, seal_mebibytes, steps @ ..] = &arguments[..] else {

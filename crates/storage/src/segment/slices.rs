@@ -123,3 +123,103 @@ impl Segment {
         Ok(is_intact.then(|| (Block::from_slices(bytes, table.get_separator(first)), Condition::Intact)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::image::MemoryDirectory;
+    use crate::segment::{Cursor, SegmentWriter, get_file_name};
+    use crate::{Read, Row};
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    const VALUE_BYTES: usize = 300;
+
+    /// Counts the bytes that are read, and flips a bit at `damaged_offset`.
+    #[derive(Default)]
+    struct CountingDirectory {
+        files: MemoryDirectory,
+        read_bytes: Cell<usize>,
+        damaged_offset: Option<u64>,
+    }
+
+    impl Directory for CountingDirectory {
+        fn write_file(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            self.files.write_file(name, offset, bytes)
+        }
+
+        fn sync_names(&mut self) -> io::Result<()> {
+            self.files.sync_names()
+        }
+
+        fn read_file(&self, name: &str, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
+            let mut bytes = self.files.read_file(name, offset, max_bytes)?;
+            self.read_bytes.set(self.read_bytes.get() + bytes.len());
+            let index = self.damaged_offset.and_then(|damaged| damaged.checked_sub(offset));
+            index.and_then(|index| bytes.get_mut(index as usize)).into_iter().for_each(|byte| *byte ^= 1);
+            Ok(bytes)
+        }
+
+        fn remove_file(&mut self, name: &str) {
+            self.files.remove_file(name);
+        }
+
+        fn list_names(&self) -> io::Result<Vec<String>> {
+            self.files.list_names()
+        }
+    }
+
+    /// Returns the rows of 500 prefixes, each of which has 1 to 3 or, rarely, 200 keys.
+    fn list_prefix_rows() -> Vec<Vec<Row>> {
+        let create_row = |prefix: u32, last_byte: u8| Row {
+            key: [&(prefix * 77).to_be_bytes()[..], &[last_byte]].concat().into(),
+            index: 1,
+            value: vec![prefix as u8 ^ last_byte; VALUE_BYTES].into(),
+        };
+        let count_keys = |prefix: u32| if prefix % 100 == 7 { 200 } else { 1 + prefix as u8 % 3 };
+        (0..500).map(|prefix| (0..count_keys(prefix)).map(|next| create_row(prefix, next)).collect()).collect()
+    }
+
+    fn write_segment(directory: &mut CountingDirectory, has_slices: bool) -> Arc<Segment> {
+        let mut writer = SegmentWriter::new(32 << 10, u64::MAX);
+        writer.has_slices = has_slices;
+        list_prefix_rows().iter().flatten().for_each(|row| writer.add_row(&mut 0, &row.key, row.index, &row.value));
+        writer.close_segment();
+        writer.write_files(directory).unwrap();
+        Arc::new(Segment::open(directory, writer.get_closed_segments()[0].summary.clone()).unwrap().0)
+    }
+
+    /// Asserts that a lookup returns the `expected` rows, and returns the conditions of the blocks that were not intact.
+    fn assert_lookup(directory: &CountingDirectory, segment: &Arc<Segment>, expected: &[Row]) -> Vec<Condition> {
+        let (first_key, last_byte) = (expected[0].key.clone(), expected[expected.len() - 1].key[4]);
+        let mut cursor = Cursor::new(Read::Lookup { first_key, last_byte }.get_region());
+        cursor.is_lookup = true;
+        cursor.add_segment(segment, Vec::new(), Vec::new());
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| cursor.read_row(directory).unwrap())), expected);
+        cursor.findings.iter().map(|finding| finding.condition).collect()
+    }
+
+    #[test]
+    fn lookups_read_under_twice_their_rows_and_also_work_without_slices() {
+        for (has_slices, expected_factors) in [(true, 1..2), (false, 20..100)] {
+            let mut directory = CountingDirectory::default();
+            let (segment, prefix_rows) = (write_segment(&mut directory, has_slices), list_prefix_rows());
+            directory.read_bytes.set(0);
+            for rows in prefix_rows.iter().flat_map(|rows| rows.chunks(50)) {
+                assert!(assert_lookup(&directory, &segment, rows).is_empty());
+            }
+            let factor = directory.read_bytes.get() / (prefix_rows.iter().flatten().count() * VALUE_BYTES);
+            assert!(expected_factors.contains(&factor), "the lookups have read {factor} times their rows");
+        }
+    }
+
+    #[test]
+    fn damaged_slice_is_corrected_by_its_block() {
+        let mut directory = CountingDirectory::default();
+        let (segment, rows) = (write_segment(&mut directory, true), list_prefix_rows().remove(2));
+        let file = directory.read_file(&get_file_name(0), 0, usize::MAX).unwrap();
+        let offset = file.windows(VALUE_BYTES).position(|bytes| bytes == rows[0].value).unwrap();
+        directory.damaged_offset = Some(offset as u64 + 9);
+        assert!(assert_lookup(&directory, &segment, &rows) == [Condition::Corrected]);
+    }
+}
