@@ -85,6 +85,8 @@ pub enum Body {
         order: Box<Order>,
         /// How full the disk may be with the copy. Above 100, the holder uses a part of its reserve.
         max_percent: u8,
+        /// Whether the blocks take only the bandwidth that other traffic leaves. A repeated order may change it.
+        is_background: bool,
     },
     /// Asks a primary to release those of the sender's copies that their segments can do without, because its disk is
     /// crowded or drained. It needs protocol version 5.
@@ -104,6 +106,13 @@ pub enum Body {
         range: Range<u32>,
         /// It is empty if the sender declines.
         unverified: Bytes,
+    },
+    /// Like [`Self::Read`], with an answer on [`Lane::Backlog`]. It needs protocol version 5.
+    ReadInBackground {
+        /// The segment.
+        segment: SegmentId,
+        /// The numbers of the blocks.
+        blocks: Range<u32>,
     },
 }
 

@@ -46,6 +46,8 @@ pub struct FinishedRead {
 /// after every input.
 #[derive(Default)]
 pub struct RangeReader {
+    /// Whether the next requests for blocks are a [`Body::ReadInBackground`].
+    pub(crate) is_background: bool,
     reads: BTreeMap<RangeReadId, RangeRead>,
     started_count: u64,
     /// Rises with each timeout and falls with each answer. On a slow link, repeated requests would otherwise fill it.
@@ -165,6 +167,7 @@ impl RangeReader {
         let (source, blocks) = (read.sources[0], read.segment.get_first_chunk(&read.missing_blocks));
         let request = match read.data_range.clone() {
             Some(range) => Body::ReadData { segment: read.segment, range },
+            None if self.is_background => Body::ReadInBackground { segment: read.segment, blocks },
             None => Body::Read { segment: read.segment, blocks },
         };
         self.requests.push_back((source, request));

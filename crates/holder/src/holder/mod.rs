@@ -10,7 +10,7 @@ use crate::{SegmentMessage, SegmentStore};
 use documented::DocumentedFields;
 use listcast_directory::Context;
 use listcast_storage::Space;
-use listcast_wire::{Endpoint, Time};
+use listcast_wire::{Endpoint, Lane, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -84,14 +84,17 @@ impl Holder {
         }
         let from = Address { endpoint: from, role: message.sender };
         match (message.body, from.role) {
-            (Body::Read { segment, blocks }, _) => self.serve_read(from, segment, blocks),
+            (Body::Read { segment, blocks }, _) => self.serve_read((from, Lane::Bulk), segment, blocks),
+            (Body::ReadInBackground { segment, blocks }, _) => self.serve_read((from, Lane::Backlog), segment, blocks),
             (Body::ReadData { segment, range }, _) => self.serve_data_read(from, segment, range),
             (Body::Blocks { segment, first_block, sealed }, _) => {
                 self.pulls.reader.handle_blocks(context, from, (segment, first_block), sealed);
             }
-            (Body::Place(order), Role::Primary(_)) => self.handle_order(context, from, *order, space::NEW_DATA_PERCENT),
-            (Body::PlaceWithin { order, max_percent }, Role::Primary(_)) => {
-                self.handle_order(context, from, *order, max_percent)
+            (Body::Place(order), Role::Primary(_)) => {
+                self.handle_order(context, from, *order, (space::NEW_DATA_PERCENT, false))
+            }
+            (Body::PlaceWithin { order, max_percent, is_background }, Role::Primary(_)) => {
+                self.handle_order(context, from, *order, (max_percent, is_background))
             }
             (Body::Query(copies), Role::Primary(shard)) => {
                 copies.iter().for_each(|id| self.revoke_releases(id, shard));

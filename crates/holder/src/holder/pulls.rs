@@ -15,10 +15,15 @@ use std::time::Duration;
 const MAX_WAITING_COUNT: usize = 8;
 const MAX_SOURCE_COUNT: usize = 32;
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
-/// A request has the blocks that the order's rate allows in this time. The source sends them in one burst, which its
-/// other traffic waits for.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(8);
-/// The blocks that are requested or being written.
+/// The blocks of a *burst* are requested together, and the source's other traffic waits for them. The first one has those that
+/// the order's rate allows in this time, up to one chunk.
+const FIRST_BURST_INTERVAL: Duration = Duration::from_millis(8);
+/// Wake-ups cost more than the bytes of a small burst. So it grows to what the path has been seen to deliver in this time.
+const BURST_DURATION: Duration = Duration::from_millis(4);
+/// It never exceeds what the order's rate allows in this time.
+const MAX_BURST_INTERVAL: Duration = Duration::from_millis(125);
+const MAX_BURST_BLOCK_COUNT: u32 = 4 * CHUNK_BLOCK_COUNT;
+/// The blocks that are requested or being written before a burst.
 const WINDOW_BLOCK_COUNT: usize = 4 * CHUNK_BLOCK_COUNT as usize;
 /// A disk that completes no write for this long fails every order.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,6 +33,7 @@ struct AcceptedOrder {
     primary: Address,
     /// How full the disk may be with the copy.
     max_percent: u8,
+    is_background: bool,
     /// When the order ends, unless the primary repeats it.
     expiry_time: Time,
 }
@@ -37,9 +43,15 @@ struct Pull {
     /// The first block that has not been requested.
     next_block: u32,
     next_request_time: Time,
-    request_block_count: u32,
-    /// The first block of each running read.
-    reads: BTreeMap<RangeReadId, u32>,
+    burst_block_count: u32,
+    reads: BTreeMap<RangeReadId, ChunkRead>,
+}
+
+struct ChunkRead {
+    first_block: u32,
+    request_time: Time,
+    /// The blocks of its burst, up to its last one.
+    preceding_block_count: u32,
 }
 
 #[derive(Default)]
@@ -53,6 +65,12 @@ pub(super) struct Pulls {
     writes: BTreeSet<OperationId>,
     /// When `writes` count as stalled.
     write_deadline: Time,
+}
+
+/// Returns the number of blocks that the rate of `order` allows in `interval`.
+fn count_allowed_blocks(order: &Order, interval: Duration) -> u32 {
+    let byte_count = order.bytes_per_second / 1000 * interval.as_millis() as u64;
+    (byte_count / order.copy.segment.get_file_offset(1)).clamp(1, MAX_BURST_BLOCK_COUNT.into()) as u32
 }
 
 impl Pulls {
@@ -84,7 +102,8 @@ impl Pulls {
     fn find_requesting_pull(&self) -> Option<&Pull> {
         self.running.as_ref().filter(|pull| {
             pull.next_block < pull.accepted.order.copy.segment.get_blocks().end
-                && (pull.reads.len() + self.writes.len() + 1) * pull.request_block_count as usize <= WINDOW_BLOCK_COUNT
+                && (pull.reads.len() + self.writes.len()) * (pull.burst_block_count.min(CHUNK_BLOCK_COUNT) as usize)
+                    < WINDOW_BLOCK_COUNT
         })
     }
 
@@ -103,12 +122,21 @@ impl Pulls {
 }
 
 impl Holder {
-    pub(super) fn handle_order(&mut self, context: &Context, primary: Address, mut order: Order, max_percent: u8) {
+    pub(super) fn handle_order(
+        &mut self,
+        context: &Context,
+        primary: Address,
+        mut order: Order,
+        (max_percent, is_background): (u8, bool),
+    ) {
         let (id, expiry_time) = (order.copy, context.now + ORDER_LIFETIME);
         let is_new = !self.copies.contains_key(&id) && !self.pulls.has_order(&id);
         let Pulls { waiting, running, .. } = &mut self.pulls;
         let orders = waiting.iter_mut().chain(running.as_mut().map(|pull| &mut pull.accepted));
-        orders.filter(|accepted| accepted.order.copy == id).for_each(|accepted| accepted.expiry_time = expiry_time);
+        for accepted in orders.filter(|accepted| accepted.order.copy == id) {
+            (accepted.expiry_time, accepted.is_background) = (expiry_time, is_background);
+            accepted.order.bytes_per_second = order.bytes_per_second;
+        }
         if is_new
             && (waiting.len() >= MAX_WAITING_COUNT
                 || self.shedding.is_evacuating
@@ -118,7 +146,7 @@ impl Holder {
             return self.refuse_order(id, primary, "the holder is busy or drained, or the order is invalid");
         } else if is_new {
             order.sources.truncate(MAX_SOURCE_COUNT);
-            waiting.push(AcceptedOrder { order, primary, max_percent, expiry_time });
+            waiting.push(AcceptedOrder { order, primary, max_percent, is_background, expiry_time });
         }
         self.report_order(id, primary);
     }
@@ -193,8 +221,13 @@ impl Holder {
             let accepted = self.pulls.waiting.remove(index);
             self.start_order(context, shard_space, accepted);
         }
+        // An order that must not yield would otherwise wait behind one that does.
+        let is_background = self.pulls.iter_orders().all(|accepted| accepted.is_background);
+        self.pulls.reader.is_background = is_background;
         self.pulls.reader.run_timers(context);
+        self.write_chunks(context.now);
         self.request_chunks(context);
+        // A read without a live source has already ended.
         self.write_chunks(context.now);
         while let Some((to, body)) = self.pulls.reader.poll_request() {
             self.send_message(to, body);
@@ -208,10 +241,8 @@ impl Holder {
             self.pulls.commit = Some((id, target, accepted.primary));
         } else if self.has_room(shard_space, &target, accepted.max_percent) {
             let (next_request_time, reads) = (context.now, BTreeMap::new());
-            let request_bytes = accepted.order.bytes_per_second / 1000 * REQUEST_INTERVAL.as_millis() as u64;
-            let request_block_count =
-                (request_bytes / target.segment.get_file_offset(1)).clamp(1, CHUNK_BLOCK_COUNT.into()) as u32;
-            self.pulls.running = Some(Pull { accepted, next_block: 0, next_request_time, request_block_count, reads });
+            let burst_block_count = count_allowed_blocks(&accepted.order, FIRST_BURST_INTERVAL).min(CHUNK_BLOCK_COUNT);
+            self.pulls.running = Some(Pull { accepted, next_block: 0, next_request_time, burst_block_count, reads });
         } else {
             self.refuse_order(target, accepted.primary, "the disk has no room");
         }
@@ -222,18 +253,32 @@ impl Holder {
             && let Some(pull) = &mut self.pulls.running
         {
             let Order { copy: CopyId { segment, .. }, sources, bytes_per_second } = &pull.accepted.order;
-            let blocks = segment.get_first_chunk(&(pull.next_block..pull.next_block + pull.request_block_count));
-            let (byte_count, rate) = (segment.count_file_bytes(&blocks), *bytes_per_second.max(&MIN_BYTES_PER_SECOND));
+            let burst = pull.next_block..segment.get_blocks().end.min(pull.next_block + pull.burst_block_count);
+            let (byte_count, rate) = (segment.count_file_bytes(&burst), *bytes_per_second.max(&MIN_BYTES_PER_SECOND));
             pull.next_request_time = context.now + Duration::from_micros(byte_count as u64 * 1_000_000 / rate);
-            let first_block = std::mem::replace(&mut pull.next_block, blocks.end);
-            pull.reads.insert(self.pulls.reader.start_read(context, *segment, blocks, sources.clone()), first_block);
+            pull.next_block = burst.end;
+            for first_block in burst.clone().step_by(CHUNK_BLOCK_COUNT as usize) {
+                let blocks = segment.get_first_chunk(&(first_block..burst.end));
+                let read = ChunkRead {
+                    first_block,
+                    request_time: context.now,
+                    preceding_block_count: blocks.end - burst.start,
+                };
+                pull.reads.insert(self.pulls.reader.start_read(context, *segment, blocks, sources.clone()), read);
+            }
         }
     }
 
     /// Writes the chunks that have arrived, and commits the copy once all are written.
     fn write_chunks(&mut self, now: Time) {
         while let Some((read, pull)) = self.pulls.reader.poll_result().zip(self.pulls.running.as_mut()) {
-            let first_block = pull.reads.remove(&read.id).expect("a failed pull cancels its reads");
+            let ChunkRead { first_block, request_time, preceding_block_count } =
+                pull.reads.remove(&read.id).expect("a failed pull cancels its reads");
+            let factor = BURST_DURATION.div_duration_f32(now - request_time).min(2.0);
+            let block_count = (preceding_block_count as f32 * factor) as u32;
+            pull.burst_block_count = block_count
+                .max(pull.burst_block_count)
+                .min(count_allowed_blocks(&pull.accepted.order, MAX_BURST_INTERVAL));
             let Some(bytes) = read.sealed else { return self.fail_pull(now, "no source has supplied a block") };
             let offset = pull.accepted.order.copy.segment.get_file_offset(first_block);
             pull.accepted.order.sources = read.sources;

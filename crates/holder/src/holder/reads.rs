@@ -1,9 +1,9 @@
 //! Reads the disk for other processes and for the scrub, and finds damage.
 
 use super::Holder;
-use crate::{Address, Body, CopyId, Operation, OperationId, SegmentId};
+use crate::{Address, Body, CopyId, Operation, OperationId, Output, Role, SegmentId};
 use listcast_directory::Context;
-use listcast_wire::Time;
+use listcast_wire::{Lane, Time};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, Range};
@@ -16,8 +16,8 @@ const MAX_READING_BYTES: usize = 16 << 20;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Purpose {
-    /// The requester is `None` for the scrub.
-    Blocks(Range<u32>, Option<Address>),
+    /// The requester and the lane of its answer are `None` for the scrub.
+    Blocks(Range<u32>, Option<(Address, Lane)>),
     Data(Range<u32>, Address),
 }
 
@@ -55,9 +55,9 @@ impl Holder {
         self.find_best_copy(segment).filter(|_| has_room).map(|(copy, _)| copy)
     }
 
-    pub(super) fn serve_read(&mut self, from: Address, segment: SegmentId, blocks: Range<u32>) {
+    pub(super) fn serve_read(&mut self, (from, lane): (Address, Lane), segment: SegmentId, blocks: Range<u32>) {
         match self.find_readable_copy(segment) {
-            Some(copy) => self.start_block_read(copy, &blocks, Some(from)),
+            Some(copy) => self.start_block_read(copy, &blocks, Some((from, lane))),
             None => {
                 self.send_message(
                     from,
@@ -75,7 +75,7 @@ impl Holder {
     }
 
     /// Reads the first chunk of `blocks`.
-    fn start_block_read(&mut self, copy: CopyId, blocks: &Range<u32>, requester: Option<Address>) {
+    fn start_block_read(&mut self, copy: CopyId, blocks: &Range<u32>, requester: Option<(Address, Lane)>) {
         let blocks = copy.segment.get_first_chunk(blocks);
         let offsets = copy.segment.get_file_offset(blocks.start)..copy.segment.get_file_offset(blocks.end);
         self.start_disk_read(copy, offsets, Purpose::Blocks(blocks, requester));
@@ -134,10 +134,10 @@ impl Holder {
         if verified.is_corrected || (verified.block_count as usize) < blocks.len() {
             self.record_damage(context, copy);
         }
-        if let Some(requester) = requester {
+        if let Some((requester, lane)) = requester {
             self.statistics.served_bytes += sealed.len() as u64;
             let body = Body::Blocks { segment: copy.segment, first_block: blocks.start, sealed: sealed.into() };
-            self.send_message(requester, body);
+            self.outputs.push_back(Output { lane, ..Output::new(Role::Holder, requester, body) });
         }
         None
     }

@@ -143,7 +143,11 @@ fn new_copies_fill_three_quarters_of_the_disk_and_a_crowded_holder_deletes_none(
     for (copy, is_stored) in [(copies[2], true), (copies[3], false)] {
         set_capacity(&mut harness);
         let order = harness.create_order(copy, &[PRIMARY], 1 << 30);
-        harness.send_message((PRIMARY, ShardId::ROOT), 0, Body::PlaceWithin { order, max_percent: 100 });
+        harness.send_message(
+            (PRIMARY, ShardId::ROOT),
+            0,
+            Body::PlaceWithin { order, max_percent: 100, is_background: false },
+        );
         harness.advance_time(SECOND);
         assert_eq!(harness.has_data(0, copy), is_stored);
     }
@@ -168,6 +172,25 @@ fn drained_holder_refuses_orders_and_waits_for_every_shard_but_not_for_a_quarant
         assert_eq!(harness.machines[0].holder.count_unreleased_copies(), expected_count);
     }
     assert!(harness.has_data(0, copy));
+}
+
+/// The scripted primary answers no read in the background.
+#[test]
+fn background_pull_ends_in_the_foreground_once_it_is_promoted_or_delays_another_order() {
+    for promoted_counter in [0, 1] {
+        let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+        for (copy, is_background) in [(copy, true), (create_copy_id(promoted_counter, 1), false)] {
+            let order = harness.create_order(copy, &[PRIMARY], 1 << 30);
+            harness.send_message(
+                (PRIMARY, ShardId::ROOT),
+                0,
+                Body::PlaceWithin { order, max_percent: 94, is_background },
+            );
+        }
+        assert!(harness.received.iter().any(|(.., body)| matches!(body, Body::ReadInBackground { .. })));
+        harness.advance_time(SECOND * 3);
+        assert!(harness.has_data(0, copy));
+    }
 }
 
 #[test]

@@ -23,7 +23,7 @@ const QUERY_INTERVAL: Threshold<Duration> =
 /// The copies that one review queries. Each holder may need a key agreement.
 const MAX_QUERY_COUNT: usize = 256;
 const MAX_REPAIR_COUNT: usize = 4;
-/// A repair takes the higher rate if a segment is down to this many copies.
+/// A repair yields to other traffic until a segment is down to this many copies. It then also takes the higher rate.
 const URGENT_COPY_COUNT: usize = 2;
 const REPAIR_BYTES_PER_SECOND: u64 = 8 << 20;
 const URGENT_BYTES_PER_SECOND: u64 = 64 << 20;
@@ -226,6 +226,10 @@ impl Server<'_> {
     /// Orders one further copy of each of the first segments, given the holders that count for it.
     fn start_repairs(&mut self, repairs: Vec<(SegmentIndex, Vec<Holder>)>) {
         let (mut candidates, min_count) = (BTreeMap::new(), self.get_min_copy_count());
+        // The urgent repairs wait for the running ones.
+        if repairs.iter().any(|(_, holders)| holders.len() <= URGENT_COPY_COUNT) {
+            self.service.segments.orders.promote_orders(URGENT_BYTES_PER_SECOND);
+        }
         for (index, holders) in repairs {
             let Some(segment) = self.state.segments.get_segment(index) else { continue };
             let (id, segments) = (segment.id, &self.service.segments);
@@ -255,7 +259,11 @@ impl Server<'_> {
                     holder,
                     id,
                     sources,
-                    if is_urgent { URGENT_BYTES_PER_SECOND } else { REPAIR_BYTES_PER_SECOND },
+                    if is_urgent {
+                        (URGENT_BYTES_PER_SECOND, false)
+                    } else {
+                        (REPAIR_BYTES_PER_SECOND, !is_waited_for)
+                    },
                     limit,
                 );
             }

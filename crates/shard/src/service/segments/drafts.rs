@@ -275,7 +275,7 @@ impl Server<'_> {
             && let Some(holder) = self.choose_holder(&candidates, &chosen)
         {
             chosen.push(holder);
-            self.start_order(holder, id, sources.clone(), self.get_draft_rate(), limit);
+            self.start_order(holder, id, sources.clone(), (self.get_draft_rate(), false), limit);
         }
         match chosen.len() {
             count if count > placed_count => {}

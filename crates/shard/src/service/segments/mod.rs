@@ -127,6 +127,7 @@ impl Server<'_> {
                 }
             }
             Body::ReadData { .. }
+            | Body::ReadInBackground { .. }
             | Body::Place(_)
             | Body::PlaceWithin { .. }
             | Body::Query(_)

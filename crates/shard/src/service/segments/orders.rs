@@ -25,10 +25,13 @@ pub(super) enum FillLimit {
     Replacement,
 }
 
+#[derive(Clone)]
 struct RunningOrder {
     holder: Holder,
     order: Order,
     limit: FillLimit,
+    /// Whether its blocks yield to all other traffic.
+    is_background: bool,
     answer_time: Time,
 }
 
@@ -49,6 +52,13 @@ impl Orders {
         self.running.iter().filter(move |running| running.order.copy.segment == segment).map(|running| running.holder)
     }
 
+    /// Gives the background orders `bytes_per_second` in the foreground, from their next repetition on.
+    pub fn promote_orders(&mut self, bytes_per_second: u64) {
+        for running in self.running.iter_mut().filter(|running| running.is_background) {
+            (running.is_background, running.order.bytes_per_second) = (false, bytes_per_second);
+        }
+    }
+
     pub fn cancel_orders(&mut self, segment: SegmentId) {
         self.running.retain(|running| running.order.copy.segment != segment);
     }
@@ -66,24 +76,25 @@ impl Server<'_> {
         holder: Holder,
         segment: SegmentId,
         sources: Vec<Address>,
-        bytes_per_second: u64,
+        (bytes_per_second, is_background): (u64, bool),
         limit: FillLimit,
     ) {
         let copy = CopyId { segment, placement: self.issue_id(), is_evictable: false };
         let order = Order { copy, sources, bytes_per_second };
-        self.send_order(holder.endpoint, order.clone(), limit);
-        self.service.segments.orders.running.push(RunningOrder { holder, order, limit, answer_time: self.context.now });
+        let running = RunningOrder { holder, order, limit, is_background, answer_time: self.context.now };
+        self.send_order(running.clone());
+        self.service.segments.orders.running.push(running);
     }
 
-    fn send_order(&mut self, holder: Endpoint, order: Order, limit: FillLimit) {
+    fn send_order(&mut self, RunningOrder { holder, order, limit, is_background, .. }: RunningOrder) {
         let body = match limit {
             _ if !self.context.directory.is_version_5_active() => Body::Place(order.into()),
             FillLimit::NewData => Body::Place(order.into()),
-            FillLimit::Repair => Body::PlaceWithin { order: order.into(), max_percent: 94 },
-            FillLimit::UrgentRepair => Body::PlaceWithin { order: order.into(), max_percent: 100 },
-            FillLimit::Replacement => Body::PlaceWithin { order: order.into(), max_percent: 105 },
+            FillLimit::Repair => Body::PlaceWithin { order: order.into(), max_percent: 94, is_background },
+            FillLimit::UrgentRepair => Body::PlaceWithin { order: order.into(), max_percent: 100, is_background },
+            FillLimit::Replacement => Body::PlaceWithin { order: order.into(), max_percent: 105, is_background },
         };
-        self.send_segment_message(Address::for_holder(holder), body);
+        self.send_segment_message(Address::for_holder(holder.endpoint), body);
     }
 
     pub(super) fn repeat_orders(&mut self) {
@@ -93,9 +104,7 @@ impl Server<'_> {
             context.now - running.answer_time >= ORDER_LIFETIME || !context.directory.is_live(running.holder.endpoint)
         };
         let failed: Vec<_> = orders.running.extract_if(.., has_failed).collect();
-        let repeated =
-            Vec::from_iter(orders.running.iter().map(|next| (next.holder.endpoint, next.order.clone(), next.limit)));
-        repeated.into_iter().for_each(|(endpoint, order, limit)| self.send_order(endpoint, order, limit));
+        orders.running.clone().into_iter().for_each(|running| self.send_order(running));
         failed.into_iter().for_each(|running| self.end_order(running, false));
     }
 
