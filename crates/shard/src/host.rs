@@ -74,10 +74,14 @@ pub struct ShardStatistics {
     pub segment_rewrite_count: u64,
     /// Messages read from sealed segments.
     pub sealed_read_count: u64,
+    /// Buckets of sealed idempotency keys that were requested from holders.
+    pub sealed_key_read_count: u64,
     /// Sealed segments of the shards served as a primary now.
     pub segments: u64,
     /// Those of these segments that had too few copies at their last review, now.
     pub under_replicated_segments: u64,
+    /// Those of `segments` that had unexpired idempotency keys at their last review.
+    pub key_segments: u64,
     /// Shards served as a primary whose messages are being sealed, or wait for that, now.
     pub sealing_shards: u64,
     /// Shards served as a primary now.
@@ -484,6 +488,7 @@ impl ShardHost {
             installed_copy_count: replication.installed_snapshot_count,
             received_copy_bytes: replication.received_copy_bytes,
             checkpoint_count: replication.checkpoint_count,
+            key_segments: self.services.values().map(|next| next.count_key_segments()).sum(),
             under_replicated_segments: self.services.values().map(|next| next.count_under_replicated_segments()).sum(),
             sealing_shards: self.services.values().filter(|service| service.is_sealing()).count() as u64,
             ..self.environment.statistics

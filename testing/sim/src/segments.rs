@@ -206,9 +206,10 @@ impl Simulation {
             }
             listed.extend(copies);
         }
-        let get_retained_count = |&peer: &PeerNumber| self.get_counter(peer, "shard_retained_messages");
-        if let Some((_, copy)) = listed.first().filter(|_| peers.iter().map(get_retained_count).sum::<u64>() == 0) {
-            return Some(format!("segment {} is listed, although no message is retained", copy.segment));
+        let sum_counter = |name| peers.iter().map(|&peer| self.get_counter(peer, name)).sum::<u64>();
+        let keyless_count = sum_counter("shard_segments").saturating_sub(sum_counter("shard_key_segments"));
+        if keyless_count > 0 && sum_counter("shard_retained_messages") == 0 {
+            return Some(format!("{keyless_count} segments without keys are listed, although no message is retained"));
         }
         // The copies of another history, or from before an accepted loss, are in quarantine.
         let has_quarantine = self.may_fork_history() || self.segment_checker.has_lost_rows;

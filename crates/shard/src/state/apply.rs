@@ -152,7 +152,12 @@ impl ShardState {
     }
 
     /// Changes the group `name` if it is in memory. A deleted group that is left empty becomes a row.
-    fn update_group(&mut self, (storage, index): Target, name: &GroupName, change: impl FnOnce(&mut Group, &Header)) {
+    pub(super) fn update_group(
+        &mut self,
+        (storage, index): Target,
+        name: &GroupName,
+        change: impl FnOnce(&mut Group, &Header),
+    ) {
         let Some(group) = self.groups.get_mut(name) else { return };
         let old_sizes = group.get_sizes();
         change(group, &self.header);
@@ -219,6 +224,7 @@ impl ShardState {
                 };
                 let value = rows::encode_key_row(send, &predecessor_sends);
                 storage.put_row(&rows::get_idempotency_key(&name, caller, idempotency_key), index, &value);
+                self.header.sealing.record_key();
                 if !self.header.is_upgraded() {
                     self.header.generations.record_key(index);
                 }

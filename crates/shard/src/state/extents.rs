@@ -1,8 +1,10 @@
 //! The data of a sealed segment, and the location rows that point into it.
 //!
 //! The data is a series of *extents* in key order, and then their list. An extent has the rows of consecutive messages of
-//! one group, within one lookup prefix. So it never spans a skip of the sequences.
+//! one group, within one lookup prefix. So it never spans a skip of the sequences. Other extents are
+//! [buckets of idempotency keys](super::key_extents).
 
+use super::key_extents::{self, Bucket, BucketBuilder, ListedKeys, SealedKey, Slot};
 use super::rows::{self, kind};
 use bytes::Bytes;
 use listcast_directory::ShardId;
@@ -16,6 +18,8 @@ use std::ops::Range;
 const MAX_EXTENT_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Segment, 32 << 10, 512);
 /// A segment ends once its list has about this size, because one entry replicates that ahead of the later sends.
 pub(crate) const MAX_LIST_BYTES: usize = 64 << 10;
+/// The same for the fingerprints of its keys, so that it has about as many keys as messages of the usual size.
+const MAX_FINGERPRINT_BYTES: usize = 256 << 10;
 /// The size of an element of the list without its group's name.
 const LISTED_EXTENT_BYTES: usize = 16;
 
@@ -31,6 +35,9 @@ pub(crate) struct Extent {
     later_count: u8,
     #[n(3)]
     byte_count: u32,
+    /// Present if it has idempotency keys, and no message.
+    #[n(4)]
+    pub keys: Option<ListedKeys>,
 }
 
 /// The stored form of an extent.
@@ -79,6 +86,8 @@ pub(crate) struct SegmentPacker {
     /// The extent that can still grow, and the size of its values.
     open_extent: Option<ExtentData>,
     open_bytes: usize,
+    open_keys: Option<BucketBuilder>,
+    fingerprint_bytes: usize,
 }
 
 /// The result of a [`SegmentPacker`].
@@ -92,15 +101,26 @@ impl SegmentPacker {
     /// Reserves memory for `expected_bytes`, so that growing copies nothing.
     pub fn new(expected_bytes: usize) -> Self {
         let data = Vec::with_capacity(expected_bytes + expected_bytes / 8);
-        Self { data, extents: Vec::new(), list_bytes: 0, open_extent: None, open_bytes: 0 }
+        Self {
+            data,
+            extents: Vec::new(),
+            list_bytes: 0,
+            open_extent: None,
+            open_bytes: 0,
+            open_keys: None,
+            fingerprint_bytes: 0,
+        }
     }
 
     /// Returns whether the data has reached `max_bytes`, or the list its limit.
     pub fn is_full(&self, max_bytes: usize) -> bool {
-        self.data.len() + self.open_bytes >= max_bytes || self.list_bytes >= MAX_LIST_BYTES
+        self.data.len() + self.open_bytes >= max_bytes
+            || self.list_bytes >= MAX_LIST_BYTES
+            || self.fingerprint_bytes >= MAX_FINGERPRINT_BYTES
     }
 
     pub fn add_message(&mut self, group: GroupName, sequence: Sequence, value: Bytes) {
+        self.pack_buckets(true);
         let is_continued = self.open_extent.as_ref().is_some_and(|open| {
             sequence.checked_sub(open.first) == Some(open.values.len() as u64)
                 && sequence <= rows::get_last_readable(open.first)
@@ -116,18 +136,50 @@ impl SegmentPacker {
             .push(value);
     }
 
+    /// Adds the next `key` of `group`, for a bucket of `slot`.
+    pub fn add_key(&mut self, group: &GroupName, slot: Slot, key: SealedKey) {
+        self.pack_buckets(self.open_keys.as_ref().is_some_and(|open| open.group.get_hash() != group.get_hash()));
+        self.open_keys.get_or_insert_with(|| BucketBuilder::new(group.clone(), slot)).add_key(key);
+    }
+
+    /// Removes the last keys, whose bucket may have further ones. Returns the row key of the first of them.
+    pub fn remove_open_keys(&mut self) -> Option<Bytes> {
+        self.open_keys.take()?.get_first_pending_key()
+    }
+
+    fn pack_buckets(&mut self, has_all_keys: bool) {
+        let Some(mut open) = self.open_keys.take() else { return };
+        while let Some((bucket, keys)) = open.pop_bucket(has_all_keys) {
+            self.add_bucket(open.group.clone(), bucket, &keys);
+        }
+        self.open_keys = (!has_all_keys).then_some(open);
+    }
+
+    /// Adds a whole `bucket`, unless it has no key.
+    pub fn add_bucket(&mut self, group: GroupName, bucket: Bucket, keys: &[SealedKey]) {
+        let Some(listed) = ListedKeys::from_keys(keys) else { return };
+        self.close_extent();
+        self.fingerprint_bytes += listed.fingerprints.len();
+        let values = keys.iter().map(SealedKey::encode_value).collect();
+        self.write_extent(ExtentData { group, first: bucket.0, values, checksum: None }, Some(listed));
+    }
+
     fn close_extent(&mut self) {
-        let Some(mut extent) = self.open_extent.take() else { return };
+        self.open_extent.take().into_iter().for_each(|extent| self.write_extent(extent, None));
+    }
+
+    fn write_extent(&mut self, mut extent: ExtentData, keys: Option<ListedKeys>) {
         extent.checksum = Some(extent.compute_checksum());
         let offset = self.data.len();
         encode_tagged_into(&extent, &mut self.data);
         (self.open_bytes, self.list_bytes) = (0, self.list_bytes + LISTED_EXTENT_BYTES + extent.group.as_str().len());
         let (later_count, byte_count) = ((extent.values.len() - 1) as u8, (self.data.len() - offset) as u32);
-        self.extents.push(Extent { group: extent.group, first: extent.first, later_count, byte_count });
+        self.extents.push(Extent { group: extent.group, first: extent.first, later_count, byte_count, keys });
     }
 
     /// Returns `None` if no message was added.
     pub fn finish_segment(mut self) -> Option<PackedSegment> {
+        self.pack_buckets(true);
         self.close_extent();
         let list_offset = self.data.len() as u32;
         encode_tagged_into(&self.extents, &mut self.data);
@@ -161,7 +213,7 @@ fn decode_accepted_extent(
     is_accepted: impl Fn(&ExtentData) -> bool,
 ) -> Option<Vec<(Sequence, Bytes)>> {
     let extent = decode_tagged::<ExtentData>(data).ok()?;
-    (extent.group == *name && extent.first == location.first && is_accepted(&extent))
+    (extent.group.get_hash() == name.get_hash() && extent.first == location.first && is_accepted(&extent))
         .then(|| (extent.first..=Sequence::MAX).zip(extent.values).collect())
 }
 
@@ -173,9 +225,13 @@ pub(crate) fn iter_locations(extents: &[Extent]) -> impl Iterator<Item = (&Exten
     })
 }
 
-/// Puts the location rows of those `extents` that belong to `shard`, for the segment that the entry at `index` adds.
+/// Puts the location or fingerprint rows of those `extents` that belong to `shard`, for the segment that the entry at `index` adds.
 pub(super) fn put_locations(storage: &mut dyn Storage, shard: ShardId, index: u64, extents: &[Extent]) {
     for (extent, location) in iter_locations(extents).filter(|(next, _)| shard.contains_hash(next.group.get_hash())) {
+        if extent.keys.is_some() {
+            key_extents::put_fingerprints(storage, index, extent, location);
+            continue;
+        }
         let key = rows::get_sequence_key(kind::LOCATION, &extent.group, extent.get_last_sequence());
         storage.put_row(&key, index, &encode_tagged(&location));
     }

@@ -8,6 +8,7 @@ mod devices;
 use super::call_history::RequestDigest;
 use super::entry::{CallEntry, EarlierKeys, Effect, Entry, GroupProgress};
 use super::extents::{self, PackedSegment, SegmentPacker};
+use super::key_extents::SealedKey;
 use super::segments::{Placement, Segment, SegmentEntry};
 use super::tests::{encode_records, read_archived};
 use super::{ShardState, rows};
@@ -19,7 +20,7 @@ use listcast_group::{
 };
 use listcast_holder::{SegmentId, UniqueId};
 use listcast_replication::StateMachine;
-use listcast_storage::{KeyRange, MemoryStorage, Read, Region, Storage};
+use listcast_storage::{KeyRange, MemoryStorage, Read, Region, Row, Storage};
 use listcast_wire::{PeerId, encode, encode_tagged};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,12 +35,15 @@ const UPGRADE_INDEX: u64 = 30;
 const SEALED_MESSAGES: [(u64, Bytes); 2] = [(1, Bytes::from_static(b"first")), (2, Bytes::from_static(b"second"))];
 const PEERS: [PeerId; 4] = [PeerId([1; 16]), PeerId([2; 16]), PeerId([3; 16]), PeerId([4; 16])];
 
-/// Returns a segment with the messages 1 and 2 of `g0`.
+/// Returns a segment with the messages 1 and 2 of `g0`, and an idempotency key of `g1`.
 fn pack_segment() -> PackedSegment {
     let mut packer = SegmentPacker::new(0);
     SEALED_MESSAGES
         .into_iter()
         .for_each(|(sequence, value)| packer.add_message("g0".parse().unwrap(), sequence, value));
+    let name = "g1".parse().unwrap();
+    let (key, value) = (rows::get_idempotency_key(&name, PEERS[0], "key").into(), Bytes::from_static(b"\x01\0"));
+    packer.add_key(&name, 300, SealedKey::from_row(&Row { key, index: UPGRADE_INDEX + 9, value }).unwrap());
     packer.finish_segment().unwrap()
 }
 
@@ -48,7 +52,9 @@ fn create_segment_entry(state: &ShardState, index: u64, peer: PeerId, variety: u
     let placements = vec![Placement { peer, id, is_evictable: index.is_multiple_of(2) }];
     let first_index = state.segments.iter_segments().next().map_or(0, |(index, _)| index);
     match variety % 8 {
+        0 if state.header.sealing.keys.is_none() && index.is_multiple_of(2) => SegmentEntry::SealKeys,
         0 => SegmentEntry::StartRun,
+        1 if index.is_multiple_of(2) => SegmentEntry::DropRows,
         1 => SegmentEntry::FinishRun,
         2 => SegmentEntry::SetHolders { index: first_index, placements },
         3 => SegmentEntry::RemoveSegment(first_index),

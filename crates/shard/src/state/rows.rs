@@ -36,6 +36,8 @@ pub(super) mod kind {
     pub const MESSAGE: u8 = b'm';
     /// A row with the location of an extent in a sealed segment. The suffix is that of its last message.
     pub const LOCATION: u8 = b'x';
+    /// A row with the fingerprints and the location of sealed idempotency keys. The suffix is their bucket.
+    pub const FINGERPRINTS: u8 = b'y';
     /// A row with the last sequence of a name whose group has left memory. The suffix is the name and its length.
     pub const DELETED_NAME: u8 = b'd';
     /// A row. The suffix is a 128-bit hash of the name, the sender and the idempotency key.
@@ -215,6 +217,14 @@ impl ShardState {
             || groups.any(|(name, group)| group.has_key_row(index) && name.get_hash() == name_hash)
     }
 
+    /// Like [`Self::is_row_live`], but also true for an unexpired idempotency key that only segments need to have.
+    pub fn is_row_valid(&self, key: &[u8], index: u64) -> bool {
+        match parse_key(key) {
+            Some((hash, kind::IDEMPOTENCY_KEY, _)) => self.is_key_row_live(hash, index),
+            _ => self.is_row_live(key, index),
+        }
+    }
+
     /// Returns whether the row with `key`, which the entry at `index` put, can still be needed.
     pub fn is_row_live(&self, key: &[u8], index: u64) -> bool {
         let is_needed = |(name, sequence)| {
@@ -225,8 +235,8 @@ impl ShardState {
         };
         parse_key(key).is_some_and(|(hash, kind, suffix)| match kind {
             kind::MESSAGE => parse_message_key(key).is_some_and(is_needed),
-            kind::LOCATION => self.segments.get_segment(index).is_some(),
-            kind::IDEMPOTENCY_KEY => self.is_key_row_live(hash, index),
+            kind::LOCATION | kind::FINGERPRINTS => self.segments.get_segment(index).is_some(),
+            kind::IDEMPOTENCY_KEY => !self.is_key_row_dropped(key, index) && self.is_key_row_live(hash, index),
             kind::DELETED_NAME => index >= self.header.generations.first_name_index,
             kind::MEMBER_PAGE => self.archive.is_page_live(hash, index),
             kind::FORMER_MEMBER => parse_locator(hash, suffix).is_some_and(|locator| self.archive.contains(locator)),

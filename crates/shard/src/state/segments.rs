@@ -7,7 +7,8 @@
 
 use super::ShardState;
 use super::extents::{self, Extent};
-use super::group::{Group, get_retained_size};
+use super::group::{Group, KEY_ROW_BYTES, get_retained_size};
+use super::key_extents::KeySealing;
 use super::rows;
 use bytes::Bytes;
 use itertools::Itertools;
@@ -39,6 +40,9 @@ pub(crate) struct Sealing {
     pub loss_index: u64,
     #[n(4)]
     dropped: Option<Dropped>,
+    /// Present once the runs have idempotency keys too.
+    #[n(5)]
+    pub keys: Option<KeySealing>,
 }
 
 /// The progress of sealing at the last [`SegmentEntry::DropRows`].
@@ -125,6 +129,9 @@ pub(crate) enum SegmentEntry {
     /// Makes the sealed rows dead. It needs protocol version 5.
     #[n(6)]
     DropRows,
+    /// Makes the later runs have the idempotency keys too. It needs protocol version 5.
+    #[n(7)]
+    SealKeys,
 }
 
 /// The hash and the index in the key of a segment's record.
@@ -168,6 +175,11 @@ impl Sealing {
     /// Returns whether a run has ended whose rows are not all dropped.
     pub fn has_undropped_run(&self) -> bool {
         self.sealed_index > self.dropped.as_ref().map_or(0, |dropped| dropped.sealed_index)
+    }
+
+    /// Counts a saved idempotency key.
+    pub(super) fn record_key(&mut self) {
+        self.keys.iter_mut().for_each(|keys| keys.saved_bytes = keys.saved_bytes.saturating_add(KEY_ROW_BYTES));
     }
 
     /// Counts a saved message without a compact key.
@@ -228,10 +240,10 @@ impl SegmentTable {
         self.segments.iter().map(|(index, segment)| (*index, segment))
     }
 
-    /// Returns the segments that may have messages of `name`, in the order in which they were added.
+    /// Returns the segments that may have messages or idempotency keys of `name`, in the order in which they were added.
     pub fn iter_group_segments(&self, name: &GroupName) -> impl Iterator<Item = SegmentIndex> + use<'_> {
-        let keys =
-            KeyRange::from_inclusive(&rows::get_message_key(name, 0), &rows::get_message_key(name, Sequence::MAX));
+        let first_key = rows::get_key_region(name, 0..=0).keys.start;
+        let keys = KeyRange::from_inclusive(&first_key, &rows::get_message_key(name, Sequence::MAX));
         self.iter_segments().filter(move |(_, segment)| segment.region.keys.overlaps(&keys)).map(|(index, _)| index)
     }
 
@@ -301,10 +313,17 @@ impl ShardState {
         Some(Region { keys, indexes: sealed_index.saturating_add(1)..=*last_index })
     }
 
-    /// Estimates the size of the retained messages that no run has started with.
+    /// Estimates the size of the retained messages and the idempotency keys that no run has started with.
     pub fn estimate_unsealed_bytes(&self) -> u64 {
         let sealing = &self.header.sealing;
         self.get_sealable_bytes().min(if sealing.has_started() { sealing.saved_bytes } else { u64::MAX })
+            + self.sizes.key_bytes.min(sealing.keys.as_ref().map_or(u64::MAX, |keys| keys.saved_bytes))
+    }
+
+    /// Estimates the size of the idempotency keys whose rows are not dropped.
+    pub fn estimate_key_row_bytes(&self) -> u64 {
+        let keys = self.header.sealing.keys.as_ref();
+        self.sizes.key_bytes.min(keys.map_or(u64::MAX, |keys| keys.run_bytes.saturating_add(keys.saved_bytes)))
     }
 
     fn get_sealable_bytes(&self) -> u64 {
@@ -319,16 +338,24 @@ impl ShardState {
             .min(dropped.as_ref().map_or(u64::MAX, |next| next.run_bytes.saturating_add(*saved_bytes)))
     }
 
-    /// Estimates the size of the retained messages that only segments have.
+    /// Estimates the size of the retained messages and the idempotency keys that only segments have.
     pub fn estimate_dropped_bytes(&self) -> u64 {
-        self.get_sealable_bytes() - self.estimate_sealable_row_bytes()
+        self.get_sealable_bytes() - self.estimate_sealable_row_bytes() + self.sizes.key_bytes
+            - self.estimate_key_row_bytes()
     }
 
     pub(super) fn apply_segment_entry(&mut self, storage: &mut dyn Storage, index: u64, entry: SegmentEntry) {
         let row_bytes = self.estimate_sealable_row_bytes();
         let (sealing, table, shard) = (&mut self.header.sealing, &mut self.segments, self.shard);
         match entry {
+            SegmentEntry::SealKeys if sealing.run.is_some() => {}
+            SegmentEntry::SealKeys => {
+                // The keys from before the upgrade belong to no span of a group.
+                let first_index = sealing.sealed_index.max(self.header.upgrade_index.unwrap_or(index)) + 1;
+                sealing.keys.get_or_insert(KeySealing::new(first_index, self.sizes.key_bytes));
+            }
             SegmentEntry::StartRun => {
+                sealing.keys.iter_mut().filter(|_| sealing.run.is_none()).for_each(KeySealing::start_run);
                 sealing.run.get_or_insert(Run { last_index: index, next_key: Bytes::new() });
                 sealing.saved_bytes = 0;
                 sealing.dropped.iter_mut().for_each(|dropped| dropped.run_bytes = row_bytes);
@@ -343,6 +370,7 @@ impl ShardState {
                     table.dirty_keys.insert((segment.get_record_hash(shard), index));
                     table.replace_segment(index, Some(*segment));
                 }
+                self.record_buckets(storage, index, &extents);
             }
             SegmentEntry::FinishRun => {
                 sealing.sealed_index = sealing.run.take().map_or(sealing.sealed_index, |run| run.last_index);
@@ -356,6 +384,7 @@ impl ShardState {
             SegmentEntry::RemoveSegment(index) => table.remove_segment(shard, index),
             SegmentEntry::RecordLoss => sealing.loss_index = index,
             SegmentEntry::DropRows => {
+                sealing.keys.iter_mut().filter(|_| sealing.run.is_none()).for_each(|keys| keys.run_bytes = 0);
                 let segments = table.segments.values().filter(|segment| !sealing.has_dropped_rows_of(segment));
                 let freed_bytes: u64 = segments.map(|segment| u64::from(segment.id.data_bytes)).sum();
                 let run_bytes = sealing.run.as_ref().map_or(0, |_| row_bytes.saturating_sub(sealing.saved_bytes));

@@ -20,6 +20,7 @@ mod protocol_hazards;
 mod public_failures;
 mod replication;
 mod rolling_upgrades;
+mod sealed_keys;
 mod segment_transfers;
 mod segments;
 mod skips;

@@ -193,13 +193,13 @@ impl Server<'_> {
         };
         self.join_lookup(received, row_key.clone());
         let result = self.service.calls.waiting.lookups[&row_key].result.as_ref()?;
-        let row = match result.rows.last().filter(|row| self.state.is_row_live(&row.key, row.index)) {
+        let row = match result.rows.last().filter(|row| self.state.is_row_valid(&row.key, row.index)) {
             None => Some(StoredRow::Absent),
             Some(row) if needs_name => {
                 decode(&row.value).ok().filter(|last| *last < MAX_COUNTER).map(StoredRow::DeletedName)
             }
             Some(row) => rows::decode_key_row(row).map(|mut sends| {
-                sends.retain(|&(_, index)| self.state.is_row_live(&row.key, index));
+                sends.retain(|&(_, index)| self.state.is_row_valid(&row.key, index));
                 StoredRow::KeyedSend(sends)
             }),
         };

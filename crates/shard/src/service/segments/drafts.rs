@@ -250,8 +250,9 @@ impl Server<'_> {
             return MAX_BYTES_PER_SECOND;
         }
         let seal_bytes = self.context.directory.settings().get_seal_bytes();
-        let quarter_count =
-            self.state.estimate_sealable_row_bytes().saturating_sub(seal_bytes) / (seal_bytes / 4).max(1);
+        let quarter_count = (self.state.estimate_sealable_row_bytes() + self.state.estimate_key_row_bytes())
+            .saturating_sub(seal_bytes)
+            / (seal_bytes / 4).max(1);
         (MIN_BYTES_PER_SECOND << quarter_count.min(16)).min(MAX_BYTES_PER_SECOND)
     }
 

@@ -26,7 +26,9 @@ const MIN_URGENT_LIVE_PERCENT: u64 = 90;
 
 /// What the last read of a segment's list has shown.
 pub(super) struct Usage {
-    sample: (GroupName, Sequence),
+    /// A retained message, unless only idempotency keys are left.
+    sample: Option<(GroupName, Sequence)>,
+    pub has_keys: bool,
     /// What a rewrite would have, in thousandths of a segment's limit on its data or on its list.
     pub size_permille: u64,
     /// From when a sparse segment is rewritten. A member that catches up may need no rewrite at all.
@@ -67,10 +69,12 @@ impl Server<'_> {
         let (loss_index, state, expiry) = (self.get_loss_index(), &*self.state, &mut self.service.segments.expiry);
         expiry.usages.retain(|&index, _| state.segments.get_segment(index).is_some());
         expiry.purged_indexes.retain(|&index| state.segments.get_segment(index).is_some());
-        let is_outdated = |Usage { sample: (name, sequence), read_time, message_count, .. }: &Usage| {
+        let is_outdated = |Usage { sample, read_time, message_count, .. }: &Usage| {
             let may_free_space = is_scarce && *message_count != state.sizes.message_count;
             now - *read_time >= if may_free_space { MIN_READ_INTERVAL.get() } else { interval }
-                || !state.groups.get(name).is_some_and(|group| group.is_sealable(*sequence))
+                || sample.as_ref().is_some_and(|(name, sequence)| {
+                    !state.groups.get(name).is_some_and(|group| group.is_sealable(*sequence))
+                })
         };
         let due = state.segments.iter_segments().filter(|(index, _)| {
             let is_requested = *index <= loss_index || expiry.purged_indexes.contains(index);
@@ -89,7 +93,8 @@ impl Server<'_> {
     /// Returns the ranges of the messages of `extent` that this shard retains.
     pub(super) fn iter_retained_ranges(&self, extent: &Extent) -> impl Iterator<Item = (Sequence, Sequence)> {
         let (after, last) = (extent.first.saturating_sub(1), extent.get_last_sequence());
-        self.state.groups.get(&extent.group).into_iter().flat_map(move |group| group.iter_retained(after, last))
+        let group = self.state.groups.get(&extent.group).filter(|_| extent.keys.is_none());
+        group.into_iter().flat_map(move |group| group.iter_retained(after, last))
     }
 
     /// Handles the `data` of the list of the segment at `index`. A list that cannot be read removes nothing.
@@ -112,18 +117,21 @@ impl Server<'_> {
         }
     }
 
-    /// Returns `None` if no message of `extents` is retained.
+    /// Returns `None` if `extents` have no retained message and no unexpired idempotency key.
     fn measure_usage(&self, index: SegmentIndex, segment: &Segment, extents: &[Extent]) -> Option<Usage> {
-        let (mut live_bytes, mut last_messages) = (0, Vec::new());
+        let (mut live_bytes, mut last_messages, mut bucket_count) = (0, Vec::new(), 0);
         for (extent, location) in iter_locations(extents) {
+            if self.state.has_unexpired_keys(extent) {
+                (live_bytes, bucket_count) = (live_bytes + location.range.len() as u64, bucket_count + 1);
+            }
             let ranges = self.iter_retained_ranges(extent);
             let (count, last) = ranges.fold((0, 0), |(count, _), (first, last)| (count + last - first + 1, last));
             live_bytes += location.range.len() as u64 * count / (extent.get_last_sequence() - extent.first + 1);
             last_messages.extend((count > 0).then_some((&extent.group, last)));
         }
-        let &(name, sequence) = last_messages.get(self.draw_number(index) as usize % last_messages.len().max(1))?;
-        let list_bytes =
-            u64::from(segment.id.data_bytes - segment.list_offset) * last_messages.len() as u64 / extents.len() as u64;
+        let sample = last_messages.get(self.draw_number(index) as usize % last_messages.len().max(1));
+        let live_count = Some(last_messages.len() as u64 + bucket_count).filter(|&count| count > 0)?;
+        let list_bytes = u64::from(segment.id.data_bytes - segment.list_offset) * live_count / extents.len() as u64;
         let (now, expiry) = (self.context.now, &self.service.segments.expiry);
         let is_below = |percent| live_bytes * 100 < u64::from(segment.list_offset) * percent;
         let is_urgent = expiry.purged_indexes.contains(&index) || self.is_space_scarce();
@@ -134,8 +142,9 @@ impl Server<'_> {
         };
         let size_permille =
             (1000 * live_bytes / self.get_max_data_bytes() as u64).max(1000 * list_bytes / MAX_LIST_BYTES as u64);
-        let (sample, message_count) = ((name.clone(), sequence), self.state.sizes.message_count);
-        Some(Usage { sample, size_permille, rewrite_time, read_time: now, message_count })
+        let (sample, message_count) =
+            (sample.map(|&(name, last)| (name.clone(), last)), self.state.sizes.message_count);
+        Some(Usage { sample, has_keys: bucket_count > 0, size_permille, rewrite_time, read_time: now, message_count })
     }
 
     /// Removes the segment at `index`, which has no retained message or has been given up.

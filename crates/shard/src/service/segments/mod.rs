@@ -8,6 +8,7 @@ mod copies;
 mod drafts;
 mod expiry;
 mod health;
+mod key_reads;
 mod orders;
 mod orphans;
 mod placement;
@@ -52,6 +53,7 @@ pub(super) struct Segments {
     orders: orders::Orders,
     copies: copies::Copies,
     reads: reads::SealedReads,
+    key_reads: key_reads::KeyReads,
     expiry: expiry::Expiry,
     reader: RangeReader,
     /// The segment and the range of data of each running read of `reader`.
@@ -65,6 +67,10 @@ impl Segments {
 }
 
 impl Service {
+    pub fn count_key_segments(&self) -> u64 {
+        self.segments.expiry.usages.values().filter(|usage| usage.has_keys).count() as u64
+    }
+
     pub fn is_sealing(&self) -> bool {
         self.segments.is_sealing
     }
@@ -146,11 +152,13 @@ impl Server<'_> {
         self.handle_unlisted_copies(&holder, states);
     }
 
-    /// Returns `result` unless it belongs to sealing, or lacks messages that segments may have.
+    /// Returns `result` unless it belongs to sealing, or lacks rows that segments may have.
     pub(super) fn handle_segment_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
         self.handle_scan_read(id, result)
             .and_then(|result| self.handle_location_read(id, result))
+            .and_then(|result| self.handle_fingerprint_read(id, result))
             .and_then(|result| self.complete_from_segments(id, result))
+            .and_then(|result| self.complete_key_from_segments(id, result))
     }
 
     /// Starts reading `range` of the data of the listed segment at `index`.

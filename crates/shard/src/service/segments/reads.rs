@@ -32,9 +32,16 @@ struct SealedRead {
     request_count: usize,
 }
 
-/// The request for adjacent extents of one segment.
+/// The original read that waits for extents.
+pub(super) enum Requester {
+    Messages(ReadId),
+    Key(ReadId),
+}
+
+/// The request for adjacent extents of one group and one segment.
 pub(super) struct ExtentRead {
-    read_id: ReadId,
+    requester: Requester,
+    name: GroupName,
     index: SegmentIndex,
     range: Range<u32>,
     locations: Vec<Location>,
@@ -51,13 +58,17 @@ pub(super) struct SealedReads {
 }
 
 impl ExtentRead {
-    /// Returns the messages in `data`, which is that of `self.range`.
-    fn decode_messages(&self, name: &GroupName, data: &[u8], is_verified: bool) -> Option<Vec<(Sequence, Bytes)>> {
+    pub fn new(requester: Requester, name: GroupName, index: SegmentIndex, location: Location) -> Self {
+        Self { requester, name, index, range: location.range.clone(), locations: vec![location] }
+    }
+
+    /// Returns the values in `data`, which is that of `self.range`.
+    fn decode_values(&self, data: &[u8], is_verified: bool) -> Option<Vec<(Sequence, Bytes)>> {
         let decode = if is_verified { extents::decode_extent } else { extents::decode_unverified_extent };
-        self.locations.iter().try_fold(Vec::new(), |mut messages, location| {
+        self.locations.iter().try_fold(Vec::new(), |mut values, location| {
             let offset = (location.range.start - self.range.start) as usize;
-            messages.extend(decode(name, location, data.get(offset..offset + location.range.len())?)?);
-            Some(messages)
+            values.extend(decode(&self.name, location, data.get(offset..offset + location.range.len())?)?);
+            Some(values)
         })
     }
 }
@@ -116,9 +127,8 @@ impl Server<'_> {
         read.result.is_complete &= !self.may_lack_locations(&read.name);
         let requests = self.plan_requests(read_id, &mut read, &locations.rows);
         read.request_count = requests.len();
-        self.service.segments.reads.waiting_requests.extend(requests);
         self.continue_sealed_read(read_id, read);
-        self.start_waiting_requests();
+        self.queue_requests(requests);
         None
     }
 
@@ -148,20 +158,21 @@ impl Server<'_> {
                     request.locations.push(location);
                 }
                 _ => {
-                    let range = location.range.clone();
-                    requests.push(ExtentRead { read_id, index: row.index, range, locations: vec![location] });
+                    requests.push(ExtentRead::new(Requester::Messages(read_id), read.name.clone(), row.index, location))
                 }
             }
         }
         requests
     }
 
-    fn start_waiting_requests(&mut self) {
+    /// Adds `requests` to those that wait, and starts as many as may run.
+    pub(super) fn queue_requests(&mut self, requests: Vec<ExtentRead>) {
+        self.service.segments.reads.waiting_requests.extend(requests);
         while self.service.segments.reads.running_request_count < MAX_REQUEST_COUNT
             && let Some(request) = self.service.segments.reads.waiting_requests.pop_front()
         {
             let Some(segment) = self.state.segments.get_segment(request.index) else {
-                self.finish_request(request.read_id, None);
+                self.finish_request(request.requester, None);
                 continue;
             };
             let (sources, range, segments) =
@@ -174,19 +185,25 @@ impl Server<'_> {
 
     /// Handles the end of `request`, which has at most one of the `verified` and the `unverified` data.
     pub(super) fn handle_extents(&mut self, request: ExtentRead, verified: Option<Vec<u8>>, unverified: Option<Bytes>) {
-        let name = &self.service.segments.reads.running[&request.read_id].name;
         let data = verified.as_deref().or(unverified.as_deref());
-        let messages = data.and_then(|data| request.decode_messages(name, data, verified.is_some()));
-        if messages.is_none() && unverified.is_some() && self.state.segments.get_segment(request.index).is_some() {
+        let values = data.and_then(|data| request.decode_values(data, verified.is_some()));
+        if values.is_none() && unverified.is_some() && self.state.segments.get_segment(request.index).is_some() {
             // The extents are damaged or have no checksums. Blocks are verified, and come from any holder that has them.
             return self.start_range_read(request.index, request.range.clone(), ReadPurpose::Extents(request));
         }
         self.service.segments.reads.running_request_count -= 1;
-        self.finish_request(request.read_id, messages);
-        self.start_waiting_requests();
+        self.finish_request(request.requester, values);
+        self.queue_requests(Vec::new());
     }
 
-    fn finish_request(&mut self, read_id: ReadId, messages: Option<Vec<(Sequence, Bytes)>>) {
+    fn finish_request(&mut self, requester: Requester, values: Option<Vec<(Sequence, Bytes)>>) {
+        match requester {
+            Requester::Messages(read_id) => self.add_sealed_messages(read_id, values),
+            Requester::Key(read_id) => self.handle_bucket(read_id, values),
+        }
+    }
+
+    fn add_sealed_messages(&mut self, read_id: ReadId, messages: Option<Vec<(Sequence, Bytes)>>) {
         let mut read = self.service.segments.reads.running.remove(&read_id).expect("a result waits for each request");
         read.result.is_complete &= messages.is_some();
         let mut messages = messages.unwrap_or_default();

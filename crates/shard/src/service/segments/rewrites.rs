@@ -6,6 +6,7 @@ use super::ReadPurpose;
 use super::drafts::{Draft, Phase, Purpose};
 use crate::service::Server;
 use crate::state::extents::{self, Location, SegmentPacker};
+use crate::state::key_extents::{Bucket, SealedKey};
 use crate::state::rows;
 use crate::state::segments::{SegmentIndex, get_shard_keys};
 use itertools::Itertools;
@@ -27,6 +28,7 @@ struct LiveExtent {
     segment_index: SegmentIndex,
     name: GroupName,
     location: Location,
+    has_keys: bool,
 }
 
 /// A draft that is being read from other segments.
@@ -143,9 +145,15 @@ impl Server<'_> {
 
     fn add_live_extents(&mut self, segment_index: SegmentIndex, list_data: Option<Vec<u8>>) -> Option<()> {
         let listed = extents::decode_extent_list(&list_data?)?;
-        let live =
-            extents::iter_locations(&listed).filter(|(next, _)| self.iter_retained_ranges(next).next().is_some());
-        let live = live.map(|(next, location)| LiveExtent { segment_index, name: next.group.clone(), location });
+        let live = extents::iter_locations(&listed).filter(|(next, _)| {
+            self.iter_retained_ranges(next).next().is_some() || self.state.has_unexpired_keys(next)
+        });
+        let live = live.map(|(next, location)| LiveExtent {
+            segment_index,
+            name: next.group.clone(),
+            location,
+            has_keys: next.keys.is_some(),
+        });
         let (live, (_, rewrite)) = (live.collect_vec(), self.find_rewrite()?);
         rewrite.extents.extend(live);
         if rewrite.unlisted_indexes.is_empty() {
@@ -161,9 +169,17 @@ impl Server<'_> {
         let Phase::Rewriting(rewrite) = &mut self.service.segments.drafts.current.as_mut()?.phase else { return None };
         let (read_extents, data) = (rewrite.extents.drain(..rewrite.reading_count).collect_vec(), data?);
         let mut remaining = &data[..];
-        for LiveExtent { name, location, .. } in read_extents {
+        for LiveExtent { name, location, has_keys, .. } in read_extents {
             let (group, bytes) = (self.state.groups.get(&name), remaining.split_off(..location.range.len())?);
-            for (sequence, value) in extents::decode_extent(&name, &location, bytes)? {
+            let values = extents::decode_extent(&name, &location, bytes)?;
+            if has_keys {
+                let mut keys: Vec<_> =
+                    values.iter().map(|next| SealedKey::decode_value(&next.1)).collect::<Option<_>>()?;
+                keys.retain(|key| self.state.find_sealable_key_group(name.get_hash(), key.get_index()).is_some());
+                rewrite.packer.add_bucket(name, Bucket(location.first), &keys);
+                continue;
+            }
+            for (sequence, value) in values {
                 if group.is_some_and(|group| group.is_sealable(sequence)) {
                     rewrite.packer.add_message(name.clone(), sequence, value);
                 }

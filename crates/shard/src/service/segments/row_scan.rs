@@ -1,7 +1,7 @@
 //! Returns all rows of a region in key order. A read of the storage may cover only the first log indexes of its region.
 
 use bytes::Bytes;
-use listcast_storage::{KeyRange, ReadResult, Region};
+use listcast_storage::{KeyRange, ReadResult, Region, Row};
 use std::collections::BTreeMap;
 
 pub(super) struct RowScan {
@@ -40,11 +40,11 @@ impl RowScan {
         }
     }
 
-    /// Returns the next key and its value, unless an unread part may have an earlier one.
-    pub fn pop_row(&mut self) -> Option<(Bytes, Bytes)> {
+    /// Returns the newest row of the next key, unless an unread part may have an earlier one.
+    pub fn pop_row(&mut self) -> Option<Row> {
         let first = self.rows.first_entry()?;
         let is_next = self.bands.last().is_none_or(|band| *first.key() < band.keys.start);
-        is_next.then(|| first.remove_entry()).map(|(key, (_, value))| (key, value))
+        is_next.then(|| first.remove_entry()).map(|(key, (index, value))| Row { key, index, value })
     }
 }
 
@@ -68,7 +68,7 @@ mod tests {
             storage.start_read(Read::Scan(region.clone()), 300);
             scan.add_result(storage.poll_read().unwrap().1);
             max_band_count = max_band_count.max(scan.bands.len());
-            rows.extend(std::iter::from_fn(|| scan.pop_row()).map(|(key, value)| (key.to_vec(), value.to_vec())));
+            rows.extend(std::iter::from_fn(|| scan.pop_row()).map(|row| (row.key.to_vec(), row.value.to_vec())));
         }
         let mut expected: Vec<_> =
             (11..=1990).map(|index| (get_key(index).into(), index.to_be_bytes().into())).collect();

@@ -6,6 +6,7 @@ use super::drafts::{Draft, Phase, Purpose};
 use super::row_scan::RowScan;
 use crate::service::Server;
 use crate::state::extents::SegmentPacker;
+use crate::state::key_extents::{self, KeySealing, SealedKey, Slot};
 use crate::state::rows;
 use crate::state::segments::{SegmentEntry, SegmentIndex, get_shard_keys};
 use listcast_storage::{Read, ReadId, ReadResult, Region};
@@ -21,6 +22,8 @@ pub(super) struct Scan {
     rows: RowScan,
     read_id: Option<ReadId>,
     packer: SegmentPacker,
+    /// That of its buckets of idempotency keys.
+    slot: Slot,
 }
 
 impl Server<'_> {
@@ -28,7 +31,8 @@ impl Server<'_> {
     pub(super) fn is_sealing_due(&self) -> bool {
         let (directory, sealing) = (self.context.directory, &self.state.header.sealing);
         let is_run_due = self.state.estimate_unsealed_bytes() >= directory.settings().get_seal_bytes()
-            && directory.settings().get_segment_copy_count() > 0;
+            && directory.settings().get_segment_copy_count() > 0
+            && sealing.keys.as_ref().is_none_or(KeySealing::has_free_slot);
         (is_run_due || sealing.run.is_some() || sealing.has_undropped_run()) && directory.is_version_5_active()
     }
 
@@ -46,6 +50,9 @@ impl Server<'_> {
         match region {
             None => {
                 tracing::info!(shard = %self.state.shard, unsealed_bytes, "sealing the retained messages");
+                if self.state.sizes.key_bytes > 0 && self.state.header.sealing.keys.is_none() {
+                    self.append_segment_entry(SegmentEntry::SealKeys);
+                }
                 self.append_segment_entry(SegmentEntry::StartRun);
             }
             Some(region) => self.start_row_scan(Purpose::Run, region, Vec::new()),
@@ -70,7 +77,10 @@ impl Server<'_> {
             return self.environment.needs_checkpoint = true;
         }
         let (rows, packer) = (RowScan::new(region.clone()), SegmentPacker::new(self.get_max_data_bytes()));
-        self.start_draft(purpose, region, replaced, Phase::Scanning(Scan { rows, read_id: None, packer }));
+        // A replacement may divide its keys differently, so its buckets need a slot of their own.
+        let get_slot = |keys: &KeySealing| if purpose == Purpose::Run { keys.run_slot } else { keys.free_slot };
+        let slot = self.state.header.sealing.keys.as_ref().map_or(0, get_slot);
+        self.start_draft(purpose, region, replaced, Phase::Scanning(Scan { rows, read_id: None, packer, slot }));
         self.continue_scan();
     }
 
@@ -95,19 +105,25 @@ impl Server<'_> {
     pub(super) fn continue_scan(&mut self) {
         let (max_bytes, is_backlogged) = (self.get_max_data_bytes(), self.is_backlogged());
         let Some(draft) = self.service.segments.drafts.current.as_deref_mut() else { return };
-        let Phase::Scanning(Scan { rows, read_id: read_id @ None, packer }) = &mut draft.phase else { return };
+        let Phase::Scanning(Scan { rows, read_id: read_id @ None, packer, slot }) = &mut draft.phase else { return };
         let mut is_full = false;
-        while !is_full && let Some((key, value)) = rows.pop_row() {
-            let Some((name, sequence)) = rows::parse_message_key(&key) else { continue };
-            if !self.state.groups.get(&name).is_some_and(|group| group.is_sealable(sequence)) {
+        while !is_full && let Some(row) = rows.pop_row() {
+            let message = rows::parse_message_key(&row.key).filter(|(name, sequence)| {
+                self.state.groups.get(name).is_some_and(|group| group.is_sealable(*sequence))
+            });
+            let key_group = key_extents::parse_row_key(&row.key)
+                .and_then(|(hash, _)| self.state.find_sealable_key_group(hash, row.index));
+            if message.is_none() && key_group.is_none() {
                 continue;
             }
             // A replacement has a part of what fitted before.
             is_full = draft.purpose == Purpose::Run && packer.is_full(max_bytes);
             if is_full {
-                draft.region.keys.end = key.to_vec().into();
-            } else {
-                packer.add_message(name, sequence, value);
+                draft.region.keys.end = packer.remove_open_keys().unwrap_or_else(|| row.key.to_vec().into());
+            } else if let Some((name, sequence)) = message {
+                packer.add_message(name, sequence, row.value);
+            } else if let Some((name, key)) = key_group.zip(SealedKey::from_row(&row)) {
+                packer.add_key(name, *slot, key);
             }
         }
         match rows.get_next_read().filter(|_| !is_full) {

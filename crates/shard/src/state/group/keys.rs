@@ -3,6 +3,7 @@
 use super::{CLOCK_PRECISION_MILLIS, Group, Lifecycle, Recipient};
 use crate::state::Header;
 use crate::state::entry::{ClockMillis, EarlierKeys};
+use crate::state::key_extents::{Bucket, BucketSet};
 use crate::state::rows::IndexedSend;
 use listcast_replication::IMPORTED_ROW_INDEX;
 use minicbor::{Decode, Decoder, Encode};
@@ -40,6 +41,9 @@ struct KeySpan {
     /// Its rows hold sends of deleted groups whose keys last until this clock.
     #[n(6)]
     min_expiry_clock: ClockMillis,
+    /// Includes the buckets that have its sealed keys.
+    #[n(7)]
+    buckets: Option<BucketSet>,
 }
 
 /// In the order of their indexes.
@@ -73,6 +77,7 @@ impl KeySpans {
                 earlier.key_count = earlier.key_count.saturating_add(later.key_count);
                 earlier.predecessor_millis = earlier.predecessor_millis.max(later.predecessor_millis);
                 earlier.min_expiry_clock = earlier.min_expiry_clock.max(later.min_expiry_clock);
+                earlier.buckets = BucketSet::merge_sets(earlier.buckets, later.buckets);
             }
         });
     }
@@ -92,7 +97,12 @@ impl KeySpan {
             key_count: 1,
             predecessor_millis: None,
             min_expiry_clock: 0,
+            buckets: None,
         }
+    }
+
+    fn overlaps_indexes(&self, (first_index, last_index): (u64, u64)) -> bool {
+        self.first_index <= last_index && first_index <= self.last_index
     }
 
     /// Returns the longer of the cluster's period and that of the keys' group. `group_millis` is that of the last group.
@@ -113,7 +123,24 @@ impl Group {
 
     /// Returns whether the row of a key of this name, which the entry at `index` put, is live.
     pub(in crate::state) fn has_key_row(&self, index: u64) -> bool {
-        self.keys.0.iter().any(|span| (span.first_index..=span.last_index).contains(&index))
+        self.has_key_rows((index, index))
+    }
+
+    /// The same for any entry from the first to the last of `indexes`.
+    pub(in crate::state) fn has_key_rows(&self, indexes: (u64, u64)) -> bool {
+        self.keys.0.iter().any(|span| span.overlaps_indexes(indexes))
+    }
+
+    /// Records that `bucket` has keys from the first to the last of `indexes`.
+    pub(in crate::state) fn record_bucket(&mut self, indexes: (u64, u64), bucket: Bucket) {
+        for span in self.keys.0.iter_mut().filter(|span| span.overlaps_indexes(indexes)) {
+            span.buckets = BucketSet::merge_sets(span.buckets, Some(BucketSet::from_bucket(bucket)));
+        }
+    }
+
+    /// Returns a set that includes the buckets with unexpired keys of this name, if there are any.
+    pub(in crate::state) fn find_sealed_buckets(&self) -> Option<BucketSet> {
+        self.keys.0.iter().map(|span| span.buckets).fold(None, BucketSet::merge_sets)
     }
 
     /// Returns whether the group has its own period, and may have keys from before the upgrade that it has no span for.
