@@ -14,8 +14,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 const STORAGE_NODE_COUNT: usize = 7;
+const REPLICA_COUNT: u8 = 3;
 const SENDER_INDEX: usize = STORAGE_NODE_COUNT;
-const SEND_WINDOW_COUNT: usize = 2048;
+const SEND_WINDOW_COUNT: usize = 1024;
 const SAMPLE_COUNT: u64 = 1000;
 const PAGE_LENGTH: u64 = 50;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -106,6 +107,18 @@ impl Cluster {
         Ok(sum)
     }
 
+    /// Returns the size of the files with the shards' state and rows, on all nodes.
+    fn measure_row_bytes(&self) -> u64 {
+        let mut byte_count = 0;
+        for index in 0..STORAGE_NODE_COUNT {
+            for entry in self.directory.join(format!("{index}/shards")).read_dir().into_iter().flatten().flatten() {
+                let is_segment = entry.file_name().to_string_lossy().starts_with("segment-");
+                byte_count += entry.metadata().ok().filter(|_| is_segment).map_or(0, |metadata| metadata.len());
+            }
+        }
+        byte_count
+    }
+
     /// Waits until the counter `name` has not changed for `duration`.
     async fn wait_until_stable(&self, name: &str, duration: Duration) -> Result<u64> {
         let mut value = self.sum_counter(name).await?;
@@ -168,9 +181,8 @@ impl Cluster {
     }
 
     async fn measure_keys(&mut self) -> Result<()> {
-        let served_bytes = self.sum_counter("holder_served_bytes").await?;
         self.send_messages(1, 100 * SAMPLE_COUNT, true).await?;
-        println!("holders served {} bytes meanwhile", self.sum_counter("holder_served_bytes").await? - served_bytes);
+        println!("of which waited for a holder: {}", self.sum_counter("shard_sealed_key_read_count").await?);
         let (mut new_durations, mut retry_durations) = (Vec::new(), Vec::new());
         for index in 0..SAMPLE_COUNT {
             let rank = self.draw_rank(2, index);
@@ -278,7 +290,7 @@ async fn main() -> Result<()> {
     };
     let (directory, seal_bytes) = (tempfile::tempdir_in(parent)?, seal_mebibytes.parse::<u64>()? << 20);
     let settings = ClusterSettings {
-        replica_count: 3,
+        replica_count: REPLICA_COUNT,
         write_quorum: 2,
         initial_shard_count: 1,
         segment_copy_count: Some(if seal_bytes > 0 { 4 } else { 0 }),
@@ -299,9 +311,10 @@ async fn main() -> Result<()> {
     cluster.send_messages(0, message_count.parse()?, steps.iter().any(|step| step == "keys")).await?;
     cluster.wait_until_stable("holder_pulled_bytes", Duration::from_secs(5)).await?;
     tokio::time::sleep(COMPACTION_DURATION).await;
-    for name in ["shard_primaries", "shard_segments", "shard_sealed_bytes"] {
-        println!("{name}: {}", cluster.sum_counter(name).await?);
-    }
+    let (shard_count, segment_count) =
+        (cluster.sum_counter("shard_primaries").await?, cluster.sum_counter("shard_segments").await?);
+    let row_megabytes = cluster.measure_row_bytes() as f64 / 1e6 / f64::from(REPLICA_COUNT);
+    println!("{shard_count} shards, {segment_count} segments, {row_megabytes:.1} MB of rows per replica");
     for step in steps {
         match step.as_str() {
             "keys" => cluster.measure_keys().await?,
