@@ -57,7 +57,8 @@ impl Server<'_> {
             0 => u64::MAX,
             _ => self.state.estimate_sealable_row_bytes().min(self.get_space().used_bytes),
         };
-        let sealed_bytes = group.backlog.byte_count.saturating_sub(row_bytes);
+        let sealed_key_bytes = group.get_sizes().key_bytes.saturating_sub(self.state.estimate_key_row_bytes());
+        let sealed_bytes = group.backlog.byte_count.saturating_sub(row_bytes) + sealed_key_bytes;
         self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE).saturating_add(sealed_bytes)
     }
 

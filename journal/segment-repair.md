@@ -1,0 +1,43 @@
+# The cost and the priority of repairs
+
+## Problem
+
+A repair took 5 to 6 ms of CPU per MB at both ends together, against a target of 3. It also shared its links equally with the sends.
+
+## Roofline
+
+A MB is 730 datagrams. The cipher takes about 0.7 ms for both ends, eight copies about 0.8 ms, and the page cache and the checksums about 0.5 ms: 2 ms in all (estimated from a profile).
+The socket already used segmentation offload in both directions. The rest was wake-ups: each request of 64 KiB woke four threads about twice each.
+
+## Bursts
+
+Large requests delay the sends on a slow link, which is why they were [8 ms at the order's rate](backlog-tier.md#results). A burst still starts at that size, but now grows to what the path has delivered within 4 ms, up to 1 MiB
+and to 125 ms at the order's rate. At 100 Mbit/s, or beyond a round trip of 4 ms, it does not grow, so such a link gains nothing.
+
+RESULTS
+
+## Yielding
+
+An ordinary repair's blocks take the [backlog lane](backlog-lane.md). Once a segment is down to two copies, its primary promotes all its running repairs, and a holder promotes the pull that such an order waits for.
+
+Simulated, one run each, with the scenario of `testing/sim/tests/scripted/segment_transfers.rs`: five hosts, 250 sends of 4,000 bytes a second, and several holders that may pull from the primary's host at once.
+
+| Uplink | p99 without a repair | Bulk lane: p99; duration | Backlog lane: p99; duration |
+|---|--:|--:|--:|
+| 100 Mbit/s | 3.6 ms | 244 ms; 2.4 s | 48 ms; 2.0 s |
+| 40 Mbit/s | 7.1 ms | 601 ms; 4.8 s | 70 ms; 5.9 s |
+| 24 Mbit/s | 16 ms | 615 ms; 9.5 s | 115 ms; 16.8 s |
+
+So a repair still delays the sends that share its link. We suspect the lane's slow start on each new link, and did not confirm that.
+
+## Long-lived holders
+
+A primary takes the older of two random candidates. Simulated repairs per copy and day, for a mean lifetime of 100 minutes:
+
+| Lifetimes | 1 candidate | 2 | 4 | 8 |
+|---|--:|--:|--:|--:|
+| Exponential | 14.4 | 14.4 | 14.5 | 14.4 |
+| Weibull, shape 0.5 | 5.5 | 4.2 | 3.5 | 2.9 |
+| Log-normal, sigma 2 | 2.2 | 1.3 | 0.8 | 0.5 |
+
+Two stay. They have most of the absolute gain, and with n candidates the oldest hosts get n times the mean load, also where age predicts nothing.
