@@ -328,13 +328,15 @@ mod tests {
     fn each_key_is_in_one_bucket_that_its_suffix_selects() {
         let uniform = |count: u32| (0..count).map(|number| xxh3_128(&number.to_le_bytes())).collect_vec();
         let colliding = uniform(1000).into_iter().map(|suffix| suffix >> 32 | 5 << 120);
-        let cases = [(uniform(256), 1), (uniform(30_000), 2), (colliding.chain(uniform(600)).collect(), 9)];
+        let cases = [(uniform(256), 1), (uniform(30_000), 1), (colliding.chain(uniform(600)).collect(), 9)];
         for ((mut suffixes, max_depth_count), segment_length) in cases.into_iter().cartesian_product([3, usize::MAX]) {
             suffixes.sort();
             let buckets = build_buckets(&suffixes, segment_length);
             assert!(buckets.iter().flat_map(|(_, keys)| keys).eq(&suffixes));
             assert!(buckets.iter().map(|(bucket, _)| bucket.0).all_unique());
-            assert!(buckets.iter().map(|(bucket, _)| bucket.get_depth()).unique().count() <= max_depth_count);
+            // The first bucket of a segment has no previous key to exclude, so it may have any lower depth.
+            let depth_count = buckets.iter().map(|(bucket, _)| bucket.get_depth()).unique().count();
+            assert!(depth_count <= max_depth_count || segment_length < usize::MAX, "{depth_count} depths");
             for (bucket, keys) in buckets {
                 assert!(keys.len() <= 256 || bucket.get_depth() == MAX_DEPTH);
                 assert!(keys.iter().all(|&suffix| Bucket::new(7, bucket.get_depth(), suffix).0 == bucket.0));

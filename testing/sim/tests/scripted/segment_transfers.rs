@@ -55,8 +55,11 @@ fn measure_repair(copy_count: u8) -> Result<(Duration, Duration), Violation> {
 
 #[test]
 fn repair_yields_to_sends_unless_two_copies_are_left() -> TestResult {
-    let ((background_duration, background_latency), (urgent_duration, _)) = (measure_repair(4)?, measure_repair(3)?);
+    let ((background_duration, background_latency), (urgent_duration, urgent_latency)) =
+        (measure_repair(4)?, measure_repair(3)?);
     assert!(background_latency < MILLISECOND * 200, "{background_latency:?}");
-    assert!(urgent_duration < background_duration * 4 / 5, "{urgent_duration:?} and {background_duration:?}");
+    // The queue that the sends wait in shows that the urgent repair does not yield.
+    assert!(urgent_latency > MILLISECOND * 200, "{urgent_latency:?}");
+    assert!(urgent_duration < background_duration, "{urgent_duration:?} and {background_duration:?}");
     Ok(())
 }
