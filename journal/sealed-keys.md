@@ -42,7 +42,18 @@ With 64 runs a day and at most 256 keys per bucket, that happens to at most one 
 
 ## Results
 
-RESULTS
+Measured with `measure_tier DIRECTORY 6000 300000 10 SEAL_MIB keys`, one run each, on a busy shared machine. Every send has a key and is retained, and every sequence was right.
+Runs of 4 MiB make sealing far more frequent than the default does.
+
+| | Nothing sealed | Runs of 4 MiB |
+|---|--:|--:|
+| Rows per replica, MB, with the messages | 24.0 | 8.6 |
+| New keys that waited for a holder, of 100,000 | 0 | 1 |
+| A new key: p50, ms | 1.12 | 1.40 |
+| The retry of a random earlier key: p50, ms | 1.05 | 1.69 |
+| CPU per send of all eight nodes, µs: the first 300,000; the next 100,000 | 53; 39 | 74; 80 |
+
+So a keyed send costs more CPU time once its group has sealed keys. The last row includes the sealing of messages and keys, and we did not separate that from the second lookup. A day's keys were not run.
 
 ## Limits
 

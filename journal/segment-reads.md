@@ -35,7 +35,22 @@ The nearest holder was already chosen, by the round trip to its site. Changes 2 
 
 The test in `crates/storage/src/segment/slices.rs` shows the slices by themselves: for groups of one to three messages, over 20 times without them, and under 2 with them.
 
-RESULTS
+**Segments** (measured, one run each). The ratios are of the bytes that all nodes read from files, and of those that the holders sent. The page cache was warm.
+
+| Backlog | The member's groups | Files | Holders | MB/s |
+|---|---|--:|--:|--:|
+| 200,000 messages of 350 bytes in 6,000 groups, all sealed, busy machine | The busiest | 1.47 | 1.33 | 61 |
+| | Every 30th | 1.43 | 1.22 | 29 |
+| | All | 1.32 | 1.14 | 54 |
+| 600,000 of them, about two thirds sealed, idle machine with two other runs | The busiest | 1.43 | 1.12 | 101 |
+| | Every 30th | 1.47 | 0.98 | 103 |
+| | All | 1.27 | 0.82 | 156 |
+| 34,000 messages of 4,000 bytes in one group, all sealed, busy machine, two members in turn | That group | 1.28, 1.27 | 1.26, 1.24 | 175, 244 |
+
+**The target of 200 MB/s is missed with messages of the usual size**, and was reached in one of two reads of large ones. The profile is flat. The old code could not be compared, because it kept its rows.
+
+**Pages.** Fifty messages at random offsets of a group with 47,766 took 1.2 ms at the median and 1.9 ms at p99 on the idle machine, and 1.8 and 10.0 ms with 16,076 on the busy one.
+A history of 100 million was not run. It needs the same two lookups and one parallel round of requests, so we extrapolate the same time, plus a read of the holder's device.
 
 ## Direct reads were not built
 
@@ -44,6 +59,6 @@ Members could read from the holders, which would spare the primary one receive a
 - A segment mixes groups, and an extent may span a member's join or a purge. A holder knows no group, so it would need a signed range for each read, and the primary would still have to read the extents that a membership cuts.
 - A member that was absent for 23 hours would contact about 11,000 holders, each with a key agreement and a new congestion window, for a mean of 87 kB (calculated). It now has one warm link per primary.
 - Catch-up shares an answer among the members of a site, and ranks the groups by one window per primary. Both would be lost.
-- The primary forwards 17 Mbit/s if all absences last an hour (calculated), and the measured rates above are limited by the member.
+- The primary forwards 17 Mbit/s if all absences last an hour (calculated), and a local one forwarded over 800 Mbit/s in the runs above on the idle machine.
 
 If most absences last a day, a primary must forward 394 Mbit/s. Then its backups, which have the location rows, should answer fetches first.

@@ -14,7 +14,14 @@ The socket already used segmentation offload in both directions. The rest was wa
 Large requests delay the sends on a slow link, which is why they were [8 ms at the order's rate](backlog-tier.md#results). A burst still starts at that size, but now grows to what the path has delivered within 4 ms, up to 1 MiB
 and to 125 ms at the order's rate. At 100 Mbit/s, or beyond a round trip of 4 ms, it does not grow, so such a link gains nothing.
 
-RESULTS
+**The target is still missed.** These are single runs of `measure_tier` on a shared machine with a load of 30 to 80 on 32 cores. The time is that of eight nodes in one process.
+
+| Code | Segments | ms of CPU per MB | Without the idle nodes' share |
+|---|--:|--:|--:|
+| Before, with the nodes on a shared runtime | 16 MiB | 16.0 | Not measured |
+| Bursts and the backlog lane | 1 MiB | 12.2, 12.5 | 10.2, 7.6 |
+
+The rows differ in their segments and threads, so they show no gain. A burst cannot grow much within a segment of 1 MiB. Segments of 32 MiB on an idle machine come first, alternately with the parent commit.
 
 ## Yielding
 
