@@ -4,6 +4,7 @@ import collections
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import Stream, encode_payload, generate_peer_id, print_line, require, wait_until
 
@@ -78,11 +79,19 @@ def run_successful_pipeline(node, requests, window=64):
     require(set(counts) == {"ok"}, f"a request failed: {counts}")
 
 
-def split_shard(node):
-    groups = [f"backlog-{index}" for index in range(32)]
-    run_successful_pipeline(node, ({"op": "create", "group": group, "members": ["ab" * 16]} for group in groups))
-    Stream(node).run_pipeline(({"op": "send", "group": group, "payload": ""} for group in groups * 16_500), 1000)
-    wait_until(lambda: node.get_field("shard_count", "/v1/cluster") == 2, "the split", 120)
+def split_shard(cluster, node):
+    """Loads both halves of the shard. A busy shard splits only while the cluster has more peers than shards."""
+
+    def send_and_check_split():
+        with ThreadPoolExecutor(len(groups)) as executor:
+            list(executor.map(lambda group: node.try_command("send", group, "--lines", input="x\n" * 50_000), groups))
+        return node.get_field("shard_count", "/v1/cluster") == 2
+
+    cluster.add_member()
+    groups = [f"busy-{index}" for index in range(6)]
+    for group in groups:
+        node.create_group(group, [node])
+    wait_until(send_and_check_split, "the split", 120)
     run_successful_pipeline(node, ({"op": "purge", "group": group} for group in groups))
 
 
@@ -104,7 +113,7 @@ def test_history_fills_disk_and_stays_whole_after_split(start_cluster):
         creation = {"op": "create", "group": group, "members": [generate_peer_id() for _ in range(10_000)]}
         run_successful_pipeline(node, [creation, {"op": "delete", "group": group}], window=1)
     wait_until(lambda: count_archived_recipients() >= 2 * former_member_count - 1000, "the archive")
-    split_shard(node)
+    split_shard(cluster, node)
     cluster.add_node(arguments=arguments)
     wait_until(lambda: count_archived_recipients() <= former_member_count, "the move of one half", 120)
     node.create_group("history", [], history_ms=3_600_000)
