@@ -378,6 +378,20 @@ pub enum ShardReport {
     /// What the sender's shard retains of the namespaces. Repeated while one has a quota.
     #[n(17)]
     NamespaceUsage(#[n(0)] crate::NamespaceUsage),
+    /// The sender's round trips are much longer than those between its followers, so its host should lead no shard.
+    /// Repeated while that lasts. It needs protocol version 5.
+    #[n(18)]
+    SlowPrimary {
+        /// The shard.
+        #[cbor(n(0), with = "as_positional")]
+        shard: ShardId,
+        /// The sender's epoch.
+        #[n(1)]
+        epoch: Epoch,
+        /// The delay of its late round trips.
+        #[n(2)]
+        latency: Duration,
+    },
 }
 
 /// A message from the controllers to a shard replica.

@@ -59,6 +59,7 @@ pub(crate) struct HostState {
     pub scheduler: Scheduler,
     pub continuity: Continuity,
     pub disk_watch: DiskWatch,
+    pub round_trips: crate::primary::round_trips::RoundTrips,
     /// Whether a shard with a replica on this host has refused a group for its share since the space became scarce.
     pub has_refused_share: bool,
     /// Whether the cluster has more storage hosts than a shard has replicas, and until when that answer is used.

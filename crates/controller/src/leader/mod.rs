@@ -199,6 +199,8 @@ impl Leader {
                 for report in reports {
                     if let ShardReport::Slow { replica, latency, .. } = report {
                         self.detector.record_delay(now, &self.draft.directory, replica, latency);
+                    } else if let ShardReport::SlowPrimary { latency, .. } = report {
+                        self.detector.record_delay(now, &self.draft.directory, endpoint, latency);
                     }
                     if let ShardReport::Silent { primary, answer_delay } = report {
                         self.detector.add_suspicion(now, &self.draft.directory, endpoint, primary, answer_delay);

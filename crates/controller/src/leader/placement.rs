@@ -26,6 +26,8 @@ pub(super) struct Placement<'a> {
     /// Neither kind receives a replica, and the slow ones also lose theirs.
     pub slow_hosts: Vec<HostId>,
     pub silent_hosts: Vec<HostId>,
+    /// These are not preferred as a primary.
+    pub slow_primary_hosts: Vec<HostId>,
 }
 
 impl Placement<'_> {
@@ -85,7 +87,9 @@ impl Placement<'_> {
 
     /// Returns whether a voluntary move may make `location` a primary.
     pub fn can_lead(&self, location: &Location) -> bool {
-        self.is_healthy(location) && !self.loads.is_remote(location.site)
+        self.is_healthy(location)
+            && !self.loads.is_remote(location.site)
+            && !self.slow_primary_hosts.contains(&location.host)
     }
 
     /// Returns the hosts that `target` uses, and the slow and silent ones.
@@ -100,7 +104,8 @@ impl Placement<'_> {
     /// Like [`Self::choose_addition`], but a slow or silent host is better than none.
     pub fn choose_required_addition(&self, target: &[Location]) -> Option<Location> {
         let choose_on_any_host = || {
-            Placement { slow_hosts: Vec::new(), silent_hosts: Vec::new(), ..*self }.choose_addition(target, |_| true)
+            Placement { slow_hosts: Vec::new(), silent_hosts: Vec::new(), slow_primary_hosts: Vec::new(), ..*self }
+                .choose_addition(target, |_| true)
         };
         self.choose_addition(target, |_| true).or_else(choose_on_any_host)
     }

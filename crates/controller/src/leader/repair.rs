@@ -205,7 +205,7 @@ impl ShardTable {
         let preferred = assignment.target.first().copied();
         let home_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
         let best_position = (0..target.len()).min_by_key(|&position| {
-            let Location { endpoint, site, .. } = target[position];
+            let Location { endpoint, site, host } = target[position];
             let is_member =
                 assignment.get_members().contains(&endpoint) && has_complete_copy(assignment, endpoint.index);
             let primary_cost = self.loads.primaries.get_addition_cost(&target[position]);
@@ -213,6 +213,7 @@ impl ShardTable {
                 self.stalled_peers.contains(endpoint.index) && !self.keeps_copy(assignment, endpoint.index),
                 !self.keeps_role(placement, assignment, &target[position]),
                 self.loads.is_remote(site),
+                placement.slow_primary_hosts.contains(&host),
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,
                 !is_member,

@@ -40,6 +40,7 @@ impl ShardTable {
             | ShardReport::Blocked { shard, epoch, .. }
             | ShardReport::Stalled { shard, epoch, .. }
             | ShardReport::Slow { shard, epoch, .. }
+            | ShardReport::SlowPrimary { shard, epoch, .. }
             | ShardReport::Segments { shard, epoch, .. }
             | ShardReport::BacklogMissing { shard, epoch }
             | ShardReport::Copying { shard, epoch }
@@ -95,6 +96,7 @@ impl ShardTable {
             ShardReport::Slow { replica, latency, .. } if assignment.target.contains(&replica) => {
                 self.penalize_outlier(draft, replica, latency);
             }
+            ShardReport::SlowPrimary { latency, .. } => self.penalize_slow_primary(draft, from, latency),
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
             // Another primary would start the snapshot over.
             ShardReport::Copying { .. } if !assignment.is_activated() => self.arm_watch(draft.now, shard),
@@ -111,6 +113,20 @@ impl ShardTable {
             });
         if is_outlier {
             self.mark_slow(draft, replica.index);
+        }
+    }
+
+    /// Hands the primary roles of the host of `primary` to other members, unless the load is the cause of its `latency`.
+    fn penalize_slow_primary(&mut self, draft: &Draft, primary: Endpoint, latency: Duration) {
+        let Some(host) = draft.directory.get_peer(primary.index).map(|record| record.host) else { return };
+        let shards = Vec::from_iter(self.iter_primary_assignments(primary).map(|assignment| assignment.shard));
+        if !self.schedule.is_waiting_for_turnover()
+            && self.slowness_reports.record_slow_primary(draft.now, (host, &shards), latency, self.loads.count_hosts())
+            && self.slow_primaries.start_penalty(draft.now, primary.index)
+        {
+            let peer_id = draft.directory.get_peer(primary.index).map(|record| record.peer_id);
+            tracing::warn!(?peer_id, ?latency, "moving the primary roles of a slow host");
+            self.review_host_shards(draft, primary.index);
         }
     }
 

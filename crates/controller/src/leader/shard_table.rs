@@ -48,6 +48,8 @@ pub(super) struct ShardTable {
     pub refusing_peers: BTreeMap<PeerIndex, BTreeSet<ShardId>>,
     /// The hosts of these keep only the roles that no other host can take, because their peers share a link, a CPU and a disk.
     slow_peers: Penalties,
+    /// The hosts of these keep their replicas, but lead only the shards that no other member can.
+    pub slow_primaries: Penalties,
     pub slowness_reports: SlownessReports,
     /// These may have failed as a whole. Having lost their replicas, they would be the first to receive the substitutes.
     silent_hosts: BTreeMap<HostId, Time>,
@@ -99,14 +101,16 @@ impl ShardTable {
     }
 
     pub fn get_placement<'a>(&'a self, directory: &'a Directory) -> Placement<'a> {
-        let slow_hosts =
-            self.slow_peers.iter_peers().filter_map(|index| Some(directory.get_peer(index)?.host)).collect();
+        let list_hosts = |penalties: &Penalties| {
+            penalties.iter_peers().filter_map(|index| Some(directory.get_peer(index)?.host)).collect()
+        };
         let silent_hosts = self.silent_hosts.keys().copied().collect();
         Placement {
             loads: &self.loads,
             distances: &self.distances,
             settings: directory.settings(),
-            slow_hosts,
+            slow_hosts: list_hosts(&self.slow_peers),
+            slow_primary_hosts: list_hosts(&self.slow_primaries),
             silent_hosts,
         }
     }
@@ -144,6 +148,7 @@ impl ShardTable {
         }
         self.stalled_peers.forget_peer(index);
         self.slow_peers.forget_peer(index);
+        self.slow_primaries.forget_peer(index);
         self.update_candidate(directory, index);
         self.dirty_shards.extend(self.loads.iter_shards(index));
         // The peer may have returned with a missing backlog. Otherwise the primary repeats its report.
@@ -183,13 +188,18 @@ impl ShardTable {
     }
 
     pub fn mark_slow(&mut self, draft: &Draft, index: PeerIndex) {
-        let Some(location) = draft.directory.get_live_location(index) else { return };
-        if self.slow_peers.start_penalty(draft.now, index) {
+        if draft.directory.get_live_location(index).is_some() && self.slow_peers.start_penalty(draft.now, index) {
             let peer_id = draft.directory.get_peer(index).map(|record| record.peer_id);
             tracing::warn!(?peer_id, "moving the roles of a slow host");
-            let indexes = self.loads.replicas.iter_host_peers(&location).map(|peer| peer.index).chain([index]);
-            self.dirty_shards.extend(indexes.flat_map(|index| self.loads.iter_shards(index)));
+            self.review_host_shards(draft, index);
         }
+    }
+
+    /// Has the targets chosen again that name a peer on the host of `index`.
+    pub fn review_host_shards(&mut self, draft: &Draft, index: PeerIndex) {
+        let Some(location) = draft.directory.get_live_location(index) else { return };
+        let indexes = self.loads.replicas.iter_host_peers(&location).map(|peer| peer.index).chain([index]);
+        self.dirty_shards.extend(indexes.flat_map(|index| self.loads.iter_shards(index)));
     }
 
     pub fn avoid_silent_host(&mut self, now: Time, host: HostId) {
@@ -211,8 +221,9 @@ impl ShardTable {
         self.stuck_shards.retain(|_, (_, expiry)| draft.now < *expiry);
         self.schedule.has_new_candidate |=
             self.silent_hosts.extract_if(.., |_, deadline| *deadline <= draft.now).count() > 0;
-        while let Some(index) =
-            self.stalled_peers.pop_expired(draft.now).or_else(|| self.slow_peers.pop_expired(draft.now))
+        while let Some(index) = (self.stalled_peers.pop_expired(draft.now))
+            .or_else(|| self.slow_peers.pop_expired(draft.now))
+            .or_else(|| self.slow_primaries.pop_expired(draft.now))
         {
             self.update_candidate(&draft.directory, index);
         }

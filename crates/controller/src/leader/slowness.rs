@@ -1,29 +1,83 @@
-//! Tells a slow host from a busy cluster. See `journal/failover.md`.
+//! Tells a slow host from a busy cluster. See `journal/failover.md` and `journal/slow-primaries.md`.
 //!
 //! Moving roles helps only if the host is an outlier. If many are slow, the load is the cause, and it would move along.
 
-use listcast_directory::HostId;
+use listcast_directory::{HostId, ShardId};
 use listcast_wire::Time;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Longer than a first penalty, so that a shard which makes each of its hosts slow does not alternate between two.
 const REPORT_LIFETIME: Duration = Duration::from_secs(45);
-/// One host, and one more of this many, can be outliers at a time.
+/// One host, and one more of this many, can lose their replicas at a time.
 const HOSTS_PER_OUTLIER: usize = 100;
+/// A handover copies nothing, so two hosts, or one and one more of this many, can lose their primary roles.
+const HOSTS_PER_SLOW_PRIMARY: usize = 8;
+/// If the slowness follows a shard through this many moves, its own load is the cause, and it stays while that lasts.
+const MAX_MOVE_COUNT: usize = 2;
+/// A primary must repeat its report within these times. If the load is the cause, the others have reported by then.
+const CONFIRMATION_DELAYS: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(2);
+
+/// The time and the latency of the latest report about each key.
+struct RecentReports<K>(BTreeMap<K, (Time, Duration)>);
+
+impl<K> Default for RecentReports<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord> RecentReports<K> {
+    /// Iterates over the keys that have recently had half of `latency` or more.
+    fn iter_similar(&self, now: Time, latency: Duration) -> impl Iterator<Item = &K> {
+        let is_similar = move |(time, other): &(Time, Duration)| now - *time < REPORT_LIFETIME && *other >= latency / 2;
+        self.0.iter().filter(move |(_, report)| is_similar(report)).map(|(key, _)| key)
+    }
+
+    /// Returns the time of the previous report about `key`.
+    fn insert_report(&mut self, now: Time, key: K, latency: Duration) -> Option<Time> {
+        self.0.retain(|_, (time, _)| now - *time < REPORT_LIFETIME);
+        self.0.insert(key, (now, latency)).map(|(time, _)| time)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct SlownessReports {
-    /// The time and the latency of the latest report about each host.
-    reports: BTreeMap<HostId, (Time, Duration)>,
+    replica_hosts: RecentReports<HostId>,
+    primary_hosts: RecentReports<HostId>,
+    /// The shards that have left a host for its slowness, each with that host, or with none once that has proven useless.
+    moved_shards: RecentReports<(ShardId, Option<HostId>)>,
 }
 
 impl SlownessReports {
     /// Returns whether few other of the `host_count` hosts have recently had half of `latency` or more.
     pub fn record_report(&mut self, now: Time, host: HostId, latency: Duration, host_count: usize) -> bool {
-        self.reports.retain(|other, (time, _)| *other != host && now - *time < REPORT_LIFETIME);
-        let similar_count = self.reports.values().filter(|(_, other_latency)| *other_latency >= latency / 2).count();
-        self.reports.insert(host, (now, latency));
-        similar_count <= host_count / HOSTS_PER_OUTLIER
+        self.replica_hosts.insert_report(now, host, latency);
+        self.replica_hosts.iter_similar(now, latency).count() <= 1 + host_count / HOSTS_PER_OUTLIER
+    }
+
+    /// Returns whether `host`, on which the slow process leads `shards`, must give up its primary roles.
+    pub fn record_slow_primary(
+        &mut self,
+        now: Time,
+        (host, shards): (HostId, &[ShardId]),
+        latency: Duration,
+        host_count: usize,
+    ) -> bool {
+        let previous_time = self.primary_hosts.insert_report(now, host, latency);
+        let is_own_load = shards.iter().any(|&shard| {
+            let moves = self.moved_shards.iter_similar(now, latency).filter(|(moved_shard, _)| *moved_shard == shard);
+            let origins = Vec::from_iter(moves.map(|(_, origin)| *origin).filter(|origin| *origin != Some(host)));
+            origins.len() >= MAX_MOVE_COUNT || origins.contains(&None)
+        });
+        let is_outlier = previous_time.is_some_and(|time| CONFIRMATION_DELAYS.contains(&(now - time)))
+            && self.primary_hosts.iter_similar(now, latency).count()
+                <= (1 + host_count / HOSTS_PER_SLOW_PRIMARY).max(2);
+        if is_own_load || is_outlier {
+            let origin = (!is_own_load).then_some(host);
+            shards.iter().for_each(|&shard| _ = self.moved_shards.insert_report(now, (shard, origin), latency));
+        }
+        is_outlier && !is_own_load
     }
 }

@@ -1,28 +1,21 @@
-//! Finds the one replica, possibly the primary, whose disk, link or CPU is much slower than those of the others.
-//!
-//! Latency alone may be distance. So while even the fastest backup is slow, that backup measures its own round trips to
-//! the other members, and the primary compares them with its round trip to that backup.
+//! Finds the one replica, possibly the primary, whose appends take much longer than those of the others.
 
 use super::Primary;
 use super::follower::Follower;
 use crate::environment::Environment;
-use crate::message::ToBackup;
 use listcast_directory::ShardReport;
-use listcast_wire::{Endpoint, Lane, Time};
+use listcast_wire::{Endpoint, Time};
 use std::time::Duration;
 
 /// A peer is slow if it takes twice as long as the others, and this much more.
 const SLOW_MARGIN: Duration = Duration::from_millis(100);
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(100);
-const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// A report needs back-to-back measurements that are all slow for this long.
+const MAX_COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// A report needs comparisons that are slow for this long.
 pub(super) const SLOW_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct LatencyCheck {
-    /// The start of the newest measurement, which is its token.
-    start_time: Time,
-    slow_since: Option<Time>,
     /// The duration of the latest local sync.
     pub sync_latency: Duration,
     comparison_time: Time,
@@ -49,18 +42,10 @@ pub(super) fn is_much_slower(latency: Duration, other_latency: Duration) -> bool
 }
 
 impl Primary {
-    /// Starts a measurement if one is due. It sets no timer, so an idle shard measures nothing.
+    /// Compares the replicas if that is due. It sets no timer, so an idle shard measures nothing.
     pub(super) fn check_latency(&mut self, environment: &mut Environment) {
-        if self.batcher.release_time < self.latency_check.comparison_time + COMPARISON_INTERVAL {
-            return;
-        }
-        self.compare_replicas(environment);
-        let Some(latency) = self.followers.iter().map(|follower| follower.last_latency).min() else { return };
-        if latency > SLOW_MARGIN
-            && self.batcher.release_time >= self.latency_check.start_time + MEASUREMENT_INTERVAL + latency
-        {
-            self.latency_check.slow_since = None;
-            self.start_measurement(environment);
+        if self.batcher.release_time >= self.latency_check.comparison_time + COMPARISON_INTERVAL {
+            self.compare_replicas(environment);
         }
     }
 
@@ -74,7 +59,7 @@ impl Primary {
         latencies.sort_unstable();
         // After an idle time, the latest samples may be those of the previous comparison.
         let interval = context.now - std::mem::replace(&mut check.comparison_time, context.now);
-        let previous_outlier = check.outlier.take().filter(|_| interval < MEASUREMENT_INTERVAL);
+        let previous_outlier = check.outlier.take().filter(|_| interval < MAX_COMPARISON_INTERVAL);
         let [.., (other_latency, _), (latency, replica)] = latencies[..] else { return };
         // A slow follower is suspended, so it must not hide a slow primary.
         let is_local_slow = is_much_slower(check.sync_latency, floor_latency);
@@ -103,32 +88,10 @@ impl Primary {
         }
     }
 
-    fn report_slow(&self, environment: &mut Environment, replica: Endpoint, latency: Duration) {
+    pub(super) fn report_slow(&self, environment: &mut Environment, replica: Endpoint, latency: Duration) {
         let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
         tracing::debug!(%shard, ?replica, ?latency, "a replica is much slower than the others");
         environment.send_report(ShardReport::Slow { shard, epoch, replica, latency });
-    }
-
-    fn start_measurement(&mut self, environment: &mut Environment) {
-        let mut followers = self.followers.iter().filter(|follower| !follower.is_stalled);
-        let (fastest, members) = (followers.next(), Vec::from_iter(followers.map(|follower| follower.endpoint)));
-        self.latency_check.start_time = environment.context.now;
-        if let Some(fastest) = fastest.filter(|_| !members.is_empty()) {
-            let message = ToBackup::MeasureRoundTrip { token: environment.context.now.0, members };
-            fastest.send_message(environment, Lane::Data, message);
-        }
-    }
-
-    pub(super) fn handle_round_trip(&mut self, environment: &mut Environment, token: u64, microseconds: u32) {
-        let (now, check) = (environment.context.now, &mut self.latency_check);
-        let backup_time = Duration::from_micros(microseconds.into());
-        let latency = (now - check.start_time).saturating_sub(backup_time);
-        if Time(token) != check.start_time || !is_much_slower(latency, backup_time) {
-            return;
-        } else if now - *check.slow_since.get_or_insert(check.start_time) < SLOW_DURATION {
-            return self.start_measurement(environment);
-        }
-        self.report_slow(environment, environment.context.local, latency);
     }
 
     /// Returns whether `follower` is much slower than all other followers, and so should not become the primary.

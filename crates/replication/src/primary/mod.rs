@@ -6,6 +6,7 @@ mod latency;
 mod reconfiguration;
 mod recovery;
 mod replication;
+pub(crate) mod round_trips;
 mod space;
 mod spares;
 mod suspension;
@@ -258,6 +259,7 @@ impl Primary {
             self.record_sole_position(environment);
             self.check_progress(environment, copy.commit_index);
             self.check_latency(environment);
+            self.probe_round_trip(environment);
             self.send_heartbeat(environment);
             is_waiting =
                 self.local_waiting_since.is_some() || copy.staged_keys.is_some() || copy.is_completing(environment);

@@ -1,0 +1,169 @@
+//! Finds a primary whose CPU or link delays its messages. See `journal/slow-primaries.md`.
+//!
+//! Such a primary sees every follower as slow, as it would if they all were. So it asks its fastest follower to ping the
+//! next, and compares its own round trip with theirs. Distance and an overload of all hosts raise both.
+
+use super::Primary;
+use super::latency::is_much_slower;
+use crate::environment::Environment;
+use crate::message::ToBackup;
+use listcast_directory::{Context, ShardReport, SiteId};
+use listcast_wire::{Endpoint, Lane, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A round trip is late if it exceeds [`REFERENCE_FACTOR`] times that of the followers by this. A retransmission does.
+const LATE_MARGIN: Duration = Duration::from_millis(8);
+const REFERENCE_FACTOR: u32 = 3;
+/// The primary is slow if one round trip in this many is late, and at least [`MIN_LATE_COUNT`] are. One stall delays only one.
+const SAMPLES_PER_LATE_SAMPLE: usize = 10;
+const MIN_LATE_COUNT: usize = 3;
+/// The samples of a verdict span at least the first time and, unless they are too few, at most the second.
+const MIN_WINDOW: Duration = Duration::from_millis(600);
+const MAX_WINDOW: Duration = Duration::from_secs(1);
+/// Older samples, an unanswered probe and the last entry no longer count after this time.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
+const PROBE_INTERVAL: Duration = Duration::from_millis(15);
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// At most this much of a round trip to another site counts as distance, beyond twice the followers' round trip.
+const MAX_EXTRA_DISTANCE: Duration = Duration::from_millis(100);
+
+/// The sites of the primary, of the follower that it asks, and of the one that is pinged.
+type ProbeSites = [SiteId; 3];
+
+#[derive(Clone, Copy)]
+struct Sample {
+    start_time: Time,
+    sites: ProbeSites,
+    own_round_trip: Duration,
+    reference_round_trip: Duration,
+}
+
+/// The measurements of one process, which its primaries take in turn.
+#[derive(Default)]
+pub(crate) struct RoundTrips {
+    /// The start of the newest probe, which is its token.
+    probe_time: Time,
+    /// Present until that probe is answered.
+    probe_sites: Option<ProbeSites>,
+    samples: VecDeque<Sample>,
+    /// Whether one of the samples is late.
+    is_suspicious: bool,
+    report_time: Time,
+}
+
+impl RoundTrips {
+    /// Returns the delay of the late round trips, if they show this process to be slow.
+    fn add_sample(&mut self, now: Time, sample: Sample) -> Option<Duration> {
+        self.samples.retain(|earlier| now - earlier.start_time < SAMPLE_LIFETIME);
+        self.samples.push_back(sample);
+        while self.samples.len() > MIN_LATE_COUNT && now - self.samples[0].start_time > MAX_WINDOW {
+            self.samples.pop_front();
+        }
+        let samples = Vec::from_iter(self.samples.iter().filter(|other| other.sites == sample.sites));
+        let [mut own, mut reference]: [Vec<_>; 2] = Default::default();
+        own.extend(samples.iter().map(|sample| sample.own_round_trip));
+        reference.extend(samples.iter().map(|sample| sample.reference_round_trip));
+        own.sort_unstable();
+        reference.sort_unstable();
+        let [own_site, asked_site, pinged_site] = sample.sites;
+        let own_distance = own[0].min(2 * reference[0] + MAX_EXTRA_DISTANCE) * u32::from(own_site != asked_site);
+        let reference_distance = reference[0] * u32::from(asked_site != pinged_site);
+        let late_count = MIN_LATE_COUNT.max(samples.len().div_ceil(SAMPLES_PER_LATE_SAMPLE));
+        let index = samples.len().saturating_sub(late_count);
+        let max_timely = own_distance + REFERENCE_FACTOR * (reference[index] - reference_distance) + LATE_MARGIN;
+        self.is_suspicious = own[own.len() - 1] > max_timely;
+        let is_slow =
+            samples.len() >= late_count && now - samples[0].start_time >= MIN_WINDOW && own[index] > max_timely;
+        is_slow.then(|| own[index] - own_distance)
+    }
+}
+
+fn find_site(context: &Context, endpoint: Endpoint) -> Option<SiteId> {
+    context.directory.get_live_location(endpoint.index).map(|location| location.site)
+}
+
+impl Primary {
+    /// Sends a probe while the shard is in use and even its fastest follower is late, or an earlier probe was.
+    pub(super) fn probe_round_trip(&mut self, environment: &mut Environment) {
+        let (context, round_trips) = (environment.context, &mut environment.host.round_trips);
+        let mut followers = self.followers.iter().filter(|follower| follower.is_measured());
+        let Some((asked, pinged)) = followers.next().zip(followers.next()) else { return };
+        if !(round_trips.is_suspicious || asked.last_latency > LATE_MARGIN)
+            || context.now - self.batcher.release_time >= SAMPLE_LIFETIME
+        {
+            return;
+        }
+        let interval = if round_trips.probe_sites.is_some() { SAMPLE_LIFETIME } else { PROBE_INTERVAL };
+        let due_time = round_trips.probe_time + interval;
+        if context.now < due_time {
+            return round_trips.is_suspicious.then(|| self.schedule_review(due_time)).unwrap_or_default();
+        }
+        let [Some(own_site), Some(asked_site), Some(pinged_site)] =
+            [context.local, asked.endpoint, pinged.endpoint].map(|endpoint| find_site(context, endpoint))
+        else {
+            return;
+        };
+        let round_trip = context.network.get_round_trip(asked_site).smoothed_time();
+        let distance = round_trip.min(MAX_EXTRA_DISTANCE) * u32::from(own_site != asked_site);
+        let has_new_entry = round_trips.probe_time < self.batcher.release_time;
+        if round_trips.is_suspicious || (has_new_entry && asked.last_latency > distance + LATE_MARGIN) {
+            (round_trips.probe_time, round_trips.probe_sites) =
+                (context.now, Some([own_site, asked_site, pinged_site]));
+            let message = ToBackup::MeasureRoundTrip { token: context.now.0, members: vec![pinged.endpoint] };
+            asked.send_message(environment, Lane::Data, message);
+        }
+    }
+
+    pub(super) fn handle_round_trip(&mut self, environment: &mut Environment, token: u64, microseconds: u32) {
+        let (now, round_trips) = (environment.context.now, &mut environment.host.round_trips);
+        let start_time = round_trips.probe_time;
+        let Some(sites) = round_trips.probe_sites.take_if(|_| Time(token) == start_time) else { return };
+        let reference_round_trip = Duration::from_micros(microseconds.into());
+        let own_round_trip = (now - start_time).saturating_sub(reference_round_trip);
+        let verdict = round_trips.add_sample(now, Sample { start_time, sites, own_round_trip, reference_round_trip });
+        let Some(latency) = verdict.filter(|_| now >= round_trips.report_time + REPORT_INTERVAL) else { return };
+        round_trips.report_time = now;
+        let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
+        if environment.context.directory.is_version_5_active() {
+            tracing::debug!(%shard, ?latency, "this primary is slower than its followers");
+            environment.send_report(ShardReport::SlowPrimary { shard, epoch, latency });
+        } else if is_much_slower(own_round_trip.min(latency), reference_round_trip) {
+            self.report_slow(environment, environment.context.local, latency);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether any of 2 s of probes finds the primary slow. `get_millis` gives both round trips of each probe.
+    fn is_found_slow(sites: [u16; 3], get_millis: impl Fn(u64) -> (u64, u64)) -> bool {
+        let (mut round_trips, mut now) = (RoundTrips::default(), Time(0));
+        (0..)
+            .map_while(|index| {
+                let (own, reference) = get_millis(index);
+                let [own_round_trip, reference_round_trip] = [own, reference].map(Duration::from_millis);
+                let sample = Sample { start_time: now, sites: sites.map(SiteId), own_round_trip, reference_round_trip };
+                now = now + PROBE_INTERVAL.max(own_round_trip + reference_round_trip);
+                (now.0 <= 2_000_000).then(|| round_trips.add_sample(now, sample))
+            })
+            .any(|verdict| verdict.is_some())
+    }
+
+    #[test]
+    fn frequent_late_round_trips_are_slow_in_any_layout() {
+        let get_delay = |index| if index % 6 == 0 { 20 } else { 0 };
+        assert!(is_found_slow([0, 0, 0], |index| (1 + get_delay(index), 1)));
+        assert!(is_found_slow([0, 0, 1], |index| (1 + get_delay(index), 30)));
+        assert!(is_found_slow([0, 1, 2], |_| (400, 60)));
+    }
+
+    #[test]
+    fn stalls_distance_and_equal_overload_are_not_slow() {
+        assert!(!is_found_slow([0, 0, 0], |index| (if index % 50 == 3 { 400 } else { 1 }, 1)));
+        assert!(!is_found_slow([0, 1, 1], |_| (80, 1)));
+        assert!(!is_found_slow([0, 0, 0], |index| (index * 7 % 60, index * 11 % 40)));
+    }
+}
