@@ -42,6 +42,8 @@ pub enum RefusalReason {
     TooFewCopies,
     ReceiptsDropped,
     NamespaceFull,
+    /// The group's members receive its messages more slowly than they are sent. From version 5 on.
+    FanOutBehind,
 }
 
 /// A shard's refusal of a call.
@@ -81,6 +83,9 @@ impl Refusal {
                      has not acknowledged"
                 ),
             ),
+            FanOutBehind => {
+                (Code::Overloaded, format!("group {group:?} is sent more messages than its members receive"))
+            }
             TooManyKeys => (Code::StorageFull, format!("group {group:?} has reached {MAX_GROUP_KEYS} keys")),
             TooManyCompactMessages => (
                 Code::StorageFull,

@@ -76,6 +76,7 @@ impl Service {
         let deadlines = [
             self.clock.deadline,
             self.namespaces.deadline,
+            self.calls.paced.poll_time,
             self.restores.retry_time,
             self.key_counter.retry_time,
             self.decommissions.deadline,
@@ -150,6 +151,7 @@ impl Server<'_> {
     /// Does all work that is due.
     pub fn run_timers(&mut self) {
         self.run_tick();
+        self.resume_paced_sends();
         self.run_decommissions();
         self.run_absent_backlog();
         self.run_scans();

@@ -4,6 +4,7 @@ mod decisions;
 mod devices;
 mod keys;
 mod listing;
+mod pacing;
 mod pages;
 mod queries;
 mod quota;
@@ -28,6 +29,7 @@ pub(super) struct Calls {
     waiting: waiting::WaitingCalls,
     pages: Vec<pages::PageRead>,
     rate_samples: listing::RateSamples,
+    pub paced: pacing::PacedSends,
     /// When the last scan for expired idempotency keys started.
     key_scan_clock: Option<ClockMillis>,
 }
@@ -81,7 +83,7 @@ impl Server<'_> {
         self.state.history.classify_call(caller, from.incarnation, call, digest, forgotten_incarnation)
     }
 
-    /// Returns false if the call must wait for the disk.
+    /// Returns false if the call must wait for the disk or for its group's fan-out.
     fn try_call(&mut self, received: &mut ReceivedCall) -> bool {
         // A call that has waited can outlast its process, and must not follow the removal of its peer from the groups.
         if self.context.directory.find_listed_version(received.from).is_none() {
@@ -119,7 +121,14 @@ impl Server<'_> {
             }
             CallStatus::New => {
                 let Some(row) = self.poll_prerequisites(received) else { return false };
+                let pacing = self.pace_call(received);
+                if pacing == pacing::Pacing::Wait {
+                    return false;
+                }
                 match row.map(|row| self.decide_call(received.caller, &received.call, row)) {
+                    Ok(Ok((_, Some(_)))) if pacing == pacing::Pacing::Refuse => {
+                        self.log_call(received, Err(RefusalReason::FanOutBehind.into()), None)
+                    }
                     Ok(Ok((sequence, effect))) => self.log_call(received, Ok(sequence), effect),
                     Ok(Err(refusal)) => self.log_call(received, Err(refusal), None),
                     Err(waiting::RowUnavailable) => self.request_repetition(received.from, received.call.group.clone()),
@@ -224,6 +233,7 @@ impl Server<'_> {
         self.trim_above_max_bytes(name);
         self.send_to_edges(name, sequence, sender, send);
         let fan_out = self.begin_fan_out(name, sequence)?;
+        self.charge_fan_out(name, (sequence, send.payload.len()), fan_out.destinations.indexes().len());
         if self.choose_multicast_source(from, &fan_out) == MulticastSource::Sender {
             return Some(fan_out);
         }

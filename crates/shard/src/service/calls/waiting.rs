@@ -1,4 +1,4 @@
-//! Holds a call while the disk is read for it, and the later calls of its peer to its group behind it.
+//! Holds a call while the disk is read for it or its group's fan-out is behind, and the later calls of its peer to its group behind it.
 
 use super::ReceivedCall;
 use super::decisions::get_protected_sequence;
@@ -43,6 +43,8 @@ pub(super) struct Prerequisites {
     row_key: Option<Bytes>,
     /// The recipients that are being restored for it.
     locators: Vec<Locator>,
+    /// Its turn among the sends that wait for their group's fan-out, and the start of that wait.
+    pub pacing_turn: Option<(u64, listcast_wire::Time)>,
 }
 
 /// A read of one row, which all calls that need it share. The end of each one discards the result, and so does the end
@@ -256,6 +258,11 @@ impl Server<'_> {
     pub(in crate::service) fn resume_restoring_calls(&mut self) {
         let waiting = &mut self.service.calls.waiting;
         waiting.ready_keys.extend(std::mem::take(&mut waiting.restoring_keys));
+        self.resume_ready_queues();
+    }
+
+    pub(super) fn resume_queue(&mut self, queue_key: QueueKey) {
+        self.service.calls.waiting.ready_keys.push(queue_key);
         self.resume_ready_queues();
     }
 

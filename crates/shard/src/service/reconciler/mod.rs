@@ -8,6 +8,7 @@ mod check_budget;
 mod checks;
 mod edges;
 mod fan_out;
+mod fan_out_window;
 mod fetches;
 mod lag_index;
 mod readers;
@@ -52,6 +53,8 @@ pub(super) struct Reconciler {
     fetches: fetches::QueuedFetches,
     reads: reads::BatchReads,
     large_group_timers: Timers<(repairs::Task, GroupName)>,
+    /// From this time on, no large group's window is full.
+    full_window_deadline: Time,
     budget: RateBudget,
     overload_reminder_budget: RateBudget,
     /// Set while work waits for the budget or for commits.

@@ -65,6 +65,7 @@ pub(super) struct LargeGroup {
     pub cached: Option<Destinations>,
     /// Limits the sends that take the same relays.
     pub relay_budget: RateBudget,
+    pub window: super::fan_out_window::FanOutWindow,
     /// By the sequence before the hole.
     holes: BTreeMap<Sequence, Hole>,
     /// The log index of each message whose multicast is not confirmed, and the commit index at the last look at them.
@@ -110,7 +111,7 @@ impl Server<'_> {
         }
     }
 
-    fn find_large_group(&mut self, name: &GroupName) -> Option<&mut LargeGroup> {
+    pub(super) fn find_large_group(&mut self, name: &GroupName) -> Option<&mut LargeGroup> {
         self.service.reconciler.watches.groups.get_mut(name)?.large_group.as_deref_mut()
     }
 

@@ -283,6 +283,7 @@ impl Server<'_> {
         let needs_entry = report.acknowledged > reported.acknowledged || reported.stall == Stall::Denied;
         reported.acknowledged = reported.acknowledged.max(report.acknowledged);
         if let Some(large_group) = &mut watch.large_group {
+            large_group.window.record_report(self.context.now, report.received.unwrap_or(report.acknowledged).sequence);
             large_group.cached.take_if(|cached| cached.unlisted.contains(&(endpoint, peer)));
         }
         if needs_entry && (watch.check_time.is_none() || watch.backoff.attempt_count() > 0) {

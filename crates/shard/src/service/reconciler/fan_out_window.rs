@@ -1,0 +1,151 @@
+//! Limits the messages of a large group that its members have yet to receive. See `journal/fan-out-window.md`.
+//!
+//! The members' reports cover every queue on the way, also those behind relays, and whoever has started the multicast. The
+//! window follows their median, so a minority of slow members slows no sender.
+
+use crate::service::Server;
+use listcast_directory::Context;
+use listcast_group::credit::CALL_OVERHEAD_BYTES;
+use listcast_group::delivery::SizeClass;
+use listcast_group::{GroupName, Sequence};
+use listcast_wire::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The smallest window holds this many bytes of deliveries, and at least the second size of messages.
+const MIN_DELIVERY_BYTES: usize = 256 << 20;
+const MIN_WINDOW_BYTES: usize = 512 << 10;
+/// The number of reports of which the median is taken. Every large group has twice as many members.
+const SAMPLE_COUNT: usize = 31;
+/// A message leaves the window after this time even without reports, so no member can stop the sends.
+const MAX_UNREPORTED_DURATION: Duration = Duration::from_secs(4);
+
+struct UnreportedMessage {
+    sequence: Sequence,
+    send_time: Time,
+    byte_count: usize,
+}
+
+/// Holds what the median member has received within the report timeout. The reports arrive sooner than that, so it grows
+/// unless the messages queue.
+#[derive(Default)]
+pub(super) struct FanOutWindow {
+    unreported: VecDeque<UnreportedMessage>,
+    unreported_bytes: usize,
+    /// The time and the size of each recent advance of the median.
+    reported: VecDeque<(Time, usize)>,
+    reported_bytes: usize,
+    min_bytes: usize,
+    /// The received sequences of the latest reports.
+    samples: VecDeque<Sequence>,
+}
+
+impl FanOutWindow {
+    /// Records the multicast of a message with `payload_bytes` to `destination_count` members.
+    pub fn record_message(&mut self, now: Time, sequence: Sequence, payload_bytes: usize, destination_count: usize) {
+        if SizeClass::from_member_count(destination_count).is_large() {
+            let byte_count = CALL_OVERHEAD_BYTES + payload_bytes;
+            self.unreported.push_back(UnreportedMessage { sequence, send_time: now, byte_count });
+            self.unreported_bytes += byte_count;
+            self.min_bytes = MIN_WINDOW_BYTES.max(MIN_DELIVERY_BYTES / destination_count);
+        }
+    }
+
+    pub fn record_report(&mut self, now: Time, received_sequence: Sequence) {
+        self.samples.truncate(SAMPLE_COUNT - 1);
+        self.samples.push_front(received_sequence);
+        let is_received = |message: &mut UnreportedMessage| {
+            message.sequence <= received_sequence
+                && self.samples.iter().filter(|&&sample| sample >= message.sequence).count() > SAMPLE_COUNT / 2
+        };
+        let received = std::iter::from_fn(|| self.unreported.pop_front_if(is_received));
+        let byte_count: usize = received.map(|message| message.byte_count).sum();
+        if byte_count > 0 {
+            self.unreported_bytes -= byte_count;
+            self.reported_bytes += byte_count;
+            self.reported.push_back((now, byte_count));
+        }
+    }
+
+    /// Returns whether the next message must wait. The reports of a member without a queue arrive within `report_timeout`.
+    pub fn is_full(&mut self, now: Time, report_timeout: Duration) -> bool {
+        while let Some(message) = self.unreported.pop_front_if(|first| now - first.send_time >= MAX_UNREPORTED_DURATION)
+        {
+            self.unreported_bytes -= message.byte_count;
+        }
+        while let Some((_, byte_count)) = self.reported.pop_front_if(|(time, _)| now - *time >= report_timeout) {
+            self.reported_bytes -= byte_count;
+        }
+        self.unreported_bytes > self.min_bytes.max(self.reported_bytes)
+    }
+}
+
+/// The first reports of any group arrive within one period. Queueing must not enlarge the window.
+fn get_median_report_timeout(context: &Context) -> Duration {
+    super::watch::get_report_timeout(context, SizeClass::default()) - 2 * context.network.queueing_delay
+}
+
+impl Server<'_> {
+    /// Must follow [`Self::begin_fan_out`].
+    pub(in crate::service) fn charge_fan_out(
+        &mut self,
+        name: &GroupName,
+        message: (Sequence, usize),
+        destination_count: usize,
+    ) {
+        let (context, now) = (self.context, self.context.now);
+        if SizeClass::from_member_count(destination_count).is_large()
+            && let Some(large_group) = self.find_large_group(name)
+        {
+            large_group.window.record_message(now, message.0, message.1, destination_count);
+            if large_group.window.is_full(now, get_median_report_timeout(context)) {
+                self.service.reconciler.full_window_deadline = now + MAX_UNREPORTED_DURATION;
+            }
+        }
+    }
+
+    /// Returns whether a send to the group `name` must wait until its members have received more.
+    pub(in crate::service) fn is_fan_out_behind(&mut self, name: &GroupName) -> bool {
+        let context = self.context;
+        context.now < self.service.reconciler.full_window_deadline
+            && self
+                .find_large_group(name)
+                .is_some_and(|large_group| large_group.window.is_full(context.now, get_median_report_timeout(context)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends 4 KB to 1,000 members whenever the window allows it, for 20 s. `slow_percentage` of them take 100 messages a
+    /// second, and the others 1,000. Returns the number of sends, and the final lag of the slow ones.
+    fn run_flood(slow_percentage: u64) -> (u64, u64) {
+        let (mut window, mut sent, mut received) = (FanOutWindow::default(), 0, [0, 0]);
+        for millis in 0..20_000 {
+            let now = Time(millis * 1000);
+            while !window.is_full(now, Duration::from_secs(1)) {
+                sent += 1;
+                window.record_message(now, sent, 4096, 1000);
+            }
+            received = [received[0] + 1, received[1] + u64::from(millis % 10 == 0)].map(|count| count.min(sent));
+            window.record_report(now, received[usize::from(millis * 37 % 100 < slow_percentage)]);
+        }
+        (sent, sent - received[1])
+    }
+
+    #[test]
+    fn sends_follow_the_median_member() {
+        assert!(matches!(run_flood(100), (2000..2200, ..200)), "{:?}", run_flood(100));
+        assert!(matches!(run_flood(20), (20_000..22_000, _)), "{:?}", run_flood(20));
+    }
+
+    #[test]
+    fn window_opens_without_reports() {
+        let mut window = FanOutWindow::default();
+        window.record_message(Time(0), 1, MIN_WINDOW_BYTES, 1000);
+        let is_full =
+            [Time(0), Time(0) + MAX_UNREPORTED_DURATION].map(|now| window.is_full(now, Duration::from_secs(1)));
+        assert_eq!(is_full, [true, false]);
+    }
+}
