@@ -40,6 +40,8 @@ pub enum FaultKind {
     DegradedNetwork,
     /// Up to 400 ms of delay at one peer, or up to 80 ms at all.
     Delay,
+    /// A host that is saturated, or loses up to 30% on all its links, for a while.
+    SlowHost,
     /// A lasting change of the MTU, with silent drops.
     Mtu,
     /// A disk that is slow, small or full for a while, or whose reads or writes fail or stall.
@@ -293,6 +295,7 @@ impl RunConfiguration {
             let kinds = [FaultKind::OldImage, FaultKind::LostHistory].into_iter();
             configuration.fault_kinds.extend(kinds.filter(|_| random.random_bool(0.2)));
         }
+        configuration.fault_kinds.extend((seed % 7 == 4).then_some(FaultKind::SlowHost));
         configuration.fault_kinds.extend((seed % 5 == 3).then_some(FaultKind::RollingUpgrade));
         configuration.starts_with_previous_version = seed % 5 == 3 && seed % 15 != 13;
         configuration.fault_kinds.extend((seed % 7 == 4).then_some(FaultKind::LeaseExpiry));

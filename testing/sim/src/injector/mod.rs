@@ -146,6 +146,7 @@ impl<'a> Injector<'a> {
             }
             FaultKind::DegradedNetwork => self.degrade_network(),
             FaultKind::Delay => self.delay_peers(peer),
+            FaultKind::SlowHost => self.slow_down_host(peer),
             // It is not healed: the cluster must converge at any of these.
             FaultKind::Mtu => {
                 let mtu = [1280, 1400, 1420, 1500][self.simulation.cluster.random.random_range(0..4)];
@@ -234,6 +235,19 @@ impl<'a> Injector<'a> {
         let delay = self.draw_milliseconds(10, max_delay);
         peers.into_iter().try_for_each(|peer| {
             self.apply_temporarily(Fault::SetDelay(peer, delay), Fault::SetDelay(peer, Duration::ZERO))
+        })
+    }
+
+    fn slow_down_host(&mut self, peer: PeerNumber) -> Result<(), Violation> {
+        let (machines, mut peers) = (&self.simulation.cluster.machines, self.list_peers());
+        peers.retain(|other| machines[*other].host == machines[peer].host);
+        let random = &mut self.simulation.cluster.random;
+        let (divisor, loss_probability) = (1 << random.random_range(4..12), random.random_range(0.05..0.3));
+        let is_saturated = self.draw_bool(0.7);
+        self.simulation.share_cores(peer, 1);
+        peers.into_iter().try_for_each(|peer| match is_saturated {
+            true => self.apply_temporarily(Fault::SetCoreDivisor(peer, divisor), Fault::SetCoreDivisor(peer, 0)),
+            false => self.apply_temporarily(Fault::SetLoss(peer, loss_probability), Fault::SetLoss(peer, 0.0)),
         })
     }
 

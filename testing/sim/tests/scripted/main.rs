@@ -25,6 +25,7 @@ mod segment_transfers;
 mod segments;
 mod skips;
 mod slow_disks;
+mod slow_primaries;
 mod soak;
 mod stale_directory;
 mod successors;

@@ -70,8 +70,12 @@ fn check_handover(seed: u64, host_count: usize, slow_count: usize, slowness: Slo
     slow_peers.iter().try_for_each(|&peer| slow_down_peer(&mut fleet.cluster.simulation, peer, slowness))?;
     for duration in [SECOND * 2, SECOND * 5] {
         fleet.offer_sends(duration)?;
-        let remaining = BTreeSet::from_iter(fleet.list_primaries().into_iter().filter(|peer| slow_peers.contains(peer)));
-        assert!(remaining.is_empty(), "seed {seed}, {slowness:?}: {remaining:?} of {slow_peers:?} lead after {duration:?}");
+        let remaining =
+            BTreeSet::from_iter(fleet.list_primaries().into_iter().filter(|peer| slow_peers.contains(peer)));
+        assert!(
+            remaining.is_empty(),
+            "seed {seed}, {slowness:?}: {remaining:?} of {slow_peers:?} lead after {duration:?}"
+        );
     }
     Ok(())
 }
@@ -79,7 +83,9 @@ fn check_handover(seed: u64, host_count: usize, slow_count: usize, slowness: Slo
 #[test]
 fn primary_that_shares_its_core_or_loses_datagrams_hands_over_within_two_seconds() -> TestResult {
     (1..=3).try_for_each(|seed| {
-        [Slowness::SharedCore, Slowness::Loss].into_iter().try_for_each(|slowness| check_handover(seed, 10, 1, slowness))
+        [Slowness::SharedCore, Slowness::Loss]
+            .into_iter()
+            .try_for_each(|slowness| check_handover(seed, 10, 1, slowness))
     })
 }
 
