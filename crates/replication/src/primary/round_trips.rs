@@ -12,12 +12,14 @@ use listcast_wire::{Endpoint, Lane, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A round trip is late if it exceeds [`REFERENCE_FACTOR`] times that of the followers by this. A retransmission does.
+/// A round trip is late if it exceeds [`MEDIAN_FACTOR`] times the followers' median by this. A retransmission does.
 const LATE_MARGIN: Duration = Duration::from_millis(8);
-const REFERENCE_FACTOR: u32 = 3;
+const MEDIAN_FACTOR: u32 = 3;
 /// The primary is slow if one round trip in this many is late, and at least [`MIN_LATE_COUNT`] are. One stall delays only one.
-const SAMPLES_PER_LATE_SAMPLE: usize = 10;
+const SAMPLES_PER_LATE_SAMPLE: usize = 12;
 const MIN_LATE_COUNT: usize = 3;
+/// Each late round trip between the followers excuses this many of the primary's.
+const EXCUSED_COUNT: usize = 4;
 /// The samples of a verdict span at least the first time and, unless they are too few, at most the second.
 const MIN_WINDOW: Duration = Duration::from_millis(600);
 const MAX_WINDOW: Duration = Duration::from_secs(1);
@@ -53,7 +55,7 @@ pub(crate) struct RoundTrips {
 }
 
 impl RoundTrips {
-    /// Returns the delay of the late round trips, if they show this process to be slow.
+    /// Returns the median delay of the late round trips, if they show this process to be slow.
     fn add_sample(&mut self, now: Time, sample: Sample) -> Option<Duration> {
         self.samples.retain(|earlier| now - earlier.start_time < SAMPLE_LIFETIME);
         self.samples.push_back(sample);
@@ -69,13 +71,13 @@ impl RoundTrips {
         let [own_site, asked_site, pinged_site] = sample.sites;
         let own_distance = own[0].min(2 * reference[0] + MAX_EXTRA_DISTANCE) * u32::from(own_site != asked_site);
         let reference_distance = reference[0] * u32::from(asked_site != pinged_site);
-        let late_count = MIN_LATE_COUNT.max(samples.len().div_ceil(SAMPLES_PER_LATE_SAMPLE));
-        let index = samples.len().saturating_sub(late_count);
-        let max_timely = own_distance + REFERENCE_FACTOR * (reference[index] - reference_distance) + LATE_MARGIN;
-        self.is_suspicious = own[own.len() - 1] > max_timely;
-        let is_slow =
-            samples.len() >= late_count && now - samples[0].start_time >= MIN_WINDOW && own[index] > max_timely;
-        is_slow.then(|| own[index] - own_distance)
+        let max_delay = MEDIAN_FACTOR * (reference[reference.len() / 2] - reference_distance) + LATE_MARGIN;
+        let [late_own, late_reference] = [(&own, own_distance), (&reference, reference_distance)]
+            .map(|(times, distance)| &times[times.partition_point(|time| *time <= distance + max_delay)..]);
+        self.is_suspicious = !late_own.is_empty();
+        let min_count = MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + EXCUSED_COUNT * late_reference.len();
+        let is_slow = late_own.len() >= min_count && now - samples[0].start_time >= MIN_WINDOW;
+        is_slow.then(|| late_own[late_own.len() / 2] - own_distance)
     }
 }
 
@@ -84,12 +86,13 @@ fn find_site(context: &Context, endpoint: Endpoint) -> Option<SiteId> {
 }
 
 impl Primary {
-    /// Sends a probe while the shard is in use and even its fastest follower is late, or an earlier probe was.
+    /// Sends a probe while the shard is in use and even its fastest follower is late, an earlier probe was, or packets are lost.
     pub(super) fn probe_round_trip(&mut self, environment: &mut Environment) {
         let (context, round_trips) = (environment.context, &mut environment.host.round_trips);
         let mut followers = self.followers.iter().filter(|follower| follower.is_measured());
         let Some((asked, pinged)) = followers.next().zip(followers.next()) else { return };
-        if !(round_trips.is_suspicious || asked.last_latency > LATE_MARGIN)
+        let is_suspicious = round_trips.is_suspicious || context.now < context.network.lossy_until;
+        if !(is_suspicious || asked.last_latency > LATE_MARGIN)
             || context.now - self.batcher.release_time >= SAMPLE_LIFETIME
         {
             return;
@@ -97,7 +100,7 @@ impl Primary {
         let interval = if round_trips.probe_sites.is_some() { SAMPLE_LIFETIME } else { PROBE_INTERVAL };
         let due_time = round_trips.probe_time + interval;
         if context.now < due_time {
-            return round_trips.is_suspicious.then(|| self.schedule_review(due_time)).unwrap_or_default();
+            return is_suspicious.then(|| self.schedule_review(due_time)).unwrap_or_default();
         }
         let [Some(own_site), Some(asked_site), Some(pinged_site)] =
             [context.local, asked.endpoint, pinged.endpoint].map(|endpoint| find_site(context, endpoint))
@@ -107,7 +110,7 @@ impl Primary {
         let round_trip = context.network.get_round_trip(asked_site).smoothed_time();
         let distance = round_trip.min(MAX_EXTRA_DISTANCE) * u32::from(own_site != asked_site);
         let has_new_entry = round_trips.probe_time < self.batcher.release_time;
-        if round_trips.is_suspicious || (has_new_entry && asked.last_latency > distance + LATE_MARGIN) {
+        if is_suspicious || (has_new_entry && asked.last_latency > distance + LATE_MARGIN) {
             (round_trips.probe_time, round_trips.probe_sites) =
                 (context.now, Some([own_site, asked_site, pinged_site]));
             let message = ToBackup::MeasureRoundTrip { token: context.now.0, members: vec![pinged.endpoint] };
