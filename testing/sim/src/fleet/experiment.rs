@@ -232,6 +232,19 @@ impl Experiment {
         Ok(check_fleet_history(self.fleet.simulation.get_history(), &running_peers)?)
     }
 
+    /// Stops the traffic, and runs until nothing has been delivered for `idle_duration`. Returns the time until the last delivery.
+    pub fn drain_deliveries(&mut self, idle_duration: Duration) -> Result<Duration> {
+        self.traffic = None;
+        let mut last_change = (self.measurements.delivery_count, self.fleet.now());
+        let duration = self.wait_until("the deliveries end", |experiment| {
+            if last_change.0 != experiment.measurements.delivery_count {
+                last_change = (experiment.measurements.delivery_count, experiment.fleet.now());
+            }
+            Ok(experiment.fleet.now() - last_change.1 >= idle_duration)
+        })?;
+        Ok(duration - idle_duration)
+    }
+
     /// Stops the traffic, and runs until every running member has received exactly what it is owed.
     pub fn check_deliveries(&mut self) -> Result<()> {
         self.traffic = None;

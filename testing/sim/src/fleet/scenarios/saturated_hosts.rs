@@ -79,6 +79,8 @@ pub fn run_saturated_hosts(fleet_options: &FleetOptions, options: &SaturationOpt
         churn.run_for(run.experiment, options.churn_percentage, interval * options.send_count)?;
         run.experiment.run_for(TAIL_DURATION)?;
         set_costs(run.experiment, options.healthy_divisor);
+        let duration = run.experiment.drain_deliveries(TAIL_DURATION)?;
+        run.report.add_figure("catch-up after the saturation, s", duration.as_secs_f64());
         Ok(())
     })?;
     let record = experiment.take_phase(slow_sender_phase);
