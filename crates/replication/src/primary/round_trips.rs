@@ -18,9 +18,9 @@ const MEDIAN_FACTOR: u32 = 3;
 /// The primary is slow if one round trip in this many is late, and at least [`MIN_LATE_COUNT`] are. One stall delays only one.
 const SAMPLES_PER_LATE_SAMPLE: usize = 12;
 const MIN_LATE_COUNT: usize = 3;
-/// Each late round trip between the followers excuses this many of the primary's.
-const EXCUSED_COUNT: usize = 4;
-/// The samples of a verdict span at least the first time and, unless they are too few, at most the second.
+/// Its late share must exceed that by this multiple of the followers', which is taken over [`SAMPLE_LIFETIME`].
+const LATE_SHARE_FACTOR: usize = 4;
+/// The primary's round trips in a verdict span at least the first time and, unless they are too few, at most the second.
 const MIN_WINDOW: Duration = Duration::from_millis(600);
 const MAX_WINDOW: Duration = Duration::from_secs(1);
 /// Older samples, an unanswered probe and the last entry no longer count after this time.
@@ -59,13 +59,11 @@ impl RoundTrips {
     fn add_sample(&mut self, now: Time, sample: Sample) -> Option<Duration> {
         self.samples.retain(|earlier| now - earlier.start_time < SAMPLE_LIFETIME);
         self.samples.push_back(sample);
-        while self.samples.len() > MIN_LATE_COUNT && now - self.samples[0].start_time > MAX_WINDOW {
-            self.samples.pop_front();
-        }
         let samples = Vec::from_iter(self.samples.iter().filter(|other| other.sites == sample.sites));
-        let [mut own, mut reference]: [Vec<_>; 2] = Default::default();
-        own.extend(samples.iter().map(|sample| sample.own_round_trip));
-        reference.extend(samples.iter().map(|sample| sample.reference_round_trip));
+        let old_count = samples.partition_point(|other| now - other.start_time > MAX_WINDOW);
+        let recent = &samples[old_count.min(samples.len().saturating_sub(MIN_LATE_COUNT))..];
+        let mut own = Vec::from_iter(recent.iter().map(|sample| sample.own_round_trip));
+        let mut reference = Vec::from_iter(samples.iter().map(|sample| sample.reference_round_trip));
         own.sort_unstable();
         reference.sort_unstable();
         let [own_site, asked_site, pinged_site] = sample.sites;
@@ -75,8 +73,9 @@ impl RoundTrips {
         let [late_own, late_reference] = [(&own, own_distance), (&reference, reference_distance)]
             .map(|(times, distance)| &times[times.partition_point(|time| *time <= distance + max_delay)..]);
         self.is_suspicious = !late_own.is_empty();
-        let min_count = MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + EXCUSED_COUNT * late_reference.len();
-        let is_slow = late_own.len() >= min_count && now - samples[0].start_time >= MIN_WINDOW;
+        let excused_count = (LATE_SHARE_FACTOR * late_reference.len() * own.len()).div_ceil(reference.len());
+        let is_slow = late_own.len() >= MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + excused_count
+            && now - recent[0].start_time >= MIN_WINDOW;
         is_slow.then(|| late_own[late_own.len() / 2] - own_distance)
     }
 }
