@@ -70,7 +70,8 @@ impl Primary {
         };
         let distance =
             if replica == context.local { Duration::ZERO } else { context.get_round_trip(replica).smoothed_time() };
-        if is_much_slower(latency.saturating_sub(distance), other_latency) {
+        let is_common = !is_local_slow && context.now < environment.host.round_trips.common_lateness_deadline;
+        if !is_common && is_much_slower(latency.saturating_sub(distance), other_latency) {
             match previous_outlier.filter(|(previous, _)| *previous == replica) {
                 Some((_, slow_time)) if slow_time + interval >= SLOW_DURATION => {
                     check.local_report_count += u32::from(is_local_slow);

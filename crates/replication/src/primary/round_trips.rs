@@ -52,6 +52,8 @@ pub(crate) struct RoundTrips {
     /// Whether one of the samples is late.
     is_suspicious: bool,
     report_time: Time,
+    /// Until this time, even the fastest followers are known to be often late, so no follower is an outlier.
+    pub common_lateness_deadline: Time,
 }
 
 impl RoundTrips {
@@ -73,6 +75,9 @@ impl RoundTrips {
         let [late_own, late_reference] = [(&own, own_distance), (&reference, reference_distance)]
             .map(|(times, distance)| &times[times.partition_point(|time| *time <= distance + max_delay)..]);
         self.is_suspicious = !late_own.is_empty();
+        if late_reference.len() >= MIN_LATE_COUNT.max(reference.len() / (LATE_SHARE_FACTOR + 1)) {
+            self.common_lateness_deadline = now + SAMPLE_LIFETIME;
+        }
         let excused_count = (LATE_SHARE_FACTOR * late_reference.len() * own.len()).div_ceil(reference.len());
         let is_slow = late_own.len() >= MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + excused_count
             && now - recent[0].start_time >= MIN_WINDOW;
