@@ -16,6 +16,9 @@ use std::time::Duration;
 const MIN_SHARED_MEMBER_COUNT: usize = 512;
 /// Other members become the relays at this interval, which costs a key agreement for each.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(300);
+/// Shared relays carry 50 sends a second, at most 20 Mbit/s each. Further sends spread over all members.
+const SHARED_SEND_INTERVAL: Duration = Duration::from_millis(20);
+const SHARED_BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// A sender is distant if the round trip to its site exceeds that within the primary's by this much.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(45);
@@ -98,7 +101,9 @@ impl Server<'_> {
             let large_group = reconciler.watches.groups.get_mut(name)?.large_group.get_or_insert_default();
             let listed = fan_out.destinations.clone();
             large_group.cached = Some(Destinations { listed, behind_mask: BehindMask::ALL, ..found });
-            fan_out.destinations = share_relays(fan_out.destinations, name, now);
+            if large_group.relay_budget.try_charge_cost(now, SHARED_SEND_INTERVAL, SHARED_BURST_DURATION) {
+                fan_out.destinations = share_relays(fan_out.destinations, name, now);
+            }
             fan_out.needs_confirmation = fan_out.destinations.relay_seed().is_none()
                 && self.environment.multicast_source == MulticastSource::Sender;
         }

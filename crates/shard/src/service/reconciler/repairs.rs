@@ -8,7 +8,7 @@ use crate::outbox::ShardOutput;
 use crate::service::Server;
 use listcast_group::delivery::{Broadcast, Fetch, MessageBatch, ReportMode, get_report_period};
 use listcast_group::{GroupName, Sequence};
-use listcast_wire::{DestinationSet, Lane, PeerId, Time, encode};
+use listcast_wire::{DestinationSet, Lane, PeerId, RateBudget, Time, encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -63,6 +63,8 @@ pub(super) enum Task {
 pub(super) struct LargeGroup {
     /// The destinations of the last send.
     pub cached: Option<Destinations>,
+    /// Limits the sends that take the same relays.
+    pub relay_budget: RateBudget,
     pub window: super::fan_out_window::FanOutWindow,
     /// By the sequence before the hole.
     holes: BTreeMap<Sequence, Hole>,
