@@ -43,3 +43,16 @@ Simulated with 7,200 peers on 48 hosts, 2,000 members, 200 sends and 2% churn, o
 - **A wrong guess:** that relays inside a host cost it more than they save. A single relay per host gained nothing, and its death made 60 members fetch instead of 3.
 - **The primary as the root** halves the median of the last member, from 64 to 32 ms, mostly because it keeps its links. It sends about 80 kB per message of 4 KB, instead of the list.
 - Members on a host that lacks the CPU time for their copies still fall behind without a bound.
+
+## Full size
+
+Simulated with 150,000 peers on 1,008 hosts, 40,000 members, 200 sends, 2% churn and a divisor of 50 on 51 hosts. One seed.
+
+| | p50 | p99 |
+|---|--:|--:|
+| Last member on a healthy host, for senders on healthy hosts | 46 ms | 218 ms |
+| The same for senders on saturated hosts, with the wait of their own call | 0.7 s | 5.7 s |
+| Members on saturated hosts | 9.8 s | 69 s |
+
+Members received 1.02 multicasts per delivery. The saturated hosts needed 74 s to catch up after their saturation had ended, at about 2,000 deliveries a second. The cause is not traced.
+With 0.4.0, the run was still incomplete 60 s after the saturation, and at that time the scenario printed no figures for such a run.

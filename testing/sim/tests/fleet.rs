@@ -155,6 +155,21 @@ fn saturated_hosts_delay_only_their_own_members() {
 }
 
 #[test]
+fn sends_that_the_members_cannot_take_are_refused() {
+    let options = SaturationOptions {
+        member_count: 500,
+        send_count: 400,
+        large_send_rate: 200.0,
+        churn_percentage: 0.0,
+        saturated_percentage: 0.0,
+        healthy_divisor: 12,
+        saturated_divisor: 12,
+    };
+    let report = run_saturated_hosts(&FleetOptions { send_rate: 1.0, ..create_fleet(528, 1) }, &options).unwrap();
+    assert_figure(&report, "healthy hosts: failed sends", 50.0..=280.0);
+}
+
+#[test]
 fn churn_causes_no_storm_and_a_site_loss_evicts_no_survivor() {
     let options = ChurnOptions { phase_seconds: 30, percentages: vec![0.0, 2.0, 10.0] };
     let report = run_churn(&create_fleet(150, 3), &options).unwrap();
