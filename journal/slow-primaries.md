@@ -21,6 +21,7 @@ All simulated, with 10% loss at one, 3 of 60 or all of 16 hosts.
 - **Probing only after a late append.** Copies hide most losses of appends, so 4 of 6 lossy primaries were not replaced within 2 s.
 - **Comparing the 90th percentiles of one second.** With loss everywhere, roles moved in 5 of 30 seconds, because a second had only about ten samples. Comparing counts left 2.
 - **The longer history of the followers** ended those handovers, but the older rule for backups still evicted two hosts by chance. It now rests while even the fastest followers are often late.
+- **Comparing each host's latest latency.** Under overload, three of five primaries reported. One low report made the other two outliers, and their handovers raised the p99 to 4.5 s. A host now keeps its peak.
 
 ## Results
 

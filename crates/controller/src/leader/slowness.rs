@@ -65,7 +65,10 @@ impl SlownessReports {
         latency: Duration,
         host_count: usize,
     ) -> bool {
-        let previous_time = self.primary_hosts.insert_report(now, host, latency);
+        // A host keeps the peak of its consecutive reports. One low report would otherwise make the others outliers.
+        let previous = self.primary_hosts.0.get(&host).filter(|(time, _)| now - *time <= *CONFIRMATION_DELAYS.end());
+        let peak_latency = previous.map_or(latency, |(_, peak)| latency.max(*peak));
+        let previous_time = self.primary_hosts.insert_report(now, host, peak_latency);
         let is_own_load = shards.iter().any(|&shard| {
             let moves = self.moved_shards.iter_similar(now, latency).filter(|(moved_shard, _)| *moved_shard == shard);
             let origins = Vec::from_iter(moves.map(|(_, origin)| *origin).filter(|origin| *origin != Some(host)));
