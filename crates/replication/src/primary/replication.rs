@@ -71,6 +71,7 @@ impl Primary {
     }
 
     pub(super) fn release_entries<M: StateMachine>(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
+        environment.host.round_trips.released_bytes += copy.get_bytes_after(self.batcher.released_index);
         copy.seal_batch(environment.storage);
         environment.host.needs_sync |= copy.get_last_index() > self.batcher.released_index;
         self.batcher.record_release(

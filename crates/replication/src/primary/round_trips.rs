@@ -25,6 +25,9 @@ const MIN_WINDOW: Duration = Duration::from_millis(600);
 const MAX_WINDOW: Duration = Duration::from_secs(1);
 /// Older samples, an unanswered probe and the last entry no longer count after this time.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
+/// A process that replicates this much may be late because of its own load, which would follow its shards. It is slow only if
+/// even its fastest round trip is much slower than the followers'.
+const BUSY_BYTES_PER_SECOND: f32 = 1e6;
 const PROBE_INTERVAL: Duration = Duration::from_millis(15);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// At most this much of a round trip to another site counts as distance, beyond twice the followers' round trip.
@@ -39,6 +42,8 @@ struct Sample {
     sites: ProbeSites,
     own_round_trip: Duration,
     reference_round_trip: Duration,
+    /// [`RoundTrips::released_bytes`] at its end.
+    released_bytes: u64,
 }
 
 /// The measurements of one process, which its primaries take in turn.
@@ -49,6 +54,8 @@ pub(crate) struct RoundTrips {
     /// Present until that probe is answered.
     probe_sites: Option<ProbeSites>,
     samples: VecDeque<Sample>,
+    /// The size of all entries that the primaries of this process have released.
+    pub released_bytes: u64,
     /// Whether one of the samples is late.
     is_suspicious: bool,
     report_time: Time,
@@ -79,8 +86,12 @@ impl RoundTrips {
             self.common_lateness_deadline = now + SAMPLE_LIFETIME;
         }
         let excused_count = (LATE_SHARE_FACTOR * late_reference.len() * own.len()).div_ceil(reference.len());
+        let window = now - recent[0].start_time;
+        let is_busy =
+            (sample.released_bytes - recent[0].released_bytes) as f32 >= BUSY_BYTES_PER_SECOND * window.as_secs_f32();
         let is_slow = late_own.len() >= MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + excused_count
-            && now - recent[0].start_time >= MIN_WINDOW;
+            && window >= MIN_WINDOW
+            && (!is_busy || is_much_slower(own[0] - own_distance, reference[reference.len() - 1]));
         is_slow.then(|| late_own[late_own.len() / 2] - own_distance)
     }
 }
@@ -128,7 +139,9 @@ impl Primary {
         let Some(sites) = round_trips.probe_sites.take_if(|_| Time(token) == start_time) else { return };
         let reference_round_trip = Duration::from_micros(microseconds.into());
         let own_round_trip = (now - start_time).saturating_sub(reference_round_trip);
-        let verdict = round_trips.add_sample(now, Sample { start_time, sites, own_round_trip, reference_round_trip });
+        let released_bytes = round_trips.released_bytes;
+        let verdict = round_trips
+            .add_sample(now, Sample { start_time, sites, own_round_trip, reference_round_trip, released_bytes });
         let Some(latency) = verdict.filter(|_| now >= round_trips.report_time + REPORT_INTERVAL) else { return };
         round_trips.report_time = now;
         let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
@@ -152,7 +165,13 @@ mod tests {
             .map_while(|index| {
                 let (own, reference) = get_millis(index);
                 let [own_round_trip, reference_round_trip] = [own, reference].map(Duration::from_millis);
-                let sample = Sample { start_time: now, sites: sites.map(SiteId), own_round_trip, reference_round_trip };
+                let sample = Sample {
+                    start_time: now,
+                    sites: sites.map(SiteId),
+                    own_round_trip,
+                    reference_round_trip,
+                    released_bytes: 0,
+                };
                 now = now + PROBE_INTERVAL.max(own_round_trip + reference_round_trip);
                 (now.0 <= 2_000_000).then(|| round_trips.add_sample(now, sample))
             })
