@@ -24,6 +24,7 @@ All simulated, with 10% loss at one, 3 of 60 or all of 16 hosts.
 - **Comparing each host's latest latency.** Under overload, three of five primaries reported. One low report made the other two outliers, and their handovers raised the p99 to 4.5 s. A host now keeps its peak.
 - **Moving a shard whose own load made it late.** A flooded group moved four times, because its latency doubled on the way, and its delivery p99 passed 1 s. A process that replicates 1 MB/s or more
   now needs even its fastest round trip to be 100 ms late. That threshold is a stand-in for the CPU time that the process gets, which the core does not know. Such a primary keeps its role under mild slowness.
+  It still reports, because its silence made a slightly less busy host look like an outlier.
 
 ## Results
 

@@ -391,6 +391,9 @@ pub enum ShardReport {
         /// The delay of its late round trips.
         #[n(2)]
         latency: Duration,
+        /// If so, the sender keeps its roles, and the report only shows that other slow hosts are no outliers.
+        #[n(3)]
+        may_be_own_load: bool,
     },
 }
 

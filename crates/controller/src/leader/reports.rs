@@ -96,6 +96,11 @@ impl ShardTable {
             ShardReport::Slow { replica, latency, .. } if assignment.target.contains(&replica) => {
                 self.penalize_outlier(draft, replica, latency);
             }
+            ShardReport::SlowPrimary { latency, may_be_own_load: true, .. } => {
+                if let Some(record) = draft.directory.get_peer(from.index) {
+                    self.slowness_reports.record_late_host(draft.now, record.host, latency);
+                }
+            }
             ShardReport::SlowPrimary { latency, .. } => self.penalize_slow_primary(draft, from, latency),
             ShardReport::Oversized { .. } if assignment.is_activated() => self.split_oversized_shard(draft, shard),
             // Another primary would start the snapshot over.

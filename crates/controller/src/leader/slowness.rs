@@ -57,6 +57,14 @@ impl SlownessReports {
         self.replica_hosts.iter_similar(now, latency).count() <= 1 + host_count / HOSTS_PER_OUTLIER
     }
 
+    /// Counts `host` among those with a late primary, and returns the time of its previous report.
+    pub fn record_late_host(&mut self, now: Time, host: HostId, latency: Duration) -> Option<Time> {
+        // A host keeps the peak of its consecutive reports. One low report would otherwise make the others outliers.
+        let previous = self.primary_hosts.0.get(&host).filter(|(time, _)| now - *time <= *CONFIRMATION_DELAYS.end());
+        let peak_latency = previous.map_or(latency, |(_, peak)| latency.max(*peak));
+        self.primary_hosts.insert_report(now, host, peak_latency)
+    }
+
     /// Returns whether `host`, on which the slow process leads `shards`, must give up its primary roles.
     pub fn record_slow_primary(
         &mut self,
@@ -65,10 +73,7 @@ impl SlownessReports {
         latency: Duration,
         host_count: usize,
     ) -> bool {
-        // A host keeps the peak of its consecutive reports. One low report would otherwise make the others outliers.
-        let previous = self.primary_hosts.0.get(&host).filter(|(time, _)| now - *time <= *CONFIRMATION_DELAYS.end());
-        let peak_latency = previous.map_or(latency, |(_, peak)| latency.max(*peak));
-        let previous_time = self.primary_hosts.insert_report(now, host, peak_latency);
+        let previous_time = self.record_late_host(now, host, latency);
         let is_own_load = shards.iter().any(|&shard| {
             let moves = self.moved_shards.iter_similar(now, latency).filter(|(moved_shard, _)| *moved_shard == shard);
             let origins = Vec::from_iter(moves.map(|(_, origin)| *origin).filter(|origin| *origin != Some(host)));

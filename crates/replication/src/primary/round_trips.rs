@@ -25,7 +25,7 @@ const MIN_WINDOW: Duration = Duration::from_millis(600);
 const MAX_WINDOW: Duration = Duration::from_secs(1);
 /// Older samples, an unanswered probe and the last entry no longer count after this time.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
-/// A process that replicates this much may be late because of its own load, which would follow its shards. It is slow only if
+/// A process that replicates this much may be late because of its own load, which would follow its shards. It hands over only if
 /// even its fastest round trip is much slower than the followers'.
 const BUSY_BYTES_PER_SECOND: f32 = 1e6;
 const PROBE_INTERVAL: Duration = Duration::from_millis(15);
@@ -64,8 +64,8 @@ pub(crate) struct RoundTrips {
 }
 
 impl RoundTrips {
-    /// Returns the median delay of the late round trips, if they show this process to be slow.
-    fn add_sample(&mut self, now: Time, sample: Sample) -> Option<Duration> {
+    /// Returns the median delay of the late round trips, if they show this process to be slow, and whether its load may be the cause.
+    fn add_sample(&mut self, now: Time, sample: Sample) -> Option<(Duration, bool)> {
         self.samples.retain(|earlier| now - earlier.start_time < SAMPLE_LIFETIME);
         self.samples.push_back(sample);
         let samples = Vec::from_iter(self.samples.iter().filter(|other| other.sites == sample.sites));
@@ -90,9 +90,9 @@ impl RoundTrips {
         let is_busy =
             (sample.released_bytes - recent[0].released_bytes) as f32 >= BUSY_BYTES_PER_SECOND * window.as_secs_f32();
         let is_slow = late_own.len() >= MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + excused_count
-            && window >= MIN_WINDOW
-            && (!is_busy || is_much_slower(own[0] - own_distance, reference[reference.len() - 1]));
-        is_slow.then(|| late_own[late_own.len() / 2] - own_distance)
+            && window >= MIN_WINDOW;
+        let may_be_own_load = is_busy && !is_much_slower(own[0] - own_distance, reference[reference.len() - 1]);
+        is_slow.then(|| (late_own[late_own.len() / 2] - own_distance, may_be_own_load))
     }
 }
 
@@ -142,12 +142,15 @@ impl Primary {
         let released_bytes = round_trips.released_bytes;
         let verdict = round_trips
             .add_sample(now, Sample { start_time, sites, own_round_trip, reference_round_trip, released_bytes });
-        let Some(latency) = verdict.filter(|_| now >= round_trips.report_time + REPORT_INTERVAL) else { return };
+        let Some((latency, may_be_own_load)) = verdict.filter(|_| now >= round_trips.report_time + REPORT_INTERVAL)
+        else {
+            return;
+        };
         round_trips.report_time = now;
         let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
         if environment.context.directory.is_version_5_active() {
             tracing::debug!(%shard, ?latency, "this primary is slower than its followers");
-            environment.send_report(ShardReport::SlowPrimary { shard, epoch, latency });
+            environment.send_report(ShardReport::SlowPrimary { shard, epoch, latency, may_be_own_load });
         } else if is_much_slower(own_round_trip.min(latency), reference_round_trip) {
             self.report_slow(environment, environment.context.local, latency);
         }
