@@ -115,7 +115,10 @@ impl Primary {
         let interval = if round_trips.probe_sites.is_some() { SAMPLE_LIFETIME } else { PROBE_INTERVAL };
         let due_time = round_trips.probe_time + interval;
         if context.now < due_time {
-            return is_suspicious.then(|| self.schedule_review(due_time)).unwrap_or_default();
+            if is_suspicious {
+                self.schedule_review(due_time);
+            }
+            return;
         }
         let [Some(own_site), Some(asked_site), Some(pinged_site)] =
             [context.local, asked.endpoint, pinged.endpoint].map(|endpoint| find_site(context, endpoint))
