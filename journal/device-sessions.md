@@ -87,4 +87,6 @@ A quarter of the random seeds have devices. Their checker compares each connecti
 
 All three come from treating a device as a peer that is never in the directory. Code that keys state by endpoint, or learns of a member's return from the directory, needs the same review.
 
+Seed 8002189 found a fourth. A device disconnected from an isolated edge, which confirmed that after it had lost the session and the will had been sent. The shard now refuses such a release.
+
 `mutants.toml` has 16 mutants whose names start with `devices-`. The [MQTT adapter](mqtt-adapter.md) lists the work that remains.

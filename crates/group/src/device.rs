@@ -98,7 +98,7 @@ pub enum DeviceAction {
     Claim(Owner, SessionTerms),
     /// Takes a session without an owner that still has the call's epoch, to do what is due. Yields the new epoch.
     Adopt(Owner),
-    /// Gives the session up, if `owner` has it.
+    /// Gives the session up. It is refused as superseded if `owner` has lost the session.
     Release {
         /// The connection, which need not have learned its epoch.
         owner: Owner,

@@ -568,3 +568,17 @@ fn early_subscribes_are_answered_after_connected_and_count_the_stored_filters() 
     assert_eq!(result, Err(ErrorCode::InvalidRequest));
     check_device_progress(simulation.get_history(), &[connection])
 }
+
+#[test]
+fn disconnect_is_not_confirmed_if_its_will_was_sent() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let observer = connect_subscriber(&mut simulation, SENDER, create_options("observer"))?;
+    let options = ConnectOptions { will: create_will("offline", Duration::ZERO), ..create_options("phone") };
+    let (connection, _) = connect(&mut simulation, EDGES[0], options)?;
+    simulation.apply_fault(Fault::AddPartition(isolate_peer(EDGES[0])))?;
+    simulation.send_device_command(connection, DeviceCommand::Disconnect { discards_will: true, expiry: None });
+    expect_deliveries(&mut simulation, observer, SECOND * 25, "offline")?;
+    simulation.heal_faults()?;
+    assert_eq!(wait_for_closing(&mut simulation, connection)?, Err(ErrorCode::TakenOver));
+    simulation.check_convergence()
+}

@@ -60,6 +60,9 @@ impl Server<'_> {
                 if self.state.devices.find_session(key).is_some_and(|session| session.owner == Some(owner)) {
                     self.append_device_entry(DeviceEntry::Release { key, discards_will, expiry_millis });
                     self.review_device(key);
+                } else {
+                    // Only a repeated release finds its epoch. After an eviction or a claim, the will may have been sent.
+                    self.require_session(key, epoch)?;
                 }
                 0
             }
