@@ -41,9 +41,33 @@ Messages carry no time, and `progress_time` is that of the last ack, so it shows
 A queue of times per group would cost an allocation for each busy group. Instead each report appends its group's head to one queue, whose first unacknowledged
 sample is the lag. A stuck group keeps that queue from draining, so it is compacted whenever it has doubled.
 
+## Results
+
+Measured on an idle machine with 32 cores, without LTO, in three alternating runs of 89f3294f and 4a7654c6. No delivery was wrong or missing.
+
+```sh
+listcast bench --nodes 5 --groups 20000 --node-cpus 0-19 --driver-cpus 20-31 --rate 30000,200000 --duration 4s
+```
+
+| Offered sends/s | | Before | After |
+|---|---|---|---|
+| 30,000 | Node CPU per send, µs | 190; 187; 187 | 186; 187; 188 |
+| 30,000 | Delivery p99, ms | 10.2; 7.4; 8.5 | 7.8; 7.9; 6.4 |
+| 200,000 | Acknowledged sends, thousands/s | 82; 74; 88 | 81; 81; 74 |
+
+| Counted at 89f3294f and 26563e97 | Lines | Timer constants |
+|---|---|---|
+| `connection` and `session` | 3,778 to 4,193 | 16 to 16 |
+| `frames` | 1,807 to 1,538 | 1 to 1 |
+| Rust client | 2,743 to 2,414 | 14 to 11 |
+| Python client | 2,803 to 2,596 | 17 to 14 |
+| TypeScript client | 2,573 to 2,329 | 19 to 16 |
+
+The commands went from 21 to 13. The goal of 1,200 lines for a client is missed: acks and subscriptions were only a part, beside the handshake, calls, liveness, types and a method for each operation.
+
 ## What remains
 
 - The lag of a backlog from before the node's start counts from that start.
-- The shards owe `long_absence` to the peer, which knows no list of services. The first ack saves it, and the node remembers only in memory which prefixes have confirmed it.
-  A service that has not subscribed by the next restart of the node never sees it.
+- The shards owe `long_absence` to the peer, which knows no list of services. The first ack saves it, and the node stores which prefixes have confirmed it.
+  If the data directory is lost before a service has subscribed, that service never sees it.
 - The binary subprotocol is positional, so the Rust client cannot skip fields of another release.

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from harness import Stream, poll_until, require
 
 
@@ -32,7 +30,6 @@ def test_later_prefix_gets_long_absence(start_cluster):
     assert has_long_absence(node.receive_events(has_long_absence, 10, prefix="billing-"))
 
 
-@pytest.mark.known_issue(902)
 def test_later_prefix_gets_long_absence_after_a_restart_of_the_node(start_cluster):
     node = confirm_expiry_for_one_prefix(start_cluster)
     node.cluster.restart_nodes([node])

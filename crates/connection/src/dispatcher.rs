@@ -11,7 +11,7 @@ use listcast_group::SubscriberId;
 use listcast_peer::Peer;
 use listcast_session::{HandoverRecord, Sessions};
 use listcast_wire::{PeerId, Time};
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 const MAX_CONNECTION_COUNT: usize = 4096;
@@ -190,6 +190,16 @@ impl<S: Stream> Dispatcher<S> {
     /// See [`Sessions::restore_handover_record`].
     pub fn restore_handover_record(&mut self, record: HandoverRecord) {
         self.sessions.restore_handover_record(record);
+    }
+
+    /// See [`Sessions::take_absence_prefixes`].
+    pub fn take_absence_prefixes(&mut self) -> Option<&BTreeSet<String>> {
+        self.sessions.take_absence_prefixes()
+    }
+
+    /// See [`Sessions::restore_absence_prefixes`].
+    pub fn restore_absence_prefixes(&mut self, prefixes: BTreeSet<String>) {
+        self.sessions.restore_absence_prefixes(prefixes);
     }
 
     /// See [`Sessions::check_invariants`].

@@ -3,6 +3,7 @@
 use crate::NodeError;
 use crate::secret::{generate_random_bytes, read_trimmed_file};
 use listcast_connection::CaughtUpMark;
+use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ const IDENTITY_FILE: &str = "identity.key";
 pub(crate) const CLUSTER_ID_FILE: &str = "cluster.id";
 /// The mark with a time, which earlier releases wrote, and the one without that replaces it.
 const CAUGHT_UP_FILE: &str = "caught-up.time";
+const ABSENCE_PREFIXES_FILE: &str = "absence.prefixes";
 const ABSENCE_VERSION_FILE: &str = "absence.version";
 const PEERS_FILE: &str = "peers.txt";
 
@@ -120,6 +122,21 @@ impl DataDirectory {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| sync_parent(&time_path)).map_err(NodeError::for_file("remove", &time_path)),
         }
+    }
+
+    /// Returns the prefixes that have confirmed the last `long_absence`, if there was one. A damaged line confirms nothing.
+    pub(crate) fn read_absence_prefixes(&self) -> Option<BTreeSet<String>> {
+        let contents = match std::fs::read(self.path.join(ABSENCE_PREFIXES_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+            result => result.unwrap_or_default(),
+        };
+        let parse_line = |line: &str| String::from_utf8(hex::decode(line.trim().strip_suffix('*')?).ok()?).ok();
+        Some(String::from_utf8_lossy(&contents).lines().filter_map(parse_line).collect())
+    }
+
+    pub(crate) fn write_absence_prefixes(&self, prefixes: &BTreeSet<String>) -> Result<(), NodeError> {
+        let lines = String::from_iter(prefixes.iter().map(|prefix| hex::encode(prefix) + "*\n"));
+        replace_file(&self.path.join(ABSENCE_PREFIXES_FILE), &lines)
     }
 
     /// Returns the remembered addresses of other peers. They are only hints, so a damaged line is skipped.

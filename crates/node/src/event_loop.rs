@@ -176,6 +176,12 @@ impl<'a> EventLoop<'a> {
             }
         }
         self.write_outputs(now);
+        // This blocks, but only once for each `long_absence` and each prefix that confirms it.
+        if let Some(prefixes) = self.supervisor.dispatcher.take_absence_prefixes()
+            && let Err(error) = self.supervisor.data_directory.write_absence_prefixes(prefixes)
+        {
+            tracing::warn!(%error, "cannot save which prefixes have confirmed long_absence");
+        }
         self.absence.update_mark(&mut self.instance.peer, now);
         let is_status_due = self.instance.peer.take_status_change() | is_woken
             || self.hint_deadline.is_some_and(|deadline| deadline <= now);

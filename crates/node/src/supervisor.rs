@@ -173,6 +173,9 @@ impl Supervisor {
     /// The body of the node's task.
     pub(crate) async fn run(mut self, instance: PeerInstance) {
         let inbox_guard = InboxGuard(self.inbox.clone());
+        if let Some(prefixes) = self.data_directory.read_absence_prefixes() {
+            self.dispatcher.restore_absence_prefixes(prefixes);
+        }
         if let Some(record) = take_handover_record(&self.data_directory.path) {
             self.dispatcher.restore_handover_record(record);
         }

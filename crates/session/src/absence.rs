@@ -148,6 +148,18 @@ impl Sessions {
         }
     }
 
+    /// Returns the prefixes that have confirmed the last `long_absence`, if they have changed. The driver must store them
+    /// before it reads further commands, because the first ack ends the shards' notices.
+    #[inline]
+    pub fn take_absence_prefixes(&mut self) -> Option<&BTreeSet<String>> {
+        self.confirmed_absence_prefixes.as_ref().filter(|_| std::mem::take(&mut self.are_absence_prefixes_unstored))
+    }
+
+    /// Takes what an earlier process has stored from [`Self::take_absence_prefixes`].
+    pub fn restore_absence_prefixes(&mut self, prefixes: BTreeSet<String>) {
+        self.confirmed_absence_prefixes = Some(prefixes);
+    }
+
     /// Returns the prefix of the subscription of `id`.
     pub(crate) fn find_prefix(&self, id: CallerId) -> Option<String> {
         let mut subscriptions = self.subscriptions.0.iter();
@@ -157,6 +169,7 @@ impl Sessions {
     fn start_absence_notice(&mut self, peer: &mut Peer, now: Time, adapter: &mut impl Adapter) {
         peer.get_absence_state().record_event(now);
         (self.absence_notice, self.confirmed_absence_prefixes) = (None, Some(BTreeSet::new()));
+        self.are_absence_prefixes_unstored = true;
         self.write_absence_notice(adapter, |_| true);
     }
 
@@ -177,7 +190,7 @@ impl Sessions {
         if let Some((notice, confirmed)) = self.absence_notice.as_mut().zip(self.confirmed_absence_prefixes.as_mut()) {
             for prefix in notice.prefixes.extract_if(.., |prefix| is_selected(prefix)) {
                 if confirmed.len() < MAX_CONFIRMED_PREFIX_COUNT {
-                    confirmed.insert(prefix);
+                    self.are_absence_prefixes_unstored |= confirmed.insert(prefix);
                 }
             }
         }

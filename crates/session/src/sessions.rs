@@ -57,8 +57,10 @@ pub struct Sessions {
     pub(crate) subscriptions: Subscriptions,
     pub(crate) event_count: u64,
     pub(crate) absence_notice: Option<AbsenceNotice>,
-    /// The prefixes that have confirmed the last `long_absence`, if this process has written one.
+    /// The prefixes that have confirmed the last `long_absence`, if this node has written one.
     pub(crate) confirmed_absence_prefixes: Option<BTreeSet<String>>,
+    /// Whether those have changed since the driver last took them.
+    pub(crate) are_absence_prefixes_unstored: bool,
     pub(crate) accepts_other_groups: bool,
     pub(crate) is_falling_behind: bool,
     /// No paused group resumes before this time.
