@@ -88,5 +88,6 @@ A quarter of the random seeds have devices. Their checker compares each connecti
 All three come from treating a device as a peer that is never in the directory. Code that keys state by endpoint, or learns of a member's return from the directory, needs the same review.
 
 Seed 8002189 found a fourth. A device disconnected from an isolated edge, which confirmed that after it had lost the session and the will had been sent. The shard now refuses such a release.
+In seed 8005813, a filter in a group that had just been deleted started at the shard's upper bound for deleted names. That call now reads the name's row.
 
 `mutants.toml` has 16 mutants whose names start with `devices-`. The [MQTT adapter](mqtt-adapter.md) lists the work that remains.

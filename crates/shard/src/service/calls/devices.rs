@@ -14,10 +14,10 @@ use listcast_group::protocol::Call;
 use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Refusal};
 use listcast_wire::PeerId;
 
-/// Returns whether a device's `operation` may create its group, and so needs the row of a deleted name.
-pub(super) fn may_create_group(operation: &Operation) -> bool {
+/// Returns whether a device's `operation` needs the last sequence of its name, which a deleted name has in a row.
+pub(super) fn needs_last_sequence(operation: &Operation) -> bool {
     let Operation::Device(call) = operation else { return false };
-    matches!(call.action, DeviceAction::Create | DeviceAction::Join { creates_group: true })
+    matches!(call.action, DeviceAction::Create | DeviceAction::Mark | DeviceAction::Join { creates_group: true })
 }
 
 /// Returns the archived recipients that the devices' `operation` on `name` concerns.
@@ -91,7 +91,7 @@ impl Server<'_> {
                 }
                 self.join_group(name, device)?
             }
-            DeviceAction::Mark => self.pass_fence(key, epoch).map(|()| self.state.get_sequence_bound(name) + 1)?,
+            DeviceAction::Mark => self.pass_fence(key, epoch).map(|()| self.get_last_sequence(name, &row) + 1)?,
             DeviceAction::Leave => {
                 self.pass_fence(key, epoch)?;
                 self.service.restores.forget_absent_clock(name, device);

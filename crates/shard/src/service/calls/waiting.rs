@@ -2,7 +2,7 @@
 
 use super::ReceivedCall;
 use super::decisions::get_protected_sequence;
-use super::devices::{list_device_locators, may_create_group};
+use super::devices::{list_device_locators, needs_last_sequence};
 use crate::service::Server;
 use crate::state::archive::Locator;
 use crate::state::call_history::CallStatus;
@@ -182,7 +182,7 @@ impl Server<'_> {
     /// Returns the row that the call's verdict depends on, unless that is being read.
     pub(super) fn poll_row(&mut self, received: &mut ReceivedCall) -> Option<Result<StoredRow, RowUnavailable>> {
         let name = &received.call.group;
-        let needs_name = (may_create_group(&received.call.operation)
+        let needs_name = (needs_last_sequence(&received.call.operation)
             || matches!(
                 received.call.operation,
                 Operation::Create { .. } | Operation::CreateWithOptions { .. } | Operation::Ack { .. }
