@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from harness import Stream, encode_payload, require
 
 GROUPS = [f"team-{index}" for index in range(32)]
@@ -16,7 +14,6 @@ def count_saved_sends(node):
         return stream.run_pipeline(requests, 16)["ok"]
 
 
-@pytest.mark.known_issue(901, is_intermittent=True)
 def test_full_namespace_refuses_sends_after_a_restart_of_the_cluster(start_cluster):
     cluster = start_cluster(3, 1)
     node = cluster.member_nodes[0]

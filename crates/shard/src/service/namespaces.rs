@@ -1,7 +1,7 @@
 //! Enforces the quotas of the namespaces, whose groups are spread over all shards.
 //!
 //! A primary knows its own part exactly. It reports that part to the controllers' leader, which answers with the sum of
-//! the other parts. No send waits for that exchange. See `journal/teams.md`.
+//! the other parts. Only a new primary's sends wait for that exchange. See `journal/teams.md`.
 
 use super::Server;
 use crate::state::group::{Group, get_retained_size};
@@ -12,11 +12,15 @@ use std::collections::BTreeMap;
 
 /// A large change or a refusal shortens the interval between two reports by this factor.
 const URGENT_REPORT_DIVISOR: u32 = 50;
+/// A new primary waits this many report intervals for the other parts, which is longer than a new leader waits for them.
+/// An outage of the controllers then delays its sends no further.
+const MAX_AWAITED_REPORT_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Namespaces {
-    /// The retained bytes in all other shards.
-    other_byte_counts: BTreeMap<NamespaceId, u64>,
+    /// The retained bytes in all other shards, once the leader has answered this primary.
+    other_byte_counts: Option<BTreeMap<NamespaceId, u64>>,
+    first_report_time: Option<Time>,
     report_time: Option<Time>,
     pub deadline: Option<Time>,
 }
@@ -35,6 +39,19 @@ fn compute_growth(group: &Group, send: SendRef) -> u64 {
 }
 
 impl Server<'_> {
+    /// Returns whether a send to `name` must be repeated, because this primary has yet to learn the other shards' parts.
+    #[inline]
+    pub(super) fn is_awaiting_namespace_usage(&mut self, name: &GroupName) -> bool {
+        let (namespaces, directory) = (&self.service.namespaces, self.context.directory);
+        let is_awaiting = namespaces.other_byte_counts.is_none()
+            && directory.tenancy().find_namespace(name.as_str()).is_some_and(|namespace| namespace.max_bytes.is_some())
+            && namespaces.first_report_time.is_none_or(|time| {
+                self.context.now < time + MAX_AWAITED_REPORT_COUNT * NamespaceUsage::get_report_interval(directory)
+            });
+        self.state.namespace_sizes.needs_report |= is_awaiting;
+        is_awaiting
+    }
+
     /// Refuses `send` to the live group `name` if it would exceed the quota of the group's namespace.
     #[inline]
     pub(super) fn require_namespace_space(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
@@ -43,7 +60,8 @@ impl Server<'_> {
             return Ok(());
         };
         self.state.follow_namespaces(self.context.directory);
-        let other_bytes = self.service.namespaces.other_byte_counts.get(&id).copied().unwrap_or(0);
+        let other_bytes =
+            self.service.namespaces.other_byte_counts.as_ref().and_then(|counts| counts.get(&id)).copied().unwrap_or(0);
         let free_bytes =
             max_bytes.saturating_sub(other_bytes).saturating_sub(self.state.namespace_sizes.get_byte_count(id));
         if get_retained_size(send.key, send.payload) <= free_bytes
@@ -58,7 +76,7 @@ impl Server<'_> {
 
     pub fn handle_namespace_usage(&mut self, usage: NamespaceUsage) {
         if usage.shard == self.state.shard {
-            self.service.namespaces.other_byte_counts = usage.byte_counts;
+            self.service.namespaces.other_byte_counts = Some(usage.byte_counts);
         }
     }
 
@@ -74,6 +92,7 @@ impl Server<'_> {
         namespaces.deadline = namespaces.report_time.map(|time| time + delay);
         if namespaces.deadline.is_none_or(|deadline| deadline <= self.context.now) {
             (namespaces.report_time, namespaces.deadline) = (Some(self.context.now), Some(self.context.now + interval));
+            namespaces.first_report_time.get_or_insert(self.context.now);
             let usage = NamespaceUsage { shard: self.state.shard, byte_counts: sizes.take_report() };
             self.environment.send_report(ShardReport::NamespaceUsage(usage));
             if cfg!(debug_assertions) {

@@ -59,6 +59,18 @@ fn quota_holds_across_shards_and_failovers_and_acks_free_it() -> TestResult {
 }
 
 #[test]
+fn full_namespace_stays_full_through_a_restart_of_all_storage_peers() -> TestResult {
+    let mut simulation = start_team()?;
+    fill_groups(&mut simulation, TEAM_GROUPS)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Kill).chain(STORAGE_PEERS.map(Fault::Start)))?;
+    for group in TEAM_GROUPS {
+        let send = simulation.create_send(SENDER, PAYLOAD_BYTES, false);
+        assert_eq!(simulation.complete_call(SENDER, group, send)?, CallResult::Refused(ErrorCode::StorageFull));
+    }
+    Ok(())
+}
+
+#[test]
 fn one_group_can_take_exactly_the_whole_quota() -> TestResult {
     let mut simulation = start_team()?;
     assert_eq!(fill_groups(&mut simulation, TEAM_GROUPS.start..TEAM_GROUPS.start + 1)?, QUOTA_MESSAGE_COUNT);

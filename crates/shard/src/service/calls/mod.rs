@@ -119,6 +119,12 @@ impl Server<'_> {
                 let fan_out = self.find_lost_fan_out(&received.call, verdict);
                 self.answer_call(received, verdict, fan_out, Lane::Data);
             }
+            CallStatus::New
+                if received.call.operation.as_send().is_some()
+                    && self.is_awaiting_namespace_usage(&received.call.group) =>
+            {
+                self.request_repetition(received.from, received.call.group.clone())
+            }
             CallStatus::New => {
                 let Some(row) = self.poll_prerequisites(received) else { return false };
                 let pacing = self.pace_call(received);
