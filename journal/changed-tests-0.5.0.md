@@ -1,13 +1,12 @@
 # Tests that changed since 0.4.0 (e8586bd4)
 
 A model that wrote none of these changes reviewed the altered and deleted tests, checkers and mutants. It read the diffs, and ran none of these tests.
-It covers the commits up to c97c60ce. Changes of signatures, imports and version numbers are left out. It found no limit that was loosened without a reason, and restored nothing.
+It covers the commits up to b0530701. Changes of signatures, imports and version numbers are left out. It found no limit that was loosened without a reason, and restored nothing.
 
 ## Wider than their reason
 
 | Test | Change | What is no longer checked |
 |---|---|---|
-| sim: the checker of skips (ce8060d3) | A stop of any one storage peer before the first response counts as a lost marker | Such a run may then have any number of skips at any time. The manual allows only one, before the first groups, and only after a restart of most controllers |
 | sim: the checker of segments (93fc29ac) | `damage_segment` and `lose_rows` allow orphans and relax the audit for the rest of the run | The quarantine that justifies this needs an accepted loss, and the test of a damaged copy is exempt too. Only scripted tests call them |
 
 ## Weaker, for a reason
@@ -16,6 +15,7 @@ It covers the commits up to c97c60ce. Changes of signatures, imports and version
 |---|---|---|
 | sim: linearizability | It accepts `storage_full` for any send under a prefix with a quota | Only two scripted tests set such a quota, and they check the refusals themselves |
 | sim: linearizability | In an old run with devices, a new group may start above a deleted group of devices | It already could above a deleted numbered group. Runs without devices are unchanged |
+| sim: the checker of skips | After a stop of a storage peer before the first response, a group may start above a skip | The manual allows that for a forming cluster. ce8060d3 had then accepted any skip for the whole run; after this review, b0530701 refuses a skip between two sends of a group |
 | sim: `CallsEnd` | A deadline that passes while a process waits for a core moves to its next iteration | The same holds for a pause. Only processes with a CPU cost are affected |
 | sim: `large_group_that_is_behind…` | 500 members instead of 550, with the same limits | From 512 members on the primary multicasts, so a dead sender leaves no hole |
 | sim: `both_halves_of_a_split…` | It looks for the shared segments 2 s after the split, not 30 s after its cause | Each half later rewrites its part |
