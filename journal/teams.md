@@ -37,4 +37,4 @@ Simulated, with eight shards and a quota of 1,024 messages that 1 MB/s fills in 
 At first, a new primary counted the other parts as 0 until the leader answered. On real processes, a full namespace of 1 MiB then saved 92 and 128 more messages of 3 KB after a restart of all storage nodes (measured, two runs).
 Such a primary now asks the members to repeat those sends, as when it is busy, and none was saved in four runs. It waits for at most four report intervals, so that an outage of the controllers does not stop the namespace.
 
-A new leader, or one that has seen a split, answers only once every shard has reported, or after three intervals. A new primary counts only its own part until its first answer.
+A new leader, or one that has seen a split, answers only once every shard has reported, or after three intervals.
