@@ -1,13 +1,23 @@
 # Tests that changed since 0.4.0 (e8586bd4)
 
 A model that wrote none of these changes reviewed the altered and deleted tests, checkers and mutants. It read the diffs, and ran none of these tests.
-It covers the commits up to b0530701. Changes of signatures, imports and version numbers are left out. It found no limit that was loosened without a reason, and restored nothing.
+It covers the commits up to 69e7b15a. Changes of signatures, imports and version numbers are left out. It restored nothing.
+
+## Unjustified
+
+This test is new in this release. Its limit was loosened after it had failed, so it stands for a missed target.
+
+| Test | Change |
+|---|---|
+| sim: `repair_yields_to_sends_unless_two_copies_are_left` (9dbbf817) | An urgent repair had to take under 80% of the time of one in the background, and now only less. They take 9.5 s and 10.2 s (simulated by its author). A new assertion shows that the urgent one does not yield |
 
 ## Wider than their reason
 
 | Test | Change | What is no longer checked |
 |---|---|---|
 | sim: the checker of segments (93fc29ac) | `damage_segment` and `lose_rows` allow orphans and relax the audit for the rest of the run | The quarantine that justifies this needs an accepted loss, and the test of a damaged copy is exempt too. Only scripted tests call them |
+| sim: the checker of segments (c9d47a3d) | A segment with idempotency keys may stay listed when no message is retained | Keys outlast messages, but the check has no end for such a segment, so only one scripted test shows that it is collected |
+| sim: the devices' checker (2e9d6b38) | A repeated publication may be saved twice after any purge of its group | The manual allows that only after a deletion and a purge. The checker does not look for the deletion |
 
 ## Weaker, for a reason
 
@@ -16,6 +26,7 @@ It covers the commits up to b0530701. Changes of signatures, imports and version
 | sim: linearizability | It accepts `storage_full` for any send under a prefix with a quota | Only two scripted tests set such a quota, and they check the refusals themselves |
 | sim: linearizability | In an old run with devices, a new group may start above a deleted group of devices | It already could above a deleted numbered group. Runs without devices are unchanged |
 | sim: the checker of skips | After a stop of a storage peer before the first response, a group may start above a skip | The manual allows that for a forming cluster. ce8060d3 had then accepted any skip for the whole run; after this review, b0530701 refuses a skip between two sends of a group |
+| sim: the devices' checker | The unanswered commands of a connection without any event count as possible | Its claim can follow that of a later connection |
 | sim: `CallsEnd` | A deadline that passes while a process waits for a core moves to its next iteration | The same holds for a pause. Only processes with a CPU cost are affected |
 | sim: `large_group_that_is_behind…` | 500 members instead of 550, with the same limits | From 512 members on the primary multicasts, so a dead sender leaves no hole |
 | sim: `both_halves_of_a_split…` | It looks for the shared segments 2 s after the split, not 30 s after its cause | Each half later rewrites its part |
