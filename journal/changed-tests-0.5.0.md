@@ -17,7 +17,7 @@ This test is new in this release. Its limit was loosened after it had failed, so
 |---|---|---|
 | sim: the checker of segments (93fc29ac) | `damage_segment` and `lose_rows` allow orphans and relax the audit for the rest of the run | The quarantine that justifies this needs an accepted loss, and the test of a damaged copy is exempt too. Only scripted tests call them |
 | sim: the checker of segments (c9d47a3d) | A segment with idempotency keys may stay listed when no message is retained | Keys outlast messages, but the check has no end for such a segment, so only one scripted test shows that it is collected |
-| sim: the devices' checker (2e9d6b38) | A repeated publication may be saved twice after any purge of its group | The manual allows that only after a deletion and a purge. The checker does not look for the deletion |
+| sim: the devices' checker (2e9d6b38) | A repeated publication may be saved twice after a deletion and a purge of its group | The manual allows that. The checker does not compare the times of those two calls |
 
 ## Weaker, for a reason
 

@@ -250,3 +250,14 @@ fn announced_messages_are_awaited_while_multicasts_overtake_their_fetches() {
     assert_eq!(harness.read_events(), ["1", "2", "3", "4", "5"]);
     assert!(is_fetched_within(&mut harness, 6, SECOND / 100));
 }
+
+#[test]
+fn answer_after_a_long_silence_does_not_lengthen_the_timeout_of_later_fetches() {
+    let mut harness = create_backlogs(1, 10_000, 100_000);
+    harness.advance_time(SECOND * 100);
+    assert!(harness.answer_fetches() > 0);
+    // The fetches that this answer has caused are lost.
+    assert!(!std::mem::take(&mut harness.fetches).is_empty());
+    harness.advance_time(SECOND * 20);
+    assert!(!harness.fetches.is_empty());
+}

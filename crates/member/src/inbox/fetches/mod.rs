@@ -466,7 +466,8 @@ impl Inbox {
                 || has_backlog
                 || (expected_bytes > 0 && !budget.try_charge_cost(context.now, cost, FOREGROUND_BURST_DURATION)));
         if is_backlog {
-            timeout += 2 * target_latency;
+            // A latency counts from a fetch's first transmission, so it can include a whole outage of the primary.
+            timeout += MAX_RETRY_DELAY.min(2 * target_latency);
         }
         let request = &mut fetch.requests[index];
         if request.primary.replace(primary) != Some(primary) {

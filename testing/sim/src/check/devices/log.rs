@@ -151,7 +151,12 @@ impl<'a> Log<'a> {
 
     /// Returns whether `send` was repeated, and a purge after its start may have dropped the key of its deleted group.
     fn may_be_saved_again(&self, send: &Send) -> bool {
+        let is_deleted = self.history.calls.iter().any(|call| {
+            (&call.request.group, &call.request.operation) == (send.group, &Operation::Delete)
+                && !matches!(&call.end, Some((_, Err(error))) if error.outcome == Outcome::Refused)
+        });
         send.start < send.last_start
+            && is_deleted
             && self.history.calls.iter().any(|call| {
                 (&call.request.group, &call.request.operation) == (send.group, &Operation::Purge)
                     && call.end.as_ref().is_none_or(|(end, result)| match result {
