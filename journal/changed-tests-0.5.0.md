@@ -70,3 +70,10 @@ The first three rows undo what [the last review](changed-tests-0.4.0.md#unjustif
 | Black-box test | Its disk faults also hit `sealed/` |
 
 Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` still demands 600 deliveries per second and member instead of 700.
+
+## Not reviewed
+
+| Test | Change | Reason |
+|---|---|---|
+| tests/history: `long_absence` | It may stand for a membership whose events equal those of an earlier one that could be dropped, once per such membership | The checker took the events of the second of two empty memberships for those of the first, and reported the second as skipped |
+| sim: `CallsEnd` | A deadline is also extended if the process is killed while it waits for a core | The extension happened only at its next iteration |

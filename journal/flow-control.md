@@ -70,8 +70,8 @@ on three cores and before the last change of the list above. The peak is the bes
 | One group, 200 B | 67%; 40% | 100% | 0.50; 0.64 | |
 | One group, 4 KB | 194%; 106% | 100% | 0.25; 0.56 | |
 
-The driver generates the sends and reads the deliveries of a node on one thread, and the node now slows it to what it reads. That probably explains much of the last two rows,
-and of the floods at ten times, but it was not isolated.
+The driver generates the sends and reads the deliveries of a node on one thread, and the node now slows it to what it reads. With `--separate-senders`, the first row was 79% and 68% on four cores of a busy machine,
+against 84% and 70% for an earlier build without it (measured, one run each). So that guess at the cause is not confirmed. In a profile at ten times the rate, the refusals took under a tenth of the nodes' time.
 
 ## What remains
 

@@ -61,6 +61,8 @@ class Receiver:
         self.group, self.peer, self.memberships = group, peer, group.memberships.get(peer, [])
         self.position: Position = (0, -math.inf)
         self._event_ids: set[int] = set()
+        # The indexes of the memberships for which `long_absence` stands.
+        self._replaced_indexes: set[int] = set()
         # The number of a cursorless client's subscription, and its last step.
         self._subscription_position: Position = (0, 0)
 
@@ -130,6 +132,22 @@ class Receiver:
         has_notice = any(membership.get_leave_time() <= notice for notice in self.group.run.absence_times[self.peer])
         return has_notice and self.group.can_be_dropped(membership, time)
 
+    def _assign_notice(self, index: int, time: float) -> bool:
+        """Returns whether `long_absence` stands for the membership at `index`, or for an earlier one with equal events.
+
+        The events of the former were then taken for those of the latter, which explains only one missing membership.
+        """
+        bounds = (self.memberships[index].first_sequence, self.memberships[index].last_sequence)
+        for other_index in range(index, -1, -1):
+            other = self.memberships[other_index]
+            if (other.first_sequence, other.last_sequence) != bounds:
+                break
+            is_unassigned = other_index == index or other_index not in self._replaced_indexes
+            if is_unassigned and self._is_replaced_by_notice(other, time):
+                self._replaced_indexes.add(other_index)
+                return True
+        return False
+
     def _is_compacted(self, sequence: int, membership: Membership) -> bool:
         """Returns whether a compact group may skip `sequence`. A message that nobody has seen may have any key."""
         messages = self.group.messages
@@ -155,7 +173,7 @@ class Receiver:
             subject = "message" if missing else "membership event"
             missing += ["joined"] * (lower < get_joined_step(membership.first_sequence) < upper)
             missing += ["left"] * (lower < get_left_step(membership.last_sequence) < upper)
-            if missing and self._is_replaced_by_notice(membership, event["time"] if event else math.inf):
+            if missing and self._assign_notice(index, event["time"] if event else math.inf):
                 self.group.run.report.counts["memberships replaced by long_absence"] += 1
             elif missing:
                 self.group.report_violation(
