@@ -11,6 +11,8 @@ pub(crate) struct Counters {
     pub iteration_count: u64,
     /// Microseconds for which the node's thread has paused to batch its wake-ups.
     pub pause_microseconds: u64,
+    /// Times that the event loop has begun to pass work to further threads, because it was filling a core.
+    pub thread_start_count: u64,
     /// Failed sends on the UDP socket.
     pub send_error_count: u64,
     /// Times that the node has restarted its peer within this process.

@@ -11,6 +11,7 @@ use crate::counters::Counters;
 use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
 use crate::inbox::{ACK_DEFERRAL, Command, StopMode};
+use crate::load::LoopLoad;
 use crate::moderation::Moderator;
 use crate::receive_batch::{RECEIVE_BATCH, ReceiveBatch};
 use crate::supervisor::{PeerInstance, PollSummary, Supervisor};
@@ -66,6 +67,7 @@ pub(crate) struct EventLoop<'a> {
     /// Whether the next iteration has work without a new event.
     has_more_work: bool,
     is_ready: bool,
+    is_threaded: bool,
 }
 
 impl<'a> EventLoop<'a> {
@@ -90,6 +92,7 @@ impl<'a> EventLoop<'a> {
             input_count: 0,
             has_more_work: true,
             is_ready: false,
+            is_threaded: false,
         }
     }
 
@@ -99,6 +102,9 @@ impl<'a> EventLoop<'a> {
         } else {
             self.run_as_task().await
         };
+        if self.is_threaded {
+            self.set_threaded(false);
+        }
         self.supervisor.lifecycle.send_replace(Lifecycle::NotReady);
         self.supervisor.dispatcher.handle_peer_stopped(&mut self.instance.peer, self.supervisor.poller.get_time());
         drop(self.callers);
@@ -109,10 +115,15 @@ impl<'a> EventLoop<'a> {
 
     fn run_blocking(&mut self, batch: &mut ReceiveBatch) -> std::io::Result<Exit> {
         self.supervisor.inbox.set_waker(self.supervisor.poller.create_waker()?);
-        let mut moderator = Moderator::new();
+        let (mut moderator, mut load) = (Moderator::new(), LoopLoad::new(self.supervisor.thread_mode));
         loop {
             if let Some(exit) = self.run_iteration(batch, !self.has_more_work) {
                 return Ok(exit);
+            }
+            if let Some(is_threaded) = load.record_iteration(self.iteration_time, self.input_count)
+                && is_threaded != self.is_threaded
+            {
+                self.set_threaded(is_threaded);
             }
             let interval = moderator.record_iteration(self.iteration_time, self.input_count, &mut self.instance.peer);
             if !interval.is_zero() && !self.has_more_work {
@@ -121,6 +132,14 @@ impl<'a> EventLoop<'a> {
                 std::thread::sleep(pause);
             }
         }
+    }
+
+    /// Starts or stops the threads that take work from this loop. Work whose thread cannot start stays here.
+    #[cold]
+    fn set_threaded(&mut self, is_threaded: bool) {
+        tracing::debug!(is_threaded, "the use of further threads changed");
+        (self.is_threaded, self.has_more_work) = (is_threaded, true);
+        self.counters.thread_start_count += u64::from(is_threaded);
     }
 
     /// The runtime watches the loop's own epoll instance, so any number of nodes share the application's threads.

@@ -48,6 +48,7 @@ mod handover_file;
 mod hints;
 mod inbox;
 mod init;
+mod load;
 mod log_marker;
 mod moderation;
 mod operator;
@@ -56,6 +57,7 @@ mod poller;
 mod port_check;
 mod receive_batch;
 mod rotation;
+mod scheduler_statistics;
 mod secret;
 mod seed_check;
 mod socket;
@@ -87,6 +89,7 @@ pub use listcast_peer::{
     ClusterStatus, DrainProgress, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop,
 };
 pub use listcast_wire::PeerId;
+pub use load::ThreadMode;
 pub use log_marker::read_chain_id;
 pub use moderation::MIN_MODERATED_PEER_COUNT;
 pub use options::{DEFAULT_RUNTIME_DIRECTORY, DEFAULT_SITE, DEFAULT_SPOOL_BYTES, InitOptions, NodeOptions};

@@ -4,10 +4,9 @@
 //! run queues, and every step of every send then waits behind them. The interval follows the time that this thread waits
 //! in the run queue, so it is zero on a machine with an idle core. See `journal/wake-up-moderation.md`.
 
+use crate::scheduler_statistics::SchedulerStatistics;
 use listcast_peer::{Peer, ShardActivity};
 use listcast_wire::Time;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 /// Waking an idle core of a virtual machine can take this long, so only the run-queue delay beyond it counts.
@@ -124,33 +123,6 @@ impl LoadEstimate {
         };
         let interval = self.get_full_interval() / divisor;
         if interval >= self.input_spacing * MIN_INPUT_COUNT { interval } else { Duration::ZERO }
-    }
-}
-
-/// The kernel's account of this thread's time in the run queue.
-struct SchedulerStatistics {
-    file: File,
-    wait_nanoseconds: u64,
-    timeslice_count: u64,
-}
-
-impl SchedulerStatistics {
-    fn open() -> Option<Self> {
-        let file = File::open("/proc/thread-self/schedstat").ok()?;
-        Some(Self { file, wait_nanoseconds: 0, timeslice_count: 0 })
-    }
-
-    /// Returns the mean wait for a core since the previous call.
-    fn read_mean_delay(&mut self) -> Option<Duration> {
-        let mut buffer = [0; 64];
-        let length = self.file.read_at(&mut buffer, 0).ok()?;
-        let mut fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace().skip(1);
-        let mut read_increase = |previous: &mut u64| {
-            let value: u64 = fields.next()?.parse().ok()?;
-            value.checked_sub(std::mem::replace(previous, value))
-        };
-        let wait_nanoseconds = read_increase(&mut self.wait_nanoseconds)?;
-        wait_nanoseconds.checked_div(read_increase(&mut self.timeslice_count)?).map(Duration::from_nanos)
     }
 }
 

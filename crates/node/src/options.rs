@@ -1,6 +1,6 @@
 //! The arguments of `init` and of a node.
 
-use crate::NodeError;
+use crate::{NodeError, ThreadMode};
 use listcast_directory::{ClusterSettings, DirectoryCache, Release};
 use listcast_peer::MulticastSource;
 use std::net::SocketAddr;
@@ -56,6 +56,9 @@ pub struct NodeOptions {
     pub spool_bytes: u64,
     /// Who multicasts the messages of the shards that this node leads.
     pub multicast_source: MulticastSource,
+    /// When a node from [`crate::Node::start_on_thread`] uses further threads. Only tests and benchmarks change it.
+    #[doc(hidden)]
+    pub thread_mode: ThreadMode,
     /// Give the same cache to all nodes of one cluster in one process, and they hold one directory between them.
     pub directory_cache: Option<DirectoryCache>,
     /// What the node announces about its executable. Only a test of upgrades changes it.
@@ -80,6 +83,7 @@ impl NodeOptions {
             disk_quota: None,
             spool_bytes: DEFAULT_SPOOL_BYTES,
             multicast_source: MulticastSource::default(),
+            thread_mode: ThreadMode::default(),
             directory_cache: None,
             release: Release::CURRENT,
         }

@@ -58,6 +58,7 @@ pub(crate) struct Supervisor {
     pub(crate) dispatcher: Dispatcher<SocketStream>,
     pub(crate) query_handler: Option<QueryHandler>,
     pub(crate) has_own_thread: bool,
+    pub(crate) thread_mode: crate::ThreadMode,
     pub(crate) seeds: Seeds,
     /// The [`ResolvedSeeds::given_count`] of the seeds in `peer_options`.
     given_seed_count: usize,
@@ -121,6 +122,7 @@ impl Supervisor {
             dispatcher: Dispatcher::default(),
             query_handler: None,
             has_own_thread: false,
+            thread_mode: options.thread_mode,
             seeds,
             given_seed_count,
             advertise: options.advertise,

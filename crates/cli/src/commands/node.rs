@@ -5,7 +5,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use listcast_api::ApiServer;
-use listcast_node::{DEFAULT_RUNTIME_DIRECTORY, MulticastSource, Node, NodeError, NodeOptions};
+use listcast_node::{DEFAULT_RUNTIME_DIRECTORY, MulticastSource, Node, NodeError, NodeOptions, ThreadMode};
 use listcast_tls::TlsAcceptor;
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -70,6 +70,9 @@ pub struct NodeArguments {
     /// Multicast the messages of the shards that this node leads, instead of their senders; saves CPU in a dense cluster
     #[arg(long, env = "LISTCAST_PRIMARY_MULTICAST", value_parser = FalseyValueParser::new())]
     primary_multicast: bool,
+    /// When the node uses several cores: auto, always, never or toggle. Only tests and benchmarks change it
+    #[arg(long, hide = true, env = "LISTCAST_THREADS", default_value = "auto")]
+    threads: ThreadMode,
     #[command(flatten)]
     expected_settings: crate::expected_settings::ExpectedSettings,
 }
@@ -163,6 +166,7 @@ impl NodeArguments {
             lease: self.lease,
             disk_quota: self.disk_quota.map(|size| size.as_u64()),
             spool_bytes: self.spool_size.map_or(listcast_node::DEFAULT_SPOOL_BYTES, |size| size.as_u64()),
+            thread_mode: self.threads,
             multicast_source: if self.primary_multicast { MulticastSource::Primary } else { MulticastSource::Sender },
         }
     }
