@@ -17,6 +17,7 @@ mod network;
 mod options;
 mod peer;
 mod queued_frames;
+mod shards;
 mod short_pages;
 mod status;
 
@@ -31,4 +32,5 @@ pub use listcast_transport::{ClusterSecret, Transmit};
 pub use options::PeerOptions;
 pub use peer::evacuation::DrainProgress;
 pub use peer::{Peer, create_cluster};
+pub use shards::{ShardWorker, WorkerProgress};
 pub use status::{PeerRoles, PeerStatus};

@@ -389,12 +389,12 @@ impl ShardHost {
         self.timers.get_earliest().into_iter().chain(self.replicas.poll_timeout()).min()
     }
 
-    /// Returns whether this host has recently committed as a primary.
-    pub fn has_quorum(&self, now: Time) -> bool {
-        now < self.quorum_until
+    /// Returns until when this host's last commit as a primary shows a quorum.
+    pub fn get_quorum_deadline(&self) -> Time {
+        self.quorum_until
     }
 
-    /// Keeps [`ShardHost::has_quorum`] true for an idle primary that can commit. Returns whether a flush must follow.
+    /// Advances [`ShardHost::get_quorum_deadline`] for an idle primary that can commit. Returns whether a flush must follow.
     pub fn refresh_quorum(&mut self, context: &Context) -> bool {
         if context.now < self.quorum_check_time {
             return false;

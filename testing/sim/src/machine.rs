@@ -17,6 +17,7 @@ use listcast_wire::{Incarnation, PeerId, Time};
 use crate::DiskCondition;
 use crate::client::Client;
 use crate::disk::Volume;
+use crate::driver::ShardThread;
 use crate::history::PeerNumber;
 use crate::network::{Datagram, Interface, create_address};
 use crate::socket::Socket;
@@ -152,6 +153,7 @@ pub struct Process {
     pub peer: Peer,
     pub dispatcher: Dispatcher<Socket>,
     pub absence: AbsenceDetector,
+    pub shard_thread: ShardThread,
     /// The tokens and results of the calls that have ended.
     completions: (Sender<Completion>, Receiver<Completion>),
     /// The difference between the process's monotonic clock and the simulated time.
@@ -180,7 +182,7 @@ impl Process {
             peer,
             dispatcher: Dispatcher::default(),
             absence,
-
+            shard_thread: ShardThread::default(),
             completions: channel(),
             clock_offset,
             wake_time: None,

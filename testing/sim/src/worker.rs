@@ -40,6 +40,7 @@ pub enum Command {
 pub enum IoEvent {
     Datagram(Datagram),
     Wake,
+    RunShardWorker,
     WriteCompleted { run_count: u32, volume: usize, write: Write },
     SegmentOperationsCompleted { run_count: u32 },
     Command(Box<Command>),

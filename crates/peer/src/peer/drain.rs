@@ -2,6 +2,7 @@
 
 use super::Peer;
 use listcast_directory::{Context, PeerState, ShardId};
+use listcast_shard::ShardHost;
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -43,7 +44,7 @@ impl Peer {
         if self.drain_phase == DrainPhase::Serving {
             self.drain_phase = DrainPhase::HandingOver { deadline: now + HANDOVER_TIMEOUT, are_acks_expected: false };
             self.cluster.begin_drain();
-            self.shards.begin_drain();
+            self.shards.update_host(ShardHost::begin_drain);
             self.member.begin_drain();
         }
     }

@@ -5,7 +5,7 @@
 use super::Peer;
 use listcast_cluster::QueryError;
 use listcast_directory::control::{CommandError, OperatorCommand};
-use listcast_shard::EvacuationProgress;
+use listcast_shard::{EvacuationProgress, ShardHost};
 use listcast_wire::Time;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -63,7 +63,7 @@ impl Peer {
         let evacuation = &mut self.evacuation;
         if evacuation.is_accepted {
             self.cluster.begin_drain();
-            self.shards.begin_evacuation(now);
+            self.shards.update_host(move |host| host.begin_evacuation(now));
             // A leader never replaces itself, and keeps the other peers of its host out of the group.
             self.controller.begin_drain(now);
             self.holder.iter_mut().for_each(|holder| holder.begin_evacuation());
@@ -99,7 +99,7 @@ impl Peer {
         let is_storage = self.cluster.admission_request().is_storage;
         let Some(context) = self.cluster.get_context(Time::default()) else {
             let (remaining_shard_count, reason) =
-                (self.shards.statistics().replicas as usize, "the peer is not admitted yet");
+                (self.shards.read_host(ShardHost::statistics).replicas as usize, "the peer is not admitted yet");
             let progress = DrainProgress {
                 remaining_shard_count,
                 remaining_copy_count: 0,
@@ -109,7 +109,7 @@ impl Peer {
             return (is_storage || remaining_shard_count > 0).then_some(progress);
         };
         let EvacuationProgress { remaining_shard_count, required_copy_count, available_host_count } =
-            self.shards.get_evacuation_progress(&context);
+            self.shards.read_host(|host| host.get_evacuation_progress(&context));
         let remaining_copy_count = self.count_needed_segment_copies(&context);
         let may_have_role = is_storage || context.directory.controllers().contains(&context.local.index);
         if remaining_shard_count == 0 && (self.evacuation.is_finished || !may_have_role) {

@@ -10,6 +10,7 @@ use listcast_directory::control::{CommandError, HostNames, OperatorCommand};
 use listcast_directory::{Context, Directory};
 use listcast_forward::{Forwarder, Trace, TraceId};
 use listcast_group::{ErrorCode, GroupName, OperationError};
+use listcast_shard::ShardHost;
 use listcast_storage::StorageHealth;
 use listcast_wire::{DestinationSet, PeerId, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -179,13 +180,14 @@ impl Peer {
 
     fn collect_counters(&self) -> BTreeMap<String, u64> {
         let mut counters = BTreeMap::new();
-        let full = u64::from(self.shards.get_storage_health() == StorageHealth::Full);
+        let full = u64::from(self.shards.read_host(ShardHost::get_storage_health) == StorageHealth::Full);
         add_counters(&mut counters, "storage", StorageStatistics { full });
         add_counters(
             &mut counters,
             "peer",
             PeerStatistics {
                 report_frame_count: self.network.report_frame_count,
+                detached_shard_hosts: self.shards.is_detached().into(),
                 shed_request_count: self.input_backlog.shed_count,
                 malformed_frame_count: self.malformed_frame_count,
             },
@@ -194,7 +196,7 @@ impl Peer {
         add_counters(&mut counters, "forward", self.forwarder.statistics());
         add_counters(&mut counters, "cluster", self.cluster.statistics());
         add_counters(&mut counters, "controller", self.controller.statistics());
-        add_counters(&mut counters, "shard", self.shards.statistics());
+        add_counters(&mut counters, "shard", self.shards.read_host(ShardHost::statistics));
         add_counters(
             &mut counters,
             "holder",

@@ -11,6 +11,7 @@ mod report_queue;
 mod reports;
 mod route;
 mod segments;
+mod shard_outputs;
 mod shedding;
 mod subscription;
 mod succession;
@@ -18,6 +19,7 @@ mod succession;
 use crate::PeerOptions;
 use crate::message::FORWARD_CHANNEL_TAG;
 use crate::network::Network;
+use crate::shards::Shards;
 use drain::DrainPhase;
 use inspection::Traces;
 use listcast_cluster::{Cluster, ClusterOptions, FatalError};
@@ -60,7 +62,7 @@ pub struct Peer {
     member: Member,
     /// Present once a device has connected, or a session has been adopted.
     edge: Option<Box<listcast_edge::Edge>>,
-    shards: ShardHost,
+    shards: Shards,
     /// Present on a peer that has a store for sealed segments.
     holder: Option<Box<listcast_holder::Holder>>,
     controller: Controller,
@@ -152,7 +154,7 @@ impl Peer {
             report_queue: report_queue::ReportQueue::default(),
             member: Member::new(member_seed),
             edge: None,
-            shards: ShardHost::open(shard_storage)?,
+            shards: Shards::new(ShardHost::open(shard_storage)?),
             holder: None,
             controller,
             unflushed: UnflushedRoles { member: true, shards: true, holder: true, controller: true },
@@ -219,7 +221,7 @@ impl Peer {
     /// Tells the roles what is known of rollbacks of their storage. Must precede the first input.
     pub fn set_continuity(&mut self, continuity: Continuity) {
         self.controller.may_be_early_image = continuity.first_incarnation != Some(0);
-        self.shards.set_continuity(continuity);
+        self.shards.update_host(|host| host.set_continuity(continuity));
     }
 
     /// Returns the incarnation of this process, once it is admitted.
@@ -234,7 +236,7 @@ impl Peer {
 
     /// Selects who multicasts the messages of the shards that this peer leads.
     pub fn set_multicast_source(&mut self, source: MulticastSource) {
-        self.shards.set_multicast_source(source);
+        self.shards.update_host(move |host| host.set_multicast_source(source));
     }
 
     /// Returns whether the driver should resolve the seeds' names again and call [`Self::set_seeds`].

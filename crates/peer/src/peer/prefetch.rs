@@ -24,11 +24,12 @@ fn find_call_hash(frame: &[u8]) -> Option<u64> {
 impl Peer {
     #[inline(never)]
     pub(super) fn prefetch_groups(&mut self, now: Time, frames: &[Cow<[u8]>]) {
+        let Some(host) = self.shards.get_attached_host() else { return };
         let call_hashes: SmallVec<[u64; 32]> = frames.iter().filter_map(|frame| find_call_hash(frame)).collect();
         if call_hashes.len() > 1
             && let Some(context) = self.cluster.get_context(now)
         {
-            self.shards.prefetch_for_calls(&context, &call_hashes);
+            host.prefetch_for_calls(&context, &call_hashes);
         }
     }
 }

@@ -37,9 +37,9 @@ impl Peer {
         self.network.transport.set_local_endpoint(context.local);
         self.network.transport.handle_directory_update(now, context.directory, &update);
         self.forwarder.handle_directory_update(&context);
-        self.shards.handle_directory_update(&context, &update);
         self.member.handle_directory_update(&context, &update);
         self.edge.iter_mut().for_each(|edge| edge.handle_directory_update(&context, &update));
+        self.shards.handle_input(&context, move |host, context| host.handle_directory_update(context, &update));
         (self.unflushed.member, self.unflushed.shards) = (true, true);
     }
 

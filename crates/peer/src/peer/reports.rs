@@ -77,7 +77,7 @@ impl Peer {
         }
         let Some(arrival_time) = self.report_queue.get_oldest_arrival() else { return false };
         if now - arrival_time >= OVERLOAD_WAIT {
-            self.shards.record_overload(now);
+            self.shards.update_host(move |host| host.record_overload(now));
         }
         true
     }

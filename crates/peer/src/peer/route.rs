@@ -10,8 +10,6 @@ use listcast_forward::ForwardOutput;
 use listcast_group::EventSink;
 use listcast_group::delivery::{Broadcast, get_report_period};
 use listcast_member::MemberOutput;
-use listcast_shard::ShardOutput;
-use listcast_storage::StorageHealth;
 use listcast_transport::{Destination, Transport};
 use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
 use std::mem::take;
@@ -19,8 +17,6 @@ use std::time::Duration;
 
 /// Local roles that keep answering each other yield to the driver after this many rounds.
 const MAX_FLUSH_ROUNDS: usize = 32;
-/// A host without replicas is flushed again after this time, to read the storage's health. It causes no wake-up.
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Peer {
     /// Runs the due timers and the work that inputs and storage progress have made possible. Events go to `sink`.
@@ -34,7 +30,7 @@ impl Peer {
         self.forwarder.oldest_unacknowledged_time = self.member.get_oldest_unacknowledged_time();
         let is_draining = self.drain_phase != DrainPhase::Serving;
         self.unflushed.member = true;
-        self.unflushed.shards |= is_draining || now >= self.shards_idle_until;
+        self.unflushed.shards |= is_draining || now >= self.shards_idle_until || self.shards.is_detached();
         self.unflushed.holder |= !self.is_holder_idle;
         // The role has a timeout whenever this peer is one of the controllers.
         self.unflushed.controller |= is_draining
@@ -143,37 +139,6 @@ impl Peer {
         }
     }
 
-    #[inline(never)]
-    fn flush_shards(&mut self, now: Time) {
-        let Some(context) = self.cluster.get_context(now) else { return };
-        self.has_status_input = true;
-        self.shards.flush(&context);
-        let mut reports = Vec::new();
-        while let Some(output) = self.shards.poll_output() {
-            match output {
-                ShardOutput::ToMember { to, lane, message } => {
-                    self.network.send_to_endpoint(&context, to, lane, Message::ToMember(message));
-                }
-                ShardOutput::ToReplica { to, lane, message } => {
-                    self.network.send_to_endpoint(&context, to, lane, Message::Replica(message));
-                }
-                ShardOutput::Multicast { destinations, lane, body } => {
-                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body);
-                }
-                ShardOutput::Segment(listcast_holder::Output { to, lane, message }) => {
-                    self.network.send_to_endpoint(&context, to, lane, Message::Segment(message));
-                }
-                ShardOutput::ToController(report) => reports.push(report),
-            }
-        }
-        reports.into_iter().for_each(|report| self.cluster.submit_shard_report(now, report));
-        let is_full = self.shards.get_storage_health() == StorageHealth::Full;
-        self.cluster.set_storage_full(is_full);
-        self.shard_timeout = self.shards.poll_timeout();
-        let check_time = if is_full || self.shards.is_waiting_for_disk() { now } else { now + HEALTH_CHECK_INTERVAL };
-        self.shards_idle_until = self.shard_timeout.map_or(check_time, |timeout| timeout.min(check_time));
-    }
-
     fn flush_cluster(&mut self, now: Time) {
         if self.cluster.needs_flush(now) {
             self.has_status_input = true;
@@ -196,7 +161,7 @@ impl Peer {
                     self.forwarder.send_to_all(&context, Lane::Control, self.network.encode_value(&deltas));
                 }
                 (ClusterOutput::ToShards(directive), Some(context)) => {
-                    self.shards.handle_directive(&context, directive);
+                    self.shards.handle_input(&context, |host, context| host.handle_directive(context, directive));
                     self.unflushed.shards = true;
                 }
                 (ClusterOutput::Spread(_) | ClusterOutput::ToShards(_), None) => {}

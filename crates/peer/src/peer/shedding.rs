@@ -57,7 +57,7 @@ impl Peer {
 
     /// Makes the shards that this peer leads replicate at most once per `interval`, which saves datagrams and syncs.
     pub fn set_min_batch_interval(&mut self, interval: Duration) {
-        self.shards.set_min_batch_interval(interval);
+        self.shards.update_host(move |host| host.set_min_batch_interval(interval));
     }
 
     /// Returns whether `message` was dropped or answered as busy. Membership changes and pipelined calls never are.
@@ -76,7 +76,7 @@ impl Peer {
             _ => return false,
         }
         self.input_backlog.shed_count += 1;
-        self.shards.record_overload(now);
+        self.shards.update_host(move |host| host.record_overload(now));
         true
     }
 }

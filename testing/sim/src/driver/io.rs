@@ -109,7 +109,7 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn start_writes(&mut self) {
+    pub(super) fn start_writes(&mut self) {
         let sync_latency = self.environment.configuration.sync_latency;
         let (min_latency, max_latency) = match self.machine.disk_condition {
             DiskCondition::Slow => (Duration::from_millis(10), Duration::from_secs(2)),

@@ -113,6 +113,7 @@ impl Driver<'_> {
         }
         client.handle_pause_end(&mut Journal { now: self.now, peer: self.peer, entries: &mut self.output.entries });
         process.wake_time = None;
+        process.shard_thread.resume();
         std::mem::take(&mut process.socket_buffer)
             .into_iter()
             .for_each(|datagram| process.handle_datagram(self.now, datagram));

@@ -2,6 +2,9 @@
 
 mod io;
 mod lifecycle;
+mod shard_thread;
+
+pub use shard_thread::ShardThread;
 
 use listcast_group::Operation;
 use listcast_peer::FatalError;
@@ -67,6 +70,10 @@ impl Driver<'_> {
                 true
             }
             IoEvent::Command(command) => self.apply_command(*command).map(|()| true)?,
+            IoEvent::RunShardWorker => {
+                self.run_shard_worker();
+                false
+            }
             IoEvent::Wake => {
                 let process = self.machine.get_active_process();
                 let is_due = process.is_some_and(|process| process.wake_time.take_if(|due| *due == self.now).is_some());
@@ -201,6 +208,7 @@ impl Driver<'_> {
     }
 
     fn flush_process(&mut self) -> Result<(), Violation> {
+        self.switch_shard_thread();
         let has_completion = self.machine.get_active_process().is_some() && self.run_application();
         let Some(process) = self.machine.process.as_ref().filter(|process| !process.is_paused) else { return Ok(()) };
         self.machine.usage.wake_count += 1;
@@ -228,6 +236,7 @@ impl Driver<'_> {
         }
         let has_exited = needs_restart || (is_draining && process.peer.is_drained());
         self.perform_io()?;
+        self.forward_wakes();
         if has_exited {
             self.stop_process(None);
         }
