@@ -12,19 +12,7 @@ import time
 import pytest
 
 from harness import DRIVER_COMMANDS, Driver, get_result, wait_until
-
-
-def create_certificate(directory, name, issuer=None, host="IP:127.0.0.1"):
-    """Returns the certificate's file. Without `issuer`, it is self-signed and marked as a CA, as by default."""
-    path = directory / f"{name}.pem"
-    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", "1", "-subj", f"/CN={name}"]
-    command += ["-out", path, "-keyout", path.with_suffix(".key"), "-addext", f"subjectAltName={host}"]
-    if issuer:
-        command += ["-CA", issuer, "-CAkey", issuer.with_suffix(".key"), "-addext", "basicConstraints=CA:FALSE"]
-    else:
-        command += ["-addext", "keyUsage=keyCertSign,digitalSignature"]
-    subprocess.run(command, check=True, capture_output=True)
-    return path
+from harness.certificates import create_certificate
 
 
 class TlsNode:

@@ -25,5 +25,5 @@ pub use interface::{
 };
 pub use listcast_group::device::{Filter, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT};
 pub use listcast_group::headers::Headers;
-pub use outbox::EdgeOutput;
+pub use outbox::{EdgeOutput, is_transient};
 pub use subject::matches_subject;

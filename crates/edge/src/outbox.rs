@@ -47,7 +47,7 @@ struct PendingCall {
 }
 
 /// Returns whether a repetition of the call may have another result.
-pub(crate) fn is_transient(error: &OperationError) -> bool {
+pub fn is_transient(error: &OperationError) -> bool {
     error.outcome == Outcome::Unknown || matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded)
 }
 

@@ -8,6 +8,7 @@ use listcast_peer::Peer;
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, WeakUnboundedSender, unbounded_channel};
 
 /// One connection of a device. Dropping it ends the connection as a lost one, so its will is sent.
@@ -74,11 +75,17 @@ impl Device {
 
     /// Returns the next event. After [`DeviceEvent::Closed`], each further one is `Closed` too. Cancel safe.
     pub async fn recv(&mut self) -> DeviceEvent {
-        let event = self.events.recv().await.unwrap_or_else(|| DeviceEvent::Closed(Err(create_stopped_error())));
+        std::future::poll_fn(|context| self.poll_recv(context)).await
+    }
+
+    /// Like [`Self::recv`], for a caller that polls.
+    pub fn poll_recv(&mut self, context: &mut Context) -> Poll<DeviceEvent> {
+        let event =
+            ready!(self.events.poll_recv(context)).unwrap_or_else(|| DeviceEvent::Closed(Err(create_stopped_error())));
         if let DeviceEvent::Subscribed(..) | DeviceEvent::Unsubscribed(..) | DeviceEvent::Published(..) = event {
             self.unanswered_count -= 1;
         }
-        event
+        Poll::Ready(event)
     }
 }
 

@@ -7,6 +7,7 @@ mod drain;
 pub mod group;
 pub mod init;
 pub mod listen;
+mod mqtt;
 pub mod namespace;
 pub mod node;
 pub mod peer;

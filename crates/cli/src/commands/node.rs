@@ -37,7 +37,7 @@ pub struct NodeArguments {
     /// The TCP address of the local API [default: 127.0.0.1 with the port of --listen]
     #[arg(long, env = "LISTCAST_API", value_name = "IP:PORT")]
     api: Option<SocketAddr>,
-    /// A PEM file with the certificate chain of --api, which then serves only TLS; a change takes effect within 2 s
+    /// A PEM file with the certificate chain of --api and --mqtt, which then serve only TLS; a change takes effect within 2 s
     #[arg(long, env = "LISTCAST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// A PEM file with the private key of --tls-cert
@@ -74,6 +74,8 @@ pub struct NodeArguments {
     #[arg(long, hide = true, env = "LISTCAST_THREADS", default_value = "auto")]
     threads: ThreadMode,
     #[command(flatten)]
+    mqtt: super::mqtt::MqttArguments,
+    #[command(flatten)]
     expected_settings: crate::expected_settings::ExpectedSettings,
 }
 
@@ -91,6 +93,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         // The parser does not check the values of a configuration file against each other.
         _ => anyhow::bail!("--tls-cert and --tls-key must be set together"),
     };
+    let mqtt_listeners = arguments.mqtt.clone().bind_listeners()?;
     let data_directory = arguments.data_directory.clone();
     let client_paths = ClientPaths::find_absent(&data_directory);
     let expected_settings = arguments.expected_settings.clone();
@@ -101,6 +104,8 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     };
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
     let server = ApiServer::start_with_tls(listener, node.clone(), tls_acceptor.clone())?;
+    // It follows the API, which raises the limit of open files, and serves until the node has closed its devices.
+    let _mqtt_server = mqtt_listeners.map(|next| next.start_server(node.clone(), tls_acceptor)).transpose()?;
     client_paths.set_modes();
     // This does not wait for admission, which may need nodes that the operator starts only after this one.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {

@@ -1,0 +1,97 @@
+//! Checks a CONNECT packet.
+
+use super::{MAX_QOS, Policy};
+use crate::message::create_publication;
+use crate::refusal::{Reason, Refusal};
+use crate::token::{Authenticator, Grant};
+use crate::topic::{check_topic, find_target};
+use crate::user::build_session_name;
+use bytestring::ByteString;
+use listcast_edge::{ConnectOptions, MAX_WINDOW, Will};
+use rmqtt_codec::types::Publish;
+use rmqtt_codec::v5::{ConnectAck, LastWill, Packet, PublishProperties};
+use std::time::Duration;
+
+/// The window of a client that names no Receive Maximum.
+const DEFAULT_WINDOW: u32 = 128;
+/// With this user property in its CONNECT, a client gets the group, the position and the sender of each message.
+const METADATA_PROPERTY: (&str, &str) = ("listcast-metadata", "true");
+
+/// An accepted CONNECT packet.
+pub struct Handshake {
+    /// The parameters of the device.
+    pub options: ConnectOptions,
+    pub(crate) grant: Grant,
+    pub(super) keep_alive_seconds: u16,
+    pub(super) needs_metadata: bool,
+    pub(super) answer: Box<ConnectAck>,
+}
+
+/// Converts a Session Expiry Interval. One that means "never" becomes the cluster's retention period.
+pub(super) fn convert_expiry(seconds: u32) -> Option<Duration> {
+    (seconds != u32::MAX).then(|| Duration::from_secs(seconds.into()))
+}
+
+impl Handshake {
+    /// Authenticates the first packet of a connection at the Unix time `time_ms`.
+    pub fn check_packet(
+        packet: Packet,
+        authenticator: &Authenticator,
+        policy: &Policy,
+        time_ms: u64,
+    ) -> Result<Self, Refusal> {
+        let Packet::Connect(connect) = packet else {
+            return Err(Reason::ProtocolError.with_message("the first packet must be CONNECT"));
+        };
+        Reason::BadAuthenticationMethod
+            .require(connect.auth_method.is_none(), format_args!("enhanced authentication is not supported"))?;
+        let grant = authenticator.authenticate_client(connect.password.as_deref(), time_ms)?;
+        let assigned_client_id =
+            connect.client_id.is_empty().then(|| ByteString::from(hex::encode(rand::random::<[u8; 11]>())));
+        let options = ConnectOptions {
+            session: build_session_name(&grant.user, assigned_client_id.as_ref().unwrap_or(&connect.client_id))?,
+            is_clean: connect.clean_start,
+            expiry: convert_expiry(connect.session_expiry_interval_secs),
+            will: connect.last_will.map(|will| convert_will(will, &grant, policy)).transpose()?,
+            window: connect.receive_max.map_or(DEFAULT_WINDOW, |count| MAX_WINDOW.min(count.get().into())),
+        };
+        let retention_seconds = u32::try_from(policy.retention.as_secs()).unwrap_or(u32::MAX);
+        let answer = ConnectAck {
+            session_expiry_interval_secs: options.expiry.is_none().then_some(retention_seconds),
+            server_keepalive_sec: policy.max_keep_alive_seconds.filter(|&max| !(1..=max).contains(&connect.keep_alive)),
+            max_qos: MAX_QOS,
+            assigned_client_id,
+            shared_subscription_available: false,
+            ..ConnectAck::default()
+        };
+        Ok(Self {
+            options,
+            grant,
+            keep_alive_seconds: connect.keep_alive,
+            needs_metadata: connect
+                .user_properties
+                .iter()
+                .any(|(name, value)| (&**name, &**value) == METADATA_PROPERTY),
+            answer: answer.into(),
+        })
+    }
+}
+
+fn convert_will(will: LastWill, grant: &Grant, policy: &Policy) -> Result<Will, Refusal> {
+    let LastWill { qos, retain, topic, message: payload, .. } = will;
+    check_topic(&topic)?;
+    grant.check_publish(&topic)?;
+    let properties = Some(PublishProperties {
+        correlation_data: will.correlation_data,
+        message_expiry_interval: will.message_expiry_interval,
+        content_type: will.content_type,
+        user_properties: will.user_properties,
+        is_utf8_payload: will.is_utf8_payload.unwrap_or(false),
+        response_topic: will.response_topic,
+        ..PublishProperties::default()
+    });
+    let target = find_target(&policy.tenancy, &policy.topic_prefix, &topic)?;
+    let publish = Publish { dup: false, retain, qos, topic, packet_id: None, payload, properties };
+    let delay = Duration::from_secs(will.will_delay_interval_sec.unwrap_or(0).into());
+    Ok(Will { publication: create_publication(target, publish)?, delay })
+}

@@ -1,0 +1,308 @@
+//! One client, from its accepted CONNECT until its last packet.
+
+mod deliveries;
+mod filters;
+mod handshake;
+mod requests;
+#[cfg(test)]
+mod tests;
+
+use crate::codec::Codec;
+use crate::refusal::{Reason, Refusal};
+use crate::token::Grant;
+use crate::user::User;
+use deliveries::Window;
+use filters::StoredFilter;
+pub use handshake::Handshake;
+use listcast_directory::Tenancy;
+use listcast_edge::{DeviceCommand, DeviceEvent, Filter};
+use listcast_group::GroupName;
+use requests::{RECEIVE_MAXIMUM, RequestQueue};
+use rmqtt_codec::v5::{ConnectAck, Disconnect, DisconnectReasonCode, Packet, QoS};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const MAX_QOS: QoS = QoS::AtLeastOnce;
+/// The time for the claim of the session.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
+/// The time in which a closing connection saves its requests and acks. Its device continues without it afterwards.
+pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// With this much unwritten output, the connection takes no event, and its device is served later from its cursor.
+const MAX_OUTPUT_BYTES: usize = 32 << 10;
+/// What a packet may have besides its payload: the topic and the properties, or a token, or many filters.
+const PACKET_OVERHEAD_BYTES: u32 = 64 << 10;
+
+/// The settings of the node and the cluster that apply to all connections.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Policy {
+    /// Precedes each topic.
+    pub topic_prefix: String,
+    /// The longest Keep Alive of a client of MQTT 5.
+    pub max_keep_alive_seconds: Option<u16>,
+    /// The namespaces.
+    pub tenancy: Arc<Tenancy>,
+    /// The cluster's payload limit.
+    pub max_payload_bytes: u32,
+    /// The cluster's retention period.
+    pub retention: Duration,
+}
+
+impl Policy {
+    /// Returns the size limit of a client's packet.
+    pub fn get_max_packet_bytes(&self) -> u32 {
+        self.max_payload_bytes.saturating_add(PACKET_OVERHEAD_BYTES)
+    }
+}
+
+struct Closing {
+    deadline: Instant,
+    /// The command that follows the requests, until it is issued.
+    disconnect: Option<DeviceCommand>,
+    /// What the client is told at the end, so that its next connection finds this one finished.
+    refusal: Option<Refusal>,
+    /// Whether the client has sent DISCONNECT, and so expects its unanswered subscribes to take effect.
+    is_orderly: bool,
+}
+
+enum Phase {
+    /// Waits for the session. It has the CONNACK.
+    Claiming(Box<ConnectAck>),
+    Open,
+    Closing(Box<Closing>),
+    Finished,
+}
+
+/// Translates between the packets of a client and the commands and events of its device.
+///
+/// After each input, call [`Self::decode_input`], write the output of `codec`, and drain [`Self::poll_command`].
+pub struct Connection {
+    /// Has the bytes from and for the client.
+    pub codec: Codec,
+    phase: Phase,
+    is_accepted: bool,
+    policy: Arc<Policy>,
+    grant: Grant,
+    user: Arc<User>,
+    session: GroupName,
+    has_session_expiry: bool,
+    needs_metadata: bool,
+    /// The longest time between two packets.
+    idle_timeout: Option<Duration>,
+    last_packet_time: Instant,
+    token_deadline: Option<Instant>,
+    filters: Vec<StoredFilter>,
+    /// Whether the session had filters that the token does not cover, whose deliveries may still arrive.
+    has_revoked_filters: bool,
+    requests: RequestQueue,
+    window: Window,
+}
+
+impl Connection {
+    /// Returns a connection whose device has been started with the options of `handshake`. `now` is the Unix time `time_ms`.
+    pub fn new(
+        codec: Codec,
+        handshake: Handshake,
+        user: Arc<User>,
+        policy: Arc<Policy>,
+        (now, time_ms): (Instant, u64),
+    ) -> Self {
+        let Handshake { options, grant, keep_alive_seconds, needs_metadata, mut answer } = handshake;
+        (answer.receive_max, answer.max_packet_size) = (RECEIVE_MAXIMUM, Some(codec.get_max_packet_bytes()));
+        let keep_alive_seconds =
+            answer.server_keepalive_sec.filter(|_| codec.is_version_5()).unwrap_or(keep_alive_seconds);
+        // The cast saturates.
+        let lifetime_ms = grant.expiry_seconds.map(|seconds| ((seconds * 1000.0) as u64).saturating_sub(time_ms));
+        Self {
+            codec,
+            phase: Phase::Claiming(answer),
+            is_accepted: false,
+            policy,
+            grant,
+            user,
+            session: options.session,
+            has_session_expiry: options.expiry != Some(Duration::ZERO),
+            needs_metadata,
+            idle_timeout: (keep_alive_seconds > 0).then(|| Duration::from_millis(1500) * keep_alive_seconds.into()),
+            last_packet_time: now,
+            token_deadline: lifetime_ms.and_then(|millis| now.checked_add(Duration::from_millis(millis))),
+            filters: Vec::new(),
+            has_revoked_filters: false,
+            requests: RequestQueue::default(),
+            window: Window::default(),
+        }
+    }
+
+    /// Returns whether the connection takes further bytes from its client.
+    pub fn accepts_input(&self) -> bool {
+        // One delivery may follow the limit of events. It must not keep the client's acks and pings from being read.
+        let max_output_bytes = 2 * MAX_OUTPUT_BYTES + self.codec.get_max_packet_bytes() as usize;
+        matches!(self.phase, Phase::Open) && !self.requests.is_full() && self.codec.output.len() < max_output_bytes
+    }
+
+    /// Returns whether the connection takes further events from its device.
+    pub fn accepts_events(&self) -> bool {
+        match self.phase {
+            Phase::Open => self.codec.output.len() < MAX_OUTPUT_BYTES,
+            Phase::Claiming(_) | Phase::Closing(_) => true,
+            Phase::Finished => false,
+        }
+    }
+
+    /// Returns whether nothing is left but to write the output and to close the socket.
+    pub fn is_finished(&self) -> bool {
+        matches!(self.phase, Phase::Finished)
+    }
+
+    /// Handles the complete packets in the input of `codec`, as long as [`Self::accepts_input`].
+    pub fn decode_input(&mut self, now: Instant) {
+        while self.accepts_input() {
+            let Some(packet) = self.codec.decode_packet().transpose() else { return };
+            self.last_packet_time = now;
+            if let Err(refusal) = packet.and_then(|packet| self.handle_packet(now, packet)) {
+                self.close(now, Some(refusal));
+            }
+        }
+    }
+
+    fn handle_packet(&mut self, now: Instant, packet: Packet) -> Result<(), Refusal> {
+        match packet {
+            Packet::Publish(publish) => self.handle_publish(now, *publish)?,
+            Packet::Subscribe(subscribe) => self.handle_subscribe(now, subscribe)?,
+            Packet::Unsubscribe(unsubscribe) => self.handle_unsubscribe(now, unsubscribe)?,
+            Packet::PublishAck(answer) => self.window.finish_packet(answer.packet_id),
+            Packet::PingRequest => _ = self.codec.encode_packet(Packet::PingResponse),
+            Packet::Disconnect(Disconnect { reason_code, session_expiry_interval_secs: seconds, .. }) => {
+                Reason::ProtocolError.require(
+                    self.has_session_expiry || seconds.unwrap_or(0) == 0,
+                    format_args!("DISCONNECT must not extend a Session Expiry Interval of 0"),
+                )?;
+                let expiry = seconds.map(|seconds| handshake::convert_expiry(seconds).unwrap_or(self.policy.retention));
+                let discards_will = reason_code == DisconnectReasonCode::NormalDisconnection;
+                self.begin_closing(now, DeviceCommand::Disconnect { discards_will, expiry }, None, true);
+            }
+            _ => return Err(Reason::ProtocolError.with_message("a connected client must not send this kind of packet")),
+        }
+        Ok(())
+    }
+
+    fn begin_closing(&mut self, now: Instant, disconnect: DeviceCommand, refusal: Option<Refusal>, is_orderly: bool) {
+        if matches!(self.phase, Phase::Claiming(_) | Phase::Open) {
+            let closing = Closing { deadline: now + CLOSE_TIMEOUT, disconnect: Some(disconnect), refusal, is_orderly };
+            self.phase = Phase::Closing(closing.into());
+        }
+    }
+
+    /// Ends the connection as a lost one, after the publications that it has received. The client gets `refusal`.
+    pub fn close(&mut self, now: Instant, refusal: Option<Refusal>) {
+        let disconnect = DeviceCommand::Disconnect { discards_will: !self.is_accepted, expiry: None };
+        self.begin_closing(now, disconnect, refusal, false);
+    }
+
+    /// Ends the connection and its session. Session Present = 0 is the only way of MQTT to report a loss.
+    fn end_session(&mut self, now: Instant, cause: String) {
+        let disconnect = DeviceCommand::Disconnect { discards_will: !self.is_accepted, expiry: Some(Duration::ZERO) };
+        let refusal = Reason::AdministrativeAction.with_message(format!("the session has ended, because {cause}"));
+        self.begin_closing(now, disconnect, Some(refusal), false);
+    }
+
+    fn finish(&mut self, device_error: Option<Refusal>) {
+        let refusal = match std::mem::replace(&mut self.phase, Phase::Finished) {
+            Phase::Closing(closing) => closing.refusal,
+            _ => device_error,
+        };
+        let Some(refusal) = refusal else { return };
+        tracing::debug!(session = ?self.session, ?refusal, "closing an MQTT connection");
+        if self.is_accepted {
+            let (reason_code, reason_string) = (refusal.reason.convert_code(), Some(refusal.message.into()));
+            self.codec.encode_packet(Packet::Disconnect(Disconnect { reason_code, reason_string, ..<_>::default() }));
+        } else {
+            self.codec.encode_refusal(refusal);
+        }
+    }
+
+    /// Handles an event of the device.
+    pub fn handle_event(&mut self, now: Instant, event: DeviceEvent) {
+        // The time for which the node has not read the socket does not count against the client.
+        if self.requests.is_full() {
+            self.last_packet_time = now;
+        }
+        match event {
+            DeviceEvent::Connected { subscriptions } => self.accept_client(now, subscriptions),
+            DeviceEvent::Delivery(id, group, delivery) if matches!(self.phase, Phase::Open) => {
+                self.handle_delivery(now, id, &group, delivery);
+            }
+            DeviceEvent::Delivery(..) => {}
+            DeviceEvent::Published(token, result) => self.handle_published(now, token, result),
+            DeviceEvent::Subscribed(token, result) => self.handle_subscribed(now, token, result.err()),
+            DeviceEvent::Unsubscribed(token, sequence) => self.handle_unsubscribed(now, token, sequence.is_some()),
+            DeviceEvent::Closed(result) => self.finish(result.err().map(Refusal::from)),
+        }
+    }
+
+    fn accept_client(&mut self, now: Instant, subscriptions: Vec<(GroupName, Filter)>) {
+        let session_present = !subscriptions.is_empty();
+        self.load_filters(subscriptions);
+        self.verify_filters(now);
+        if let Phase::Claiming(answer) = &self.phase {
+            self.codec.encode_packet(Packet::ConnectAck(ConnectAck { session_present, ..*answer.clone() }.into()));
+            (self.phase, self.is_accepted, self.last_packet_time) = (Phase::Open, true, now);
+        }
+    }
+
+    /// Applies changed settings.
+    pub fn update_policy(&mut self, now: Instant, policy: Arc<Policy>) {
+        self.policy = policy;
+        self.verify_filters(now);
+    }
+
+    /// Returns the next command for the device.
+    pub fn poll_command(&mut self) -> Option<DeviceCommand> {
+        // A delivery at QoS 0 is finished by its write.
+        let ack = self.window.poll_ack(self.codec.output.is_empty()).map(DeviceCommand::Ack);
+        let is_flushing = match &self.phase {
+            Phase::Closing(closing) => !closing.is_orderly,
+            phase => matches!(phase, Phase::Finished),
+        };
+        ack.or_else(|| self.requests.poll_command(is_flushing)).or_else(|| match &mut self.phase {
+            Phase::Closing(closing) if is_flushing || self.requests.is_settled() => closing.disconnect.take(),
+            _ => None,
+        })
+    }
+
+    /// Returns when [`Self::handle_timeout`] must be called next. An input may change that time.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match &self.phase {
+            Phase::Claiming(_) => Some(self.last_packet_time + CLAIM_TIMEOUT),
+            Phase::Open => {
+                let timeout = self.idle_timeout.filter(|_| !self.requests.is_full());
+                timeout.map(|timeout| self.last_packet_time + timeout).into_iter().chain(self.token_deadline).min()
+            }
+            Phase::Closing(closing) => Some(closing.deadline),
+            Phase::Finished => None,
+        }
+    }
+
+    /// Closes the connection if a deadline has passed.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.poll_timeout().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        let refusal = match &mut self.phase {
+            Phase::Closing(closing) if closing.disconnect.is_some() => {
+                // A subscribe may wait for acks that the client no longer sends.
+                return (closing.is_orderly, closing.deadline) = (false, now + CLOSE_TIMEOUT);
+            }
+            Phase::Closing(_) | Phase::Finished => return self.finish(None),
+            Phase::Claiming(_) => {
+                Reason::ServerBusy.with_message(format!("the session's shard was silent for {CLAIM_TIMEOUT:?}"))
+            }
+            Phase::Open if self.token_deadline.is_some_and(|deadline| deadline <= now) => {
+                Reason::MaximumConnectTime.with_message("the token has expired")
+            }
+            Phase::Open => {
+                Reason::KeepAliveTimeout.with_message("no packet has arrived within 1.5 times the Keep Alive")
+            }
+        };
+        self.close(now, Some(refusal));
+    }
+}

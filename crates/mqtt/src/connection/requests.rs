@@ -1,0 +1,275 @@
+//! The publications, subscribes and unsubscribes of a client, which take effect and are answered in their order.
+
+use super::{Connection, MAX_QOS};
+use crate::message::create_publication;
+use crate::refusal::{Reason, Refusal};
+use crate::topic::{check_topic, find_target};
+use listcast_edge::{
+    DeviceCommand, MAX_PENDING_COMMANDS, MAX_SUBSCRIPTION_COUNT, Publication, Subscribe, is_transient,
+};
+use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
+use rmqtt_codec::types::Publish;
+use rmqtt_codec::v5::{Packet, PublishAck, PublishAckReason, QoS, SubscribeAck, UnsubscribeAck, UnsubscribeAckReason};
+use std::collections::VecDeque;
+use std::num::NonZeroU16;
+use std::time::Instant;
+
+/// The most unanswered publications at QoS 1 of a client of MQTT 5.
+pub(super) const RECEIVE_MAXIMUM: NonZeroU16 = NonZeroU16::new(128).unwrap();
+/// With this many requests or bytes, no packet is read. The last one may have added the filters of a whole session.
+const MAX_REQUEST_COUNT: usize = MAX_PENDING_COMMANDS - MAX_SUBSCRIPTION_COUNT;
+const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+
+/// A [`DeviceCommand`] without its token.
+pub(super) enum Command {
+    Publish(Publication),
+    Subscribe(Subscribe),
+    Unsubscribe(GroupName, String),
+}
+
+/// A publication, or one filter of a packet. Only the packet's last filter has its `packet_id`.
+pub(super) enum Request {
+    Publish {
+        packet_id: Option<NonZeroU16>,
+        payload_bytes: usize,
+    },
+    Subscribe {
+        packet_id: Option<NonZeroU16>,
+        qos: QoS,
+        new_filter: Option<Box<str>>,
+    },
+    Unsubscribe {
+        packet_id: Option<NonZeroU16>,
+    },
+    /// Removes a filter that the client's token no longer covers.
+    Revocation,
+}
+
+enum State {
+    Waiting(Box<Command>),
+    Issued,
+    /// It is `Ok(false)` if the request has found no group or no subscription.
+    Answered(Result<bool, Refusal>),
+}
+
+#[derive(Default)]
+pub(super) struct RequestQueue {
+    entries: VecDeque<(Request, State)>,
+    /// The token of the first entry, and that of the first which may be waiting.
+    first_token: u64,
+    next_token: u64,
+    issued_publication_count: usize,
+    issued_change_count: usize,
+    payload_bytes: usize,
+    unanswered_packet_count: u16,
+    /// The codes of the filters of the packet that is being answered, and the message of the first refusal among them.
+    codes: Vec<u8>,
+    message: Option<String>,
+}
+
+impl RequestQueue {
+    pub fn is_full(&self) -> bool {
+        self.entries.len() >= MAX_REQUEST_COUNT || self.payload_bytes >= MAX_PAYLOAD_BYTES
+    }
+
+    /// Returns whether a disconnect would cancel no request. A device finishes only its publications.
+    pub fn is_settled(&self) -> bool {
+        self.issued_change_count == 0 && self.next_token == self.first_token + self.entries.len() as u64
+    }
+
+    pub fn push_request(&mut self, request: Request, command: Result<Command, Refusal>) {
+        if let Request::Publish { packet_id, payload_bytes } = request {
+            self.payload_bytes += payload_bytes;
+            self.unanswered_packet_count += u16::from(packet_id.is_some());
+        }
+        let state =
+            command.map_or_else(|refusal| State::Answered(Err(refusal)), |command| State::Waiting(command.into()));
+        self.entries.push_back((request, state));
+    }
+
+    pub fn push_unmatched(&mut self, request: Request) {
+        self.entries.push_back((request, State::Answered(Ok(false))));
+    }
+
+    /// A device orders its publications, and the changes of a group's filters, but not one kind against the other. So each
+    /// kind waits for the other, unless `is_flushing`.
+    pub fn poll_command(&mut self, is_flushing: bool) -> Option<DeviceCommand> {
+        // A change may wait for acks, which are not read while the queue is full.
+        let may_pass_changes = is_flushing || self.is_full() || self.issued_change_count == 0;
+        loop {
+            let (token, index) = (self.next_token, (self.next_token - self.first_token) as usize);
+            let (request, state) = self.entries.get_mut(index)?;
+            let is_publication = matches!(request, Request::Publish { .. });
+            let is_ready =
+                if is_publication { may_pass_changes } else { is_flushing || self.issued_publication_count == 0 };
+            if !is_ready {
+                return None;
+            }
+            self.next_token += 1;
+            let command = match std::mem::replace(state, State::Issued) {
+                State::Waiting(command) => *command,
+                answered => {
+                    *state = answered;
+                    continue;
+                }
+            };
+            *self.get_issued_count(is_publication) += 1;
+            return Some(match command {
+                Command::Publish(publication) => DeviceCommand::Publish(token, publication),
+                Command::Subscribe(subscribe) => DeviceCommand::Subscribe(token, subscribe),
+                Command::Unsubscribe(group, pattern) => DeviceCommand::Unsubscribe(token, group, pattern),
+            });
+        }
+    }
+
+    fn get_issued_count(&mut self, is_publication: bool) -> &mut usize {
+        if is_publication { &mut self.issued_publication_count } else { &mut self.issued_change_count }
+    }
+
+    fn record_answer(&mut self, token: u64, result: Result<bool, Refusal>) -> &Request {
+        let index = (token - self.first_token) as usize;
+        assert!(matches!(self.entries[index].1, State::Issued), "request {token} is not waiting for an answer");
+        self.entries[index].1 = State::Answered(result);
+        *self.get_issued_count(matches!(self.entries[index].0, Request::Publish { .. })) -= 1;
+        &self.entries[index].0
+    }
+
+    fn pop_answered(&mut self) -> Option<(Request, Result<bool, Refusal>)> {
+        let Some((request, State::Answered(result))) =
+            self.entries.pop_front_if(|(_, state)| matches!(state, State::Answered(_)))
+        else {
+            if self.entries.is_empty() {
+                self.entries = VecDeque::new();
+            }
+            return None;
+        };
+        self.first_token += 1;
+        self.next_token = self.next_token.max(self.first_token);
+        if let Request::Publish { packet_id, payload_bytes } = request {
+            self.payload_bytes -= payload_bytes;
+            self.unanswered_packet_count -= u16::from(packet_id.is_some());
+        }
+        Some((request, result))
+    }
+
+    /// Adds the code of one filter. At the packet's last, returns the fields of its answer.
+    fn collect_code<T: TryFrom<u8>>(
+        &mut self,
+        packet_id: Option<NonZeroU16>,
+        result: Result<u8, Refusal>,
+    ) -> Option<(NonZeroU16, Vec<T>, Option<String>)> {
+        self.codes.push(result.as_ref().map_or_else(|refusal| refusal.reason as u8, |&code| code));
+        self.message = self.message.take().or(result.err().map(|refusal| refusal.message));
+        let packet_id = packet_id?;
+        let convert_code = |code| T::try_from(code).unwrap_or_else(|_| Reason::Unspecified.convert_code());
+        Some((packet_id, std::mem::take(&mut self.codes).into_iter().map(convert_code).collect(), self.message.take()))
+    }
+}
+
+impl Connection {
+    pub(super) fn handle_publish(&mut self, now: Instant, publish: Publish) -> Result<(), Refusal> {
+        Reason::UnsupportedQos
+            .require(publish.qos <= MAX_QOS, format_args!("the maximum QoS is {}", MAX_QOS.value()))?;
+        if let Some(properties) = &publish.properties {
+            Reason::InvalidTopicAlias
+                .require(properties.topic_alias.is_none(), format_args!("the Topic Alias Maximum is 0"))?;
+            Reason::ProtocolError.require(
+                properties.subscription_ids.is_empty(),
+                format_args!("PUBLISH has a Subscription Identifier"),
+            )?;
+            Reason::ReceiveMaximumExceeded.require(
+                publish.packet_id.is_none() || self.requests.unanswered_packet_count < RECEIVE_MAXIMUM.get(),
+                format_args!("the Receive Maximum is {RECEIVE_MAXIMUM}"),
+            )?;
+        }
+        self.user.count_request(now, self.grant.max_rate)?;
+        let request = Request::Publish { packet_id: publish.packet_id, payload_bytes: publish.payload.len() };
+        let publication = check_topic(&publish.topic)
+            .and_then(|()| self.grant.check_publish(&publish.topic))
+            .and_then(|()| find_target(&self.policy.tenancy, &self.policy.topic_prefix, &publish.topic))
+            .and_then(|target| create_publication(target, publish));
+        self.requests.push_request(request, publication.map(Command::Publish));
+        self.write_answers(now);
+        Ok(())
+    }
+
+    pub(super) fn handle_published(&mut self, now: Instant, token: u64, result: Result<Sequence, OperationError>) {
+        let result = match result {
+            Err(error) if error.code == ErrorCode::GroupNotFound => Ok(false),
+            // The device closes, and the client repeats the publication on its next connection.
+            Err(error) if is_transient(&error) => return,
+            result => result.map(|_| true).map_err(Refusal::from),
+        };
+        self.requests.record_answer(token, result);
+        self.write_answers(now);
+    }
+
+    pub(super) fn handle_subscribed(&mut self, now: Instant, token: u64, error: Option<OperationError>) {
+        let has_failed = error.is_some();
+        let request = self.requests.record_answer(token, error.map_or(Ok(true), |error| Err(error.into())));
+        if let (Request::Subscribe { new_filter: Some(text), .. }, true) = (request, has_failed) {
+            self.filters.retain(|filter| filter.text != *text);
+        }
+        self.write_answers(now);
+    }
+
+    pub(super) fn handle_unsubscribed(&mut self, now: Instant, token: u64, has_existed: bool) {
+        self.requests.record_answer(token, Ok(has_existed));
+        self.write_answers(now);
+    }
+
+    pub(super) fn write_answers(&mut self, now: Instant) {
+        while let Some((request, result)) = self.requests.pop_answered() {
+            let answer = match request {
+                Request::Publish { packet_id, .. } => self.answer_publication(now, packet_id, result),
+                Request::Subscribe { packet_id, qos, .. } => {
+                    let fields = self.requests.collect_code(packet_id, result.map(|_| qos.value()));
+                    fields.map(|(packet_id, status, message)| {
+                        let (properties, reason_string) = (Vec::new(), message.map(Into::into));
+                        Packet::SubscribeAck(SubscribeAck { packet_id, status, properties, reason_string })
+                    })
+                }
+                Request::Unsubscribe { packet_id } => {
+                    let get_code =
+                        |has_existed| if has_existed { 0 } else { UnsubscribeAckReason::NoSubscriptionExisted as u8 };
+                    self.requests.collect_code(packet_id, result.map(get_code)).map(|(packet_id, status, _)| {
+                        Packet::UnsubscribeAck(UnsubscribeAck {
+                            packet_id,
+                            status,
+                            properties: Vec::new(),
+                            reason_string: None,
+                        })
+                    })
+                }
+                Request::Revocation => None,
+            };
+            answer.into_iter().for_each(|answer| _ = self.codec.encode_packet(answer));
+        }
+    }
+
+    fn answer_publication(
+        &mut self,
+        now: Instant,
+        packet_id: Option<NonZeroU16>,
+        result: Result<bool, Refusal>,
+    ) -> Option<Packet> {
+        let (reason_code, reason_string) = match result {
+            Ok(true) => (PublishAckReason::Success, None),
+            Ok(false) => (PublishAckReason::NoMatchingSubscribers, None),
+            Err(Refusal { reason, message }) if packet_id.is_some() && self.codec.is_version_5() => {
+                (reason.convert_code(), Some(message.into()))
+            }
+            // No packet can carry the refusal.
+            Err(refusal) => {
+                self.close(now, Some(refusal));
+                return None;
+            }
+        };
+        Some(Packet::PublishAck(PublishAck {
+            packet_id: packet_id?,
+            reason_code,
+            reason_string,
+            properties: Vec::new(),
+        }))
+    }
+}

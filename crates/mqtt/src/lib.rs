@@ -1,0 +1,26 @@
+//! Serves MQTT 5 and 3.1.1 from a node. See `docs/mqtt.md` and `journal/mqtt-adapter.md`.
+//!
+//! [`Connection`] does no I/O. It translates the packets of one client to the commands and events of a device.
+//! [`MqttServer`] runs the connections on threads of its own, so no handshake or flood occupies the node's event loop.
+//!
+//! Invariants:
+//! - No publication, will, filter or delivery passes unless the connection's token covers its topic.
+//! - A client's requests take effect and are answered in their order. PUBACK and SUBACK follow the commit.
+//! - A delivery is acknowledged only after its PUBACK, or at QoS 0 after its write. A gap is delivered, or ends the session.
+//! - The input, the output and the requests of a connection are bounded. Beyond that, its socket is not read.
+
+mod codec;
+mod connection;
+mod message;
+mod refusal;
+mod server;
+mod token;
+mod topic;
+mod user;
+
+pub use codec::Codec;
+pub use connection::{Connection, Handshake, Policy};
+pub use refusal::Refusal;
+pub use server::{MqttListeners, MqttOptions, MqttServer};
+pub use token::{Authenticator, Grant};
+pub use user::User;

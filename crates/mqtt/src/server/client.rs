@@ -1,0 +1,189 @@
+//! The task of one client.
+
+use super::registry::TakeoverRequest;
+use super::transport::Transport;
+use super::{ServerState, Socket};
+use crate::codec::Codec;
+use crate::connection::{CLOSE_TIMEOUT, Connection, Handshake, Policy};
+use crate::refusal::{Reason, Refusal};
+use futures_util::FutureExt;
+use listcast_node::{Device, read_unix_time_ms};
+use rmqtt_codec::v5::Packet;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use tokio::time::{Sleep, sleep, timeout};
+
+/// The time for the handshakes and the CONNECT packet.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this time, a connection without a CONNECT packet makes room for a newer one.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The time that a client has to read its last packet.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A busy connection yields to the others of its thread after this many rounds of reading and writing.
+const MAX_ROUND_COUNT: usize = 4;
+
+struct Client {
+    transport: Transport,
+    connection: Connection,
+    device: Device,
+    policy: watch::Receiver<Arc<Policy>>,
+    takeover: Option<oneshot::Receiver<TakeoverRequest>>,
+    successor: Option<TakeoverRequest>,
+}
+
+pub(super) async fn serve_client(state: Arc<ServerState>, socket: Socket, permit: OwnedSemaphorePermit) {
+    // The futures of the start and the end are large, and would be part of every idle task.
+    let Some(mut client) = Box::pin(start_client(&state, socket, permit)).await else { return };
+    client.run_connection().await;
+    let Client { transport, connection: Connection { codec, .. }, .. } = *client;
+    drop((client.device, client.successor, client.takeover));
+    close_transport(transport, codec).await;
+}
+
+fn close_transport(transport: Transport, codec: Codec) -> Pin<Box<impl Future<Output = ()>>> {
+    Box::pin(timeout(LINGER_TIMEOUT, transport.close(codec.output)).map(drop))
+}
+
+async fn start_client(state: &ServerState, socket: Socket, permit: OwnedSemaphorePermit) -> Option<Box<Client>> {
+    let has_room = state.has_room_for(&socket.stream);
+    let mut codec = Codec::new(state.policy.borrow().get_max_packet_bytes());
+    let (transport, packet) = tokio::select! {
+        biased;
+        result = receive_connect(state, socket, &mut codec) => {
+            result.inspect_err(|error| tracing::debug!(%error, "an MQTT handshake has failed")).ok()?
+        }
+        () = sleep(CONNECT_TIMEOUT) => return None,
+        () = sleep(GRACE_PERIOD).then(|()| state.eviction.notified()) => return None,
+    };
+    let admission = async {
+        let packet = packet?;
+        Reason::ServerBusy
+            .require(has_room, format_args!("the node has too many open files for another connection"))?;
+        // A client that follows the creation of its namespace must not be served by the earlier settings.
+        state.refresh_policy().await?;
+        let mut policy = state.policy.subscribe();
+        let current_policy = policy.borrow_and_update().clone();
+        let authenticator = state.authenticator.read().clone();
+        let handshake = Handshake::check_packet(packet, &authenticator, &current_policy, read_unix_time_ms())?;
+        let user = state.registry.admit_user(&handshake.grant.user, Instant::now())?;
+        Ok::<_, Refusal>((handshake, user, policy, current_policy))
+    };
+    let (admission, mut permit) = (admission.await, Some(permit));
+    let refusal = match admission {
+        Ok((handshake, user, policy, current_policy)) => {
+            permit = None;
+            let takeover = Some(state.registry.take_session(handshake.options.session.clone()).await);
+            match state.node.connect_device(handshake.options.clone()).await {
+                Ok(device) => {
+                    let time = (Instant::now(), read_unix_time_ms());
+                    let connection = Connection::new(codec, handshake, user, current_policy, time);
+                    return Some(Client { transport, connection, device, policy, takeover, successor: None }.into());
+                }
+                Err(error) => error.into(),
+            }
+        }
+        Err(refusal) => refusal,
+    };
+    tracing::debug!(?refusal, "refusing an MQTT connection");
+    codec.encode_refusal(refusal);
+    close_transport(transport, codec).await;
+    drop(permit);
+    None
+}
+
+async fn receive_connect(
+    state: &ServerState,
+    socket: Socket,
+    codec: &mut Codec,
+) -> io::Result<(Transport, Result<Packet, Refusal>)> {
+    // A client may put several packets into one WebSocket message.
+    let max_message_bytes = socket.is_websocket.then_some(2 * codec.get_max_packet_bytes() as usize);
+    let stream = tokio::net::TcpStream::from_std(socket.stream)?;
+    let mut transport = Transport::accept_stream(stream, state.tls_acceptor.as_ref(), max_message_bytes).await?;
+    loop {
+        poll_fn(|context| transport.poll_receive(context, &mut codec.input)).await?;
+        if let Some(packet) = codec.decode_packet().transpose() {
+            return Ok((transport, packet));
+        }
+    }
+}
+
+impl Client {
+    async fn run_connection(&mut self) {
+        let mut timer = pin!(sleep(CLOSE_TIMEOUT));
+        let mut policy = self.policy.clone();
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = policy.changed() => self.connection.update_policy(Instant::now(), policy.borrow_and_update().clone()),
+                () = poll_fn(|context| self.poll_connection(context, timer.as_mut())) => return,
+            }
+        }
+    }
+
+    fn poll_connection(&mut self, context: &mut Context, mut timer: Pin<&mut Sleep>) -> Poll<()> {
+        if let Some(Poll::Ready(request)) = self.takeover.as_mut().map(|takeover| takeover.poll_unpin(context)) {
+            (self.takeover, self.successor) = (None, request.ok());
+        }
+        for _ in 0..MAX_ROUND_COUNT {
+            let now = Instant::now();
+            let has_progress = self.exchange_data(context, now);
+            if self.connection.is_finished() {
+                return Poll::Ready(());
+            }
+            if !has_progress && !self.poll_timer(context, timer.as_mut(), now) {
+                self.connection.codec.release_buffers();
+                return Poll::Pending;
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Returns whether another round may make progress without a wake-up.
+    fn exchange_data(&mut self, context: &mut Context, now: Instant) -> bool {
+        let Self { transport, connection, device, .. } = self;
+        connection.handle_timeout(now);
+        while connection.accepts_events()
+            && let Poll::Ready(event) = device.poll_recv(context)
+        {
+            connection.handle_event(now, event);
+        }
+        connection.decode_input(now);
+        let mut has_progress = false;
+        if connection.accepts_input() {
+            match transport.poll_receive(context, &mut connection.codec.input) {
+                Poll::Ready(Ok(())) => has_progress = true,
+                Poll::Ready(Err(_)) => connection.close(now, None),
+                Poll::Pending => {}
+            }
+            connection.decode_input(now);
+        }
+        if self.successor.is_some() && !(has_progress && connection.accepts_input()) {
+            connection.close(now, Some(Reason::TakenOver.with_message("the session has another connection")));
+        }
+        let was_accepting = (connection.accepts_events(), connection.accepts_input());
+        // After a failed write, the input may still have packets. Its end closes the connection.
+        if let Poll::Ready(Err(_)) = transport.poll_send(context, &mut connection.codec.output) {
+            connection.codec.output.clear();
+        }
+        while let Some(command) = connection.poll_command() {
+            device.send(command).expect("a connection has at most as many requests as a device takes");
+        }
+        has_progress || was_accepting != (connection.accepts_events(), connection.accepts_input())
+    }
+
+    /// Returns whether the connection's deadline has passed. The timer is not moved for each later deadline.
+    fn poll_timer(&self, context: &mut Context, mut timer: Pin<&mut Sleep>, now: Instant) -> bool {
+        let Some(deadline) = self.connection.poll_timeout() else { return false };
+        if deadline < timer.deadline().into_std() || timer.deadline().into_std() <= now {
+            timer.as_mut().reset(deadline.into());
+        }
+        timer.poll(context).is_ready()
+    }
+}

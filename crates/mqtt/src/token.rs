@@ -1,0 +1,139 @@
+//! Verifies the JWT that a client sends as its password.
+
+use crate::refusal::{Reason, Refusal};
+use crate::topic::{covers_filter, is_valid_filter, is_valid_text};
+use jsonwebtoken::jwk::{Jwk, JwkSet, PublicKeyUse};
+use jsonwebtoken::{Algorithm, DecodingKey, Validation, errors::ErrorKind};
+use serde::Deserialize;
+use std::io;
+
+const AUDIENCE: &str = "listcast";
+/// The clocks of an issuer and a node may differ by this much, for `nbf`. `exp` is exact.
+const CLOCK_TOLERANCE_SECONDS: u64 = 60;
+const MAX_KEY_COUNT: usize = 64;
+const MAX_USER_BYTES: usize = 128;
+const DEFAULT_REQUEST_RATE: u32 = 1000;
+
+/// What a client may do. These are the claims of its token.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Grant {
+    /// It is empty for an anonymous client.
+    #[serde(rename = "sub")]
+    pub(crate) user: Box<str>,
+    #[serde(rename = "exp")]
+    pub(crate) expiry_seconds: Option<f64>,
+    #[serde(default)]
+    publish: Box<[Box<str>]>,
+    #[serde(default)]
+    subscribe: Box<[Box<str>]>,
+    /// The publications, subscribes and unsubscribes per second of the user's connections to one node.
+    #[serde(default = "get_default_rate")]
+    pub(crate) max_rate: u32,
+}
+
+fn get_default_rate() -> u32 {
+    DEFAULT_REQUEST_RATE
+}
+
+impl Grant {
+    fn check_right(filters: &[Box<str>], claim: &str, topic: &str) -> Result<(), Refusal> {
+        let is_covered = filters.iter().any(|filter| covers_filter(filter, topic));
+        Reason::NotAuthorized.require(is_covered, format_args!("the token's claim `{claim}` does not cover {topic:?}"))
+    }
+
+    pub(crate) fn check_publish(&self, topic: &str) -> Result<(), Refusal> {
+        Self::check_right(&self.publish, "publish", topic)
+    }
+
+    pub(crate) fn check_subscribe(&self, filter: &str) -> Result<(), Refusal> {
+        Self::check_right(&self.subscribe, "subscribe", filter)
+    }
+}
+
+/// A key that verifies tokens.
+pub struct VerificationKey {
+    id: Option<String>,
+    key: DecodingKey,
+    validation: Validation,
+}
+
+impl VerificationKey {
+    fn convert_jwk(jwk: &Jwk) -> jsonwebtoken::errors::Result<Self> {
+        let key = DecodingKey::from_jwk(jwk)?;
+        // The key selects the algorithms, so a token cannot have a public key taken for a shared secret.
+        let mut validation = Validation::new_for_family(key.family());
+        if let Some(algorithm) = jwk.common.key_algorithm {
+            validation.algorithms = vec![algorithm.to_string().parse::<Algorithm>()?];
+        }
+        validation.set_audience(&[AUDIENCE]);
+        validation.set_required_spec_claims(&["sub", "aud", "exp"]);
+        (validation.validate_nbf, validation.leeway) = (true, CLOCK_TOLERANCE_SECONDS);
+        Ok(Self { id: jwk.common.key_id.clone(), key, validation })
+    }
+}
+
+/// Decides who may connect.
+pub enum Authenticator {
+    /// Every client may use every topic.
+    Anonymous,
+    /// A client needs a token that one of these keys has signed.
+    Keys(Vec<VerificationKey>),
+}
+
+impl Authenticator {
+    /// Parses a JSON Web Key Set. It skips the keys for encryption, which identity providers list beside the others.
+    pub fn parse_key_set(json: &[u8]) -> io::Result<Self> {
+        let JwkSet { mut keys } = serde_json::from_slice(json)?;
+        keys.retain(|jwk| jwk.common.public_key_use != Some(PublicKeyUse::Encryption));
+        if keys.len() > MAX_KEY_COUNT {
+            return Err(io::Error::other(format!("it has {} keys, and the limit is {MAX_KEY_COUNT}", keys.len())));
+        }
+        let keys = keys.iter().enumerate().map(|(index, jwk)| {
+            VerificationKey::convert_jwk(jwk)
+                .map_err(|error| io::Error::other(format!("signature key {index}: {error}")))
+        });
+        keys.collect::<Result<_, _>>().map(Self::Keys)
+    }
+
+    /// Returns the rights of the client with `password` at the Unix time `time_ms`.
+    pub fn authenticate_client(&self, password: Option<&[u8]>, time_ms: u64) -> Result<Grant, Refusal> {
+        let Self::Keys(keys) = self else {
+            let (publish, subscribe) = (["#".into()].into(), ["#".into()].into());
+            return Ok(Grant { user: "".into(), expiry_seconds: None, publish, subscribe, max_rate: u32::MAX });
+        };
+        Reason::NotAuthorized.require(!keys.is_empty(), format_args!("the node has no key; see --mqtt-jwks"))?;
+        let token = password.ok_or_else(|| Reason::NotAuthorized.with_message("the password must be a JWT"))?;
+        let refuse = |cause: &str| Reason::BadPassword.with_message(format!("the token is refused: {cause}"));
+        let grant = verify_token(keys, token.trim_ascii()).map_err(|error| match error.kind() {
+            ErrorKind::ExpiredSignature => refuse("it has expired"),
+            ErrorKind::ImmatureSignature => refuse("its `nbf` is in the future"),
+            ErrorKind::InvalidSignature => refuse("no key of this node has signed it"),
+            ErrorKind::InvalidAudience => refuse(&format!("its `aud` must be {AUDIENCE:?}")),
+            // The parser's message may quote the client's input.
+            _ => refuse(&format!("{:.200}", error.to_string().escape_debug().to_string())),
+        })?;
+        if grant.expiry_seconds.is_none_or(|seconds| seconds * 1000.0 <= time_ms as f64) {
+            Err(refuse("it has expired"))
+        } else if !(1..=MAX_USER_BYTES).contains(&grant.user.len()) || !is_valid_text(&grant.user) {
+            Err(refuse(&format!("its `sub` must have 1 to {MAX_USER_BYTES} bytes without control characters")))
+        } else if !grant.publish.iter().chain(&grant.subscribe).all(|filter| is_valid_filter(filter)) {
+            Err(refuse("its `publish` and `subscribe` must be lists of topic filters"))
+        } else if grant.max_rate == 0 {
+            Err(refuse("its `max_rate` must be at least 1"))
+        } else {
+            Ok(grant)
+        }
+    }
+}
+
+fn verify_token(keys: &[VerificationKey], token: &[u8]) -> jsonwebtoken::errors::Result<Grant> {
+    let header = jsonwebtoken::decode_header(token)?;
+    let candidates = keys.iter().filter(|key| {
+        key.validation.algorithms.contains(&header.alg)
+            && (key.id.is_none() || header.kid.is_none() || key.id == header.kid)
+    });
+    let mut results = candidates.map(|key| jsonwebtoken::decode(token, &key.key, &key.validation));
+    let result =
+        results.find(|result| !result.as_ref().is_err_and(|error| *error.kind() == ErrorKind::InvalidSignature));
+    Ok(result.unwrap_or_else(|| Err(ErrorKind::InvalidSignature.into()))?.claims)
+}
