@@ -62,6 +62,8 @@ function formatEvent(event: GroupEvent): string {
   switch (event.type) {
     case "message":
       return `#${event.sequence} ${new TextDecoder().decode(event.payload)}`;
+    case "transient":
+      return `~ ${new TextDecoder().decode(event.payload)}`;
     case "gap":
       return `* messages ${event.firstSequence} to ${event.lastSequence} are no longer stored`;
     case "joined":

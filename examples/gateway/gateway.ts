@@ -73,6 +73,7 @@ isReady = true;
 console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
 
 for await (const event of subscription) {
+  if (event.type === "transient") continue;
   if (event.type === "message" && event.group === ROOM) {
     lastRoomSequence = event.sequence;
     for (const browser of browsers) {

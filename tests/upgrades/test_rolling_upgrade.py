@@ -98,6 +98,7 @@ def test_new_features_wait_for_the_activation_and_earlier_release_then_refuses_t
     cluster.upgrade_nodes()
     commands = [
         ("send", "presence", "online", "--key", "user", "--leased"),
+        ("send", "presence", "typing", "--durable=false"),
         ("cluster", "settings", "--peer-expiry", "7d"),
         ("peer", "list", "--absent"),
     ]

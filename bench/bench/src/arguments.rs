@@ -220,6 +220,12 @@ pub struct LocalArguments {
     /// With --overload, give all groups the same rate
     #[arg(long, requires = "overload")]
     pub uniform: bool,
+    /// Send with durable=false. A lost delivery fails the run. With --nats-server, publish through core NATS
+    #[arg(long, conflicts_with_all = [
+        "search", "overload", "kill", "terminate", "restart_share", "churn", "join_burst", "phase", "absent_member",
+        "preload_backlog",
+    ])]
+    pub transient: bool,
     /// Length of every payload [default: log-normal, with a median of 200]
     #[arg(long, value_name = "BYTES")]
     pub payload_bytes: Option<usize>,

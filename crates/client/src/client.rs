@@ -124,6 +124,7 @@ impl Client {
                 state.record_ack(group, 0, *event_id)
             }
             Event::LongAbsence => state.ack_absence(),
+            Event::Transient { .. } => {}
         }
     }
 

@@ -1,7 +1,7 @@
 //! One subscription of the application, across any number of connections: its buffered events and its credit.
 
 use crate::acks::AckTable;
-use listcast_frames::{Command, Subscribe, get_event_cost};
+use listcast_frames::{Command, Subscribe, compute_event_cost, get_event_cost};
 use listcast_group::{ErrorCode, Event, GapReason, GroupName, OperationError, SessionId};
 use std::{collections::VecDeque, task::Waker};
 
@@ -28,15 +28,26 @@ pub(crate) struct Inbox {
     pub request: Subscribe,
     pub has_requested_takeover: bool,
     pub waker: Option<Waker>,
-    /// Bounded by the credit plus one batch of the node.
+    /// Bounded by the credit plus one batch of the node, and as much again of transient messages.
     events: VecDeque<InboxItem>,
     consumed_bytes: u64,
+    /// The size of the transient messages in `events`. They cost no credit.
+    transient_bytes: u64,
 }
 
 impl Inbox {
     pub fn new(id: u64, request: Subscribe) -> Self {
-        let (waker, events) = Default::default();
-        Self { id, phase: Phase::Unsent, request, has_requested_takeover: false, waker, events, consumed_bytes: 0 }
+        let (waker, events, transient_bytes) = Default::default();
+        Self {
+            id,
+            phase: Phase::Unsent,
+            request,
+            has_requested_takeover: false,
+            waker,
+            events,
+            consumed_bytes: 0,
+            transient_bytes,
+        }
     }
 
     pub fn has_started(&self) -> bool {
@@ -91,6 +102,7 @@ impl Inbox {
     pub fn discard_events(&mut self, is_selected: impl Fn(&GroupName) -> bool) {
         self.events.retain(|(InboxItem::Event(event) | InboxItem::Confirmation(event))| {
             let is_discarded = event.group().is_some_and(&is_selected);
+            self.transient_bytes -= if is_discarded { get_transient_size(event) } else { 0 };
             self.consumed_bytes += if is_discarded { get_event_cost(event) } else { 0 };
             !is_discarded
         });
@@ -116,6 +128,12 @@ impl Inbox {
     pub fn push_item(&mut self, item: InboxItem) {
         // An event before the subscribe result belongs to an earlier subscription on this connection.
         if matches!(self.phase, Phase::Active) {
+            if let InboxItem::Event(event @ Event::Transient { .. }) = &item {
+                if Some(self.transient_bytes) >= self.request.credit {
+                    return;
+                }
+                self.transient_bytes += get_transient_size(event);
+            }
             // This moves an empty ring back to its first slot, which is the only one in the cache.
             if self.events.is_empty() {
                 self.events.clear();
@@ -136,6 +154,10 @@ impl Inbox {
             let (InboxItem::Event(event) | InboxItem::Confirmation(event)) = &item;
             self.consumed_bytes += get_event_cost(event);
             match item {
+                InboxItem::Event(event @ Event::Transient { .. }) => {
+                    self.transient_bytes -= get_transient_size(&event);
+                    return Some(event);
+                }
                 InboxItem::Event(mut event) => {
                     if record_event(acks, &mut event) {
                         return Some(event);
@@ -150,6 +172,10 @@ impl Inbox {
             }
         }
     }
+}
+
+fn get_transient_size(event: &Event) -> u64 {
+    if let Event::Transient { group, payload, .. } = event { compute_event_cost(group.as_str(), payload) } else { 0 }
 }
 
 /// Returns false for an event that the subscription has returned already, and removes such sequences from a gap. After a

@@ -233,7 +233,10 @@ pub enum OperationKind {
 impl From<&Operation> for OperationKind {
     fn from(operation: &Operation) -> Self {
         match operation {
-            Operation::Send { .. } | Operation::SendWithOptions { .. } | Operation::SendLeased { .. } => Self::Send,
+            Operation::Send { .. }
+            | Operation::SendWithOptions { .. }
+            | Operation::SendLeased { .. }
+            | Operation::SendTransient { .. } => Self::Send,
             Operation::Ack { .. } => Self::Ack,
             _ if operation.is_read() => Self::Read,
             _ => Self::Membership,
@@ -243,7 +246,11 @@ impl From<&Operation> for OperationKind {
 
 /// Returns the subscription credit that `event` consumes.
 pub fn get_event_cost(event: &Event) -> u64 {
-    let payload = if let Event::Message { payload, .. } = event { &payload[..] } else { &[] };
+    let payload = match event {
+        Event::Transient { .. } => return 0,
+        Event::Message { payload, .. } => &payload[..],
+        _ => &[],
+    };
     compute_event_cost(event.group().map_or("", GroupName::as_str), payload)
 }
 

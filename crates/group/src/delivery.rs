@@ -214,6 +214,8 @@ pub enum Broadcast<'a> {
     Repair(GroupName, MessageBatch),
     /// A change of a name that the destinations have attached to as edges. They need not be members.
     ForEdges(Box<crate::edge::EdgeUpdate>),
+    /// A message that is not saved.
+    Transient(#[serde(borrow)] crate::transient::TransientMessage<'a>),
 }
 
 /// The binary logarithm of a group's size. Report and fetch timers scale with it, to protect the primary.

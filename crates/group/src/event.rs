@@ -76,6 +76,15 @@ pub enum Event {
     /// This peer was away for so long that memberships which ended meanwhile may have been dropped, with their
     /// messages and gap notices.
     LongAbsence,
+    /// A message that was not saved. It arrives at most once, needs no ack, and has no order among the other events.
+    Transient {
+        /// The group.
+        group: GroupName,
+        /// The peer that sent it.
+        sender: PeerId,
+        /// The application's bytes.
+        payload: Bytes,
+    },
 }
 
 impl Event {
@@ -88,7 +97,7 @@ impl Event {
             Self::Joined { ref group, event_id, .. } | Self::Left { ref group, event_id, .. } => {
                 Some((group, 0, event_id))
             }
-            Self::LongAbsence => None,
+            Self::LongAbsence | Self::Transient { .. } => None,
         }
     }
 
@@ -98,6 +107,7 @@ impl Event {
             Self::Message { group, .. }
             | Self::Gap { group, .. }
             | Self::Joined { group, .. }
+            | Self::Transient { group, .. }
             | Self::Left { group, .. } => Some(group),
             Self::LongAbsence => None,
         }

@@ -17,6 +17,7 @@ pub mod protocol;
 mod refusal;
 mod response;
 mod sink;
+pub mod transient;
 
 pub use error::{ErrorCode, OperationError, Outcome};
 pub use event::{Event, GapReason, SubscribeOptions};

@@ -57,6 +57,11 @@ fn check_settings(settings: GroupSettings) -> Result<(), OperationError> {
     check_range("history_ms", settings.history_ms, 0..=MAX_PERIOD_MS)
 }
 
+fn check_payload(payload: &[u8], max_payload_bytes: u32) -> Result<(), OperationError> {
+    check_range("the payload length", payload.len(), 0..=max_payload_bytes as usize)
+        .map_err(|error| OperationError { code: ErrorCode::PayloadTooLarge, ..error })
+}
+
 fn check_page_limit(limit: u32) -> Result<(), OperationError> {
     check_range("the page limit", limit, 1..=MAX_PAGE_LENGTH)
 }
@@ -70,10 +75,10 @@ impl Operation {
         if let Some(send) = self.as_send() {
             check_length("the idempotency key length", send.idempotency_key, 1..=MAX_IDEMPOTENCY_KEY_BYTES)?;
             check_length("the key length", send.key, 1..=MAX_KEY_BYTES)?;
-            return check_range("the payload length", send.payload.len(), 0..=max_payload_bytes as usize)
-                .map_err(|error| OperationError { code: ErrorCode::PayloadTooLarge, ..error });
+            return check_payload(send.payload, max_payload_bytes);
         }
         match self {
+            Self::SendTransient { payload } => check_payload(payload, max_payload_bytes),
             Self::Create { members, .. } => check_range("the member count", members.len(), 0..=MAX_GROUP_MEMBERS),
             Self::CreateWithOptions { members, options } => {
                 check_range("the member count", members.len(), 0..=MAX_GROUP_MEMBERS)?;

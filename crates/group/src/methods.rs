@@ -163,6 +163,17 @@ macro_rules! implement_operation_methods {
                     methods!(@extract self.$submit(group.clone(), operation), Response::Sent { sequence } => sequence)
                 }
 
+                /// Multicasts a message to the live members at most once, without saving it. They get an
+                /// `Event::Transient`.
+                pub fn send_transient<P: Into<Bytes>>(
+                    &self,
+                    group: &GroupName,
+                    payload: P,
+                ) -> impl OperationFuture<()> + use<P> {
+                    let operation = Operation::SendTransient { payload: payload.into() };
+                    methods!(@extract self.$submit(group.clone(), operation), Response::TransientSent => ())
+                }
+
                 /// Like [`Self::create_group`], with settings and further admins.
                 pub fn create_group_with_options(
                     &self,

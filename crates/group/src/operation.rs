@@ -128,6 +128,11 @@ pub enum Operation {
     Device(Box<crate::device::DeviceCall>),
     /// Advances the cursors of devices. Only an edge submits it.
     DeviceAcks(Vec<crate::device::DeviceAck>),
+    /// Multicasts a message to the live members at most once, without saving it. It needs protocol version 5.
+    SendTransient {
+        /// The application's bytes.
+        payload: Bytes,
+    },
 }
 
 /// The fields of any kind of send.
@@ -144,7 +149,7 @@ pub struct SendRef<'a> {
 }
 
 impl Operation {
-    /// Returns the fields of a send, with or without options.
+    /// Returns the fields of a saved send, with or without options.
     pub fn as_send(&self) -> Option<SendRef<'_>> {
         let (payload, idempotency_key, key, expected_sequence) = match self {
             Self::Send { payload, idempotency_key } => (payload, idempotency_key, None, None),
@@ -190,6 +195,7 @@ impl Operation {
                 admins.len() + expected_admins.as_ref().map_or(0, Vec::len)
             }
             Self::Device(call) => return call.get_heap_bytes(),
+            Self::SendTransient { payload } => return payload.len(),
             Self::DeviceAcks(acks) => return size_of_val(&acks[..]),
             Self::ReadState { after, .. } => return after.as_ref().map_or(0, String::len),
             Self::ListGroups(query) => return query.prefix.len() + query.after.as_ref().map_or(0, String::len),

@@ -51,6 +51,8 @@ pub enum ToShard {
     AckAbsence(NoticeId),
     /// A message of an edge to the shard that has this hash.
     Edge(u64, crate::edge::FromEdge),
+    /// Answered by [`ToMember::Members`].
+    QueryMembers(crate::transient::MemberQuery),
 }
 
 /// Names the `long_absence` that a shard owes a peer.
@@ -186,4 +188,6 @@ pub enum ToMember {
     AbsenceAckSaved(NoticeId),
     /// A message for the receiver's edge.
     Edge(crate::edge::ToEdge),
+    /// The answer to [`ToShard::QueryMembers`].
+    Members(crate::transient::MemberQuery, crate::transient::MemberAnswer),
 }

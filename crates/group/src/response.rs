@@ -61,6 +61,8 @@ pub enum Response {
     Receipts(Box<Receipts>),
     /// One page of groups.
     Groups(Box<GroupPage>),
+    /// The transient message is multicast.
+    TransientSent,
 }
 
 /// The summary of a group.

@@ -40,6 +40,12 @@ pub enum EventRef<'a> {
         group: &'a str,
         event_id: EventId,
     },
+    /// A sink drops it if it has no room, and a refusal pauses nothing.
+    Transient {
+        group: &'a str,
+        sender: PeerId,
+        payload: &'a [u8],
+    },
 }
 
 impl EventRef<'_> {
@@ -58,6 +64,9 @@ impl EventRef<'_> {
             }
             Self::Left { group, last_sequence, event_id } => {
                 Event::Left { group: group.parse().ok()?, last_sequence, event_id }
+            }
+            Self::Transient { group, sender, payload } => {
+                Event::Transient { group: group.parse().ok()?, sender, payload: Bytes::copy_from_slice(payload) }
             }
             Self::LeftConfirmed { .. } => return None,
         })

@@ -9,6 +9,7 @@ use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::Broadcast;
 use listcast_group::edge::EDGE_ID_FLAG;
 use listcast_group::protocol::{ToMember, ToShard};
+use listcast_group::transient::MemberAnswer;
 use listcast_group::{
     ErrorCode, EventId, EventSink, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId,
     SubscriberId,
@@ -31,6 +32,10 @@ pub struct MemberStatistics {
     pub delivery_count: u64,
     /// Gap notices written to the subscriber.
     pub gap_count: u64,
+    /// Transient messages written to the subscriber.
+    pub transient_delivery_count: u64,
+    /// Transient messages that arrived and were dropped, as late or for lack of a subscriber with room.
+    pub transient_drop_count: u64,
     /// Fetches sent.
     pub fetch_count: u64,
     /// Positions reported.
@@ -91,6 +96,9 @@ impl Member {
         if let Operation::Ack { sequence, event_id } = request.operation {
             let deadline = context.now + request.timeout;
             return self.inbox.ack_durably(context, token, deadline, &request.group, (sequence, event_id));
+        }
+        if let Operation::SendTransient { .. } = request.operation {
+            return self.calls.submit_transient(context, token, request);
         }
         if let Some(request) = self.queries.submit_request(context.now, token, request) {
             self.calls.submit_request(context, &mut self.outbox, token, request);
@@ -228,6 +236,12 @@ impl Member {
             ToMember::NoQuorum { counter } => self.calls.handle_no_quorum(context, &mut self.outbox, counter),
             ToMember::AbsenceNotice { id, age_millis } => self.inbox.absence.handle_notice(context, id, age_millis),
             ToMember::Edge(_) => {}
+            ToMember::Members(query, answer) => {
+                if let MemberAnswer::Confirmed(members) = &answer {
+                    self.require_directory(context, from, members.destinations.version());
+                }
+                self.calls.transients.handle_answer(context.now, query, answer);
+            }
             ToMember::AbsenceAckSaved(id) => self.inbox.absence.handle_saved_ack(id),
             ToMember::Statuses(statuses) => {
                 statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status))

@@ -112,6 +112,9 @@ impl<M: StateMachine> Backup<M> {
                 self.measurement = Some((token, environment.context.now, members));
             }
             (ToBackup::Heartbeat { is_last }, _) => self.watch.handle_heartbeat(environment.context.now, is_last),
+            (ToBackup::Check(number), _) => {
+                self.send_message(environment, Lane::Recoverable, ToPrimary::Checked(number))
+            }
             (ToBackup::ShareRefused, _) => environment.host.has_refused_share = true,
             (ToBackup::RequestMove, _) => environment.host.disk_watch.request_move(environment.context.now),
             (ToBackup::Release, _) => {

@@ -33,6 +33,8 @@ pub enum Event {
     LossAccepted(ShardId),
     /// A read that the user started has finished. The result is incomplete only if no replica could supply the rest.
     ReadFinished(ReadId, ReadResult),
+    /// This process was the primary when it requested the checks up to this number.
+    Confirmed(ShardId, u64),
 }
 
 /// Counters since the host started.

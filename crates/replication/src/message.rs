@@ -94,6 +94,8 @@ pub(crate) enum ToBackup {
     ShareRefused,
     /// The receiver's space is scarce, although most replicas have room.
     RequestMove,
+    /// Asks whether the receiver still follows the sender. Answered by [`ToPrimary::Checked`]. From version 5 on.
+    Check(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,4 +177,6 @@ pub(crate) enum ToPrimary {
     RoundTrip { token: u64, microseconds: u32 },
     /// Precedes the answer to a probe if the log has lost the entries after this position. Only a forced recovery uses it.
     Truncated(LogPosition),
+    /// The answer to [`ToBackup::Check`].
+    Checked(u64),
 }

@@ -26,6 +26,7 @@ fn get_group<'a>(event: &EventRef<'a>) -> &'a str {
     | EventRef::Gap { group, .. }
     | EventRef::Joined { group, .. }
     | EventRef::Left { group, .. }
+    | EventRef::Transient { group, .. }
     | EventRef::LeftConfirmed { group, .. }) = event;
     group
 }
@@ -36,6 +37,9 @@ impl Sessions {
     #[inline]
     pub fn push_event(&mut self, adapter: &mut impl Adapter, event: EventRef<'_>) -> bool {
         match self.subscriptions.find_index(get_group(&event)) {
+            index if matches!(event, EventRef::Transient { .. }) => {
+                index.is_some_and(|index| self.push_transient(adapter, index, event))
+            }
             Some(index) if self.subscriptions.0[index].sharing.is_some() => {
                 self.push_shared_event(adapter, index, event)
             }
@@ -92,6 +96,27 @@ impl Sessions {
             notice.observe_event(event, worker.client_id.is_some());
         }
         true
+    }
+
+    /// Writes `event` unless its worker lacks room, or saved events wait for that worker. It costs no credit, because a
+    /// client that ignores its type would return none.
+    fn push_transient(&mut self, adapter: &mut impl Adapter, index: usize, event: EventRef<'_>) -> bool {
+        let subscription = &mut self.subscriptions.0[index];
+        let holder = match &mut subscription.sharing {
+            None => Some(subscription.workers[0].id),
+            Some(sharing) => (get_group(&event).parse().ok())
+                .filter(|group| matches!(self.lifecycle, Lifecycle::Serving) && !self.holds.is_held(group))
+                .and_then(|group| sharing.assign_group(&group)),
+        };
+        let worker = subscription.workers.iter().find(|worker| Some(worker.id) == holder);
+        let is_written = worker.is_some_and(|worker| {
+            worker.credit > 0
+                && !worker.is_blocked
+                && worker.paused_groups.is_empty()
+                && adapter.write_event(worker.id, event)
+        });
+        self.event_count += u64::from(is_written);
+        is_written
     }
 
     /// Decides what the member stops for a refused event, and returns false.

@@ -40,9 +40,10 @@ type Rule = (Role, &'static [Right]);
 
 fn get_operation_rule(operation: &Operation, local_id: PeerId) -> Rule {
     match operation {
-        Operation::Send { .. } | Operation::SendWithOptions { .. } | Operation::SendLeased { .. } => {
-            (Role::Application, &[Send])
-        }
+        Operation::Send { .. }
+        | Operation::SendWithOptions { .. }
+        | Operation::SendLeased { .. }
+        | Operation::SendTransient { .. } => (Role::Application, &[Send]),
         Operation::Ack { .. }
         | Operation::ReadMessages { .. }
         | Operation::ReadState { .. }

@@ -299,6 +299,12 @@ impl ShardHost {
                         service.handle_commit(context.now, &mut self.environment, index);
                     }
                 }
+                Event::Confirmed(shard, number) => {
+                    if let Some(service) = self.services.get_mut(&get_first_hash(shard)) {
+                        service.member_queries.confirmed_number = number;
+                        self.touched.push(get_first_hash(shard));
+                    }
+                }
                 Event::Deposed(shard, successor) => {
                     if let Some(service) = self.services.remove(&get_first_hash(shard)) {
                         service.handle_deposition(context, &mut self.environment, successor);
@@ -522,6 +528,7 @@ fn get_routing_hash(message: &ToShard) -> Option<u64> {
 fn get_routing_group(message: &ToShard) -> Option<&GroupName> {
     match message {
         ToShard::Call(call) => Some(&call.group),
+        ToShard::QueryMembers(query) => Some(&query.group),
         ToShard::GetDestinations { group, .. } | ToShard::ConfirmFanOut(group, _) | ToShard::Probe(group) => {
             Some(group)
         }

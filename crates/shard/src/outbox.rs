@@ -6,6 +6,7 @@ use listcast_directory::{Context, ShardReport};
 use listcast_group::GroupName;
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::ToMember;
+use listcast_group::transient::{ConfirmedMembers, MemberAnswer};
 use listcast_replication::ReplicaMessage;
 use listcast_storage::Storage;
 use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex, Time};
@@ -53,6 +54,10 @@ impl ShardOutput {
         match self {
             Self::Multicast { destinations, .. }
             | Self::ToMember { message: ToMember::Reply { fan_out: Some(FanOut { destinations, .. }), .. }, .. }
+            | Self::ToMember {
+                message: ToMember::Members(_, MemberAnswer::Confirmed(ConfirmedMembers { destinations, .. })),
+                ..
+            }
             | Self::ToMember { message: ToMember::Destinations { result: Ok(destinations), .. }, .. } => {
                 destinations.indexes()
             }

@@ -104,7 +104,7 @@ async fn replay_game(node: &Node) -> Result<Board> {
             Event::Gap { first_sequence, last_sequence, .. } => {
                 bail!("the claims {first_sequence} to {last_sequence} are no longer stored")
             }
-            Event::Joined { .. } | Event::LongAbsence => {}
+            Event::Joined { .. } | Event::LongAbsence | Event::Transient { .. } => {}
         }
     }
 }

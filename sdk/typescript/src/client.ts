@@ -25,6 +25,7 @@ import type {
   SendOptions,
   StatePage,
   SubscribeOptions,
+  TransientSendOptions,
   UpdateOptions,
 } from "./types.js";
 
@@ -33,6 +34,7 @@ const SEND_TYPES = {
   key: "a string",
   expectedSequence: "an integer",
   leased: "a boolean",
+  durable: "a boolean",
 } as const;
 const UPDATE_TYPES = {
   retentionMs: "an integer or null",
@@ -80,7 +82,14 @@ export class Client {
   }
 
   /** Sends a message and returns its sequence once it is saved. A string is sent as UTF-8. */
-  send(group: string, payload: Uint8Array | ArrayBuffer | string, options?: SendOptions): Promise<number> {
+  send(group: string, payload: Uint8Array | ArrayBuffer | string, options?: SendOptions): Promise<number>;
+  /** Resolves once the message is multicast to the live members. */
+  send(group: string, payload: Uint8Array | ArrayBuffer | string, options: TransientSendOptions): Promise<undefined>;
+  send(
+    group: string,
+    payload: Uint8Array | ArrayBuffer | string,
+    options?: SendOptions | TransientSendOptions,
+  ): Promise<number | undefined> {
     const bytes = convertPayload(payload);
     const command = {
       op: "send",

@@ -11,6 +11,7 @@ export type EventFrame =
   | { type: "joined"; group: string; first_sequence: number; event_id: number }
   | { type: "left"; group: string; last_sequence: number; event_id: number }
   | { type: "long_absence" }
+  | { type: "transient"; group: string; sender: string; payload: string }
   | LeftConfirmed;
 
 /** No event of `group` up to `event_id` will be repeated. */
@@ -41,6 +42,8 @@ export function decodeEvent(frame: EventFrame): GroupEvent | LeftConfirmed | und
       return { type, group: frame.group, lastSequence: frame.last_sequence, eventId: frame.event_id };
     case "long_absence":
       return { type };
+    case "transient":
+      return { type, group: frame.group, sender: frame.sender, payload: decodePayload(frame.payload) };
     case "left_confirmed":
       return frame;
   }
@@ -53,10 +56,10 @@ function decodePayload(text: string): Buffer {
   return payload;
 }
 
-/** Returns the subscription credit that `event` consumes. */
-export function getEventCost(event: GroupEvent | LeftConfirmed): number {
+/** Returns the subscription credit that `event` consumes, unless it is transient. */
+export function getEventSize(event: GroupEvent | LeftConfirmed): number {
   const byteCount = EVENT_OVERHEAD_BYTES + Buffer.byteLength(event.group ?? "");
-  return event.type === "message" ? byteCount + event.payload.length : byteCount;
+  return event.type === "message" || event.type === "transient" ? byteCount + event.payload.length : byteCount;
 }
 
 export const decodeNothing = (): void => {};

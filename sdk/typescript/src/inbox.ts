@@ -1,7 +1,7 @@
 import type { AckTable } from "./acks.js";
 import type { Connection } from "./connection.js";
 import { RefusedError } from "./errors.js";
-import { getEventCost, type LeftConfirmed } from "./frames.js";
+import { getEventSize, type LeftConfirmed } from "./frames.js";
 import type { Limits } from "./options.js";
 import type { GroupEvent } from "./types.js";
 
@@ -22,10 +22,12 @@ export class Inbox {
   #phase: "unsent" | "requested" | "active" | "ended" = "unsent";
   readonly #fields: Record<string, unknown>;
   readonly #acks: AckTable;
-  /** A queue of two stacks, bounded by the window plus one batch of the node. */
+  /** A queue of two stacks, bounded by the window plus one batch of the node, and as much again of transient messages. */
   #newEvents: (GroupEvent | LeftConfirmed)[] = [];
   #reversedEvents: (GroupEvent | LeftConfirmed)[] = [];
   #consumedBytes = 0;
+  /** The size of the buffered transient messages. They cost no credit. */
+  #transientBytes = 0;
   readonly #waiters = new Set<() => void>();
 
   constructor(
@@ -84,6 +86,10 @@ export class Inbox {
   handleEvent(event: GroupEvent | LeftConfirmed): void {
     // An event before the subscribe result belongs to an earlier subscription on this connection.
     if (this.#phase !== "active") return;
+    if (event.type === "transient") {
+      if (this.#transientBytes >= this.#limits.subscriptionWindowBytes) return;
+      this.#transientBytes += getEventSize(event);
+    }
     this.#newEvents.push(event);
     this.#notifyWaiters();
   }
@@ -103,7 +109,7 @@ export class Inbox {
       }
       const event = this.#reversedEvents.pop();
       if (event === undefined) return undefined;
-      this.#consumedBytes += getEventCost(event);
+      this.#countRemoval(event);
       const unreadEvent = this.#recordEvent(event);
       if (unreadEvent) return unreadEvent;
     }
@@ -122,6 +128,11 @@ export class Inbox {
     });
   }
 
+  #countRemoval(event: GroupEvent | LeftConfirmed): void {
+    if (event.type === "transient") this.#transientBytes -= getEventSize(event);
+    else this.#consumedBytes += getEventSize(event);
+  }
+
   #notifyWaiters(): void {
     for (const finishWait of this.#waiters) finishWait();
   }
@@ -134,7 +145,7 @@ export class Inbox {
 
   #discardEvents(isSelected: (event: GroupEvent | LeftConfirmed) => boolean): void {
     const events = [...this.#reversedEvents.reverse(), ...this.#newEvents];
-    for (const event of events.filter(isSelected)) this.#consumedBytes += getEventCost(event);
+    for (const event of events.filter(isSelected)) this.#countRemoval(event);
     this.#newEvents = events.filter((event) => !isSelected(event));
     this.#reversedEvents = [];
   }
@@ -162,6 +173,7 @@ export class Inbox {
       if (this.#limits.acksMembershipEvents) this.#acks.ackEvent(undefined, 0);
       return event;
     }
+    if (event.type === "transient") return event;
     const progress = this.#acks.getProgress(event.group);
     const cursor = progress.cursor ?? 0;
     if (event.type === "message") {

@@ -42,11 +42,20 @@ export interface LongAbsence {
   readonly group?: undefined;
 }
 
+/** A message that was sent with `durable: false`. It arrives at most once, and needs no ack. */
+export interface Transient {
+  readonly type: "transient";
+  readonly group: string;
+  /** The sender's peer ID. */
+  readonly sender: string;
+  readonly payload: Uint8Array;
+}
+
 /** `connecting` lasts until the node is reachable and admitted. `failed` and `closed` are final. */
 export type ConnectionState = "connecting" | "connected" | "failed" | "closed";
 
 /** One item of a subscription. The events of one group arrive in the group's order. */
-export type GroupEvent = Message | Gap | Joined | Left | LongAbsence;
+export type GroupEvent = Message | Gap | Joined | Left | LongAbsence | Transient;
 
 /** The summary of a group. */
 export interface GroupInfo {
@@ -155,6 +164,12 @@ export interface SendOptions extends CallOptions {
   expectedSequence?: number;
   /** Whether `key` is removed when this peer leaves the group. */
   leased?: boolean;
+  durable?: true;
+}
+
+export interface TransientSendOptions extends CallOptions {
+  /** Nothing is saved. The live members get a `transient` event at most once. */
+  durable: false;
 }
 
 /** The settings that an admin can change. Null restores a default. */

@@ -68,6 +68,12 @@ pub enum Entry {
     AdminReturn { marker: AdminMarker, outcome: Outcome },
     /// The answer to a read of the admins.
     AdminRead { call_time: Microseconds, marker: AdminMarker },
+    /// A send with `durable: false`. `message` increases with each one of a peer.
+    TransientCall { message: u64, connection: u64, group: Name },
+    /// The answer to an [`Entry::TransientCall`], unless its outcome is unknown.
+    TransientReturn { message: u64, is_refused: bool },
+    /// A `transient` event of the peer's subscription.
+    Transient { group: Name, sender: Name, message: u64 },
     /// A shared subscriber released a group.
     Release,
     /// The nodes ran an earlier release until now, whose membership events had no ID and were not recorded.

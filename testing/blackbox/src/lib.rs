@@ -32,6 +32,9 @@
 //! | `Process` | No disk content crashes a node. SIGTERM ends it within 10 s. A backlog is not held in memory. | Observed by the recorder: exits, and peak RSS against the backlog's size. |
 //! | `Protocol` | Each request has one well-formed answer with a documented code. | Observed by the recorder. |
 //!
+//! A transient message need not arrive. One that does is checked for `Integrity`, `Refusal`, `SendOrder`, `Membership` and
+//! `ExactlyOnce`, across all subscriptions of its receiver.
+//!
 //! A subscription may skip, without a gap notice, what the application has acknowledged since it subscribed, and what it
 //! has acknowledged of a membership that has ended.
 //!

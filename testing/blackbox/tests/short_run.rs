@@ -33,7 +33,13 @@ fn run_blackbox(arguments: &[&str]) -> String {
 
 #[test]
 fn keeps_every_promise_through_process_and_disk_faults() {
-    run_blackbox(&["--faults", "kill,terminate,pause,restart-all,empty-disk,bit-rot", "--recovery-timeout", "120s"]);
+    let report = run_blackbox(&[
+        "--faults",
+        "kill,terminate,pause,restart-all,empty-disk,bit-rot",
+        "--recovery-timeout",
+        "120s",
+    ]);
+    assert!(report.contains("transient deliveries"), "{report}");
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub struct RunReport {
     pub compared_message_count: usize,
     /// The number of messages, values, gaps and removals that devices received.
     pub device_delivery_count: usize,
+    /// The number of transient messages that subscribers received.
+    pub transient_count: usize,
     /// The number of datagrams sent.
     pub datagram_count: u64,
     /// A hash of the times of all results and deliveries.
@@ -127,6 +129,9 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
         segment_count: simulation.segment_checker.known_segments.len(),
         compared_message_count: simulation.segment_checker.compared_message_count,
         device_delivery_count: simulation.history.devices.count_deliveries(),
+        transient_count: (simulation.history.features.events.iter())
+            .filter(|(.., event)| matches!(event, listcast_group::Event::Transient { .. }))
+            .count(),
         datagram_count: simulation.get_datagram_count(),
         fingerprint: hasher.finish(),
     }

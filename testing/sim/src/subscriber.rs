@@ -12,7 +12,7 @@ use listcast_wire::Time;
 use tokio::time::Instant;
 
 use crate::client::{MessageTable, format_group_name, parse_group_name};
-use crate::features::NAME_PREFIX;
+use crate::features::is_feature_group;
 use crate::history::{GroupNumber, Observation};
 use crate::journal::{Entry, Journal};
 use crate::machine::Process;
@@ -179,11 +179,10 @@ impl Subscriber {
             && instance.is_reading()
             && let Some(event) = instance.client.take_event(instance.subscription_id)
         {
-            let is_feature =
-                |group: &str| group.starts_with(NAME_PREFIX) || group.starts_with(crate::devices::GROUP_PREFIX);
-            if let Some((group, sequence, _)) = event.get_ack().filter(|ack| is_feature(ack.0.as_str())) {
+            let is_feature = |group: &str| is_feature_group(group) || group.starts_with(crate::devices::GROUP_PREFIX);
+            if event.group().is_some_and(|group| is_feature(group.as_str())) {
                 tracing::debug!(?event, "received");
-                if sequence > 0 {
+                if let Some((group, sequence @ 1.., _)) = event.get_ack() {
                     instance.client.record_ack(group, sequence, 0);
                 }
                 journal.record_entry(Entry::FeatureEvent(event.into()));
@@ -214,6 +213,7 @@ impl Subscriber {
             Event::Left { group, last_sequence, event_id } => {
                 return Observation::Left { group: parse_group_name(&group), last_sequence, event_id };
             }
+            Event::Transient { group, .. } => panic!("no application has sent a transient message to {group:?}"),
             Event::LongAbsence => return Observation::LongAbsence,
         };
         raise_sequence(&mut self.cursors, group, sequence);

@@ -78,6 +78,7 @@ impl Simulation {
         let interval = self.cluster.random.random_range(Duration::from_micros(1)..max_interval);
         self.workload.next_step_time = Some(self.cluster.now + interval);
         self.run_feature_step();
+        self.run_transient_step();
         let (peer, group) = (self.choose_peer(), self.choose_group());
         match self.cluster.random.random_range(0..100) {
             0..65 => self.start_random_calls(group),

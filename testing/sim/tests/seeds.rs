@@ -14,6 +14,7 @@ fn fixed_seeds_keep_every_promise() {
     let totals = [
         compute_total(|report| report.delivery_count),
         compute_total(|report| report.device_delivery_count),
+        compute_total(|report| report.transient_count),
         compute_total(|report| report.unknown_count),
         compute_total(|report| report.gap_count),
         compute_total(|report| report.split_count),

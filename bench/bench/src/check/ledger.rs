@@ -1,11 +1,11 @@
 //! One peer's record of what it sent and received.
 
 use super::{
-    Evidence, Verdict, Violation,
+    Evidence, TransientLedger, Verdict, Violation,
     evidence::{OwedEnd, Receipt, Received, SavedMessage, hash_message},
 };
 use crate::measure::SizeClass;
-use listcast_group::{Event, Sequence};
+use listcast_group::{Event, GroupName, Sequence};
 use listcast_wire::PeerId;
 use listcast_workload::{PayloadHeader, PlannedSend, Workload, parse_group_name};
 use rustc_hash::FxHashMap;
@@ -14,6 +14,8 @@ use rustc_hash::FxHashMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallOutcome {
     Acknowledged(Sequence),
+    /// A transient send was multicast to a group of this size.
+    Multicast(u32),
     Refused,
     Unknown,
 }
@@ -51,6 +53,7 @@ pub struct Ledger {
     groups: FxHashMap<u32, (Received, SizeClass)>,
     joins: FxHashMap<u32, CallOutcome>,
     leaves: FxHashMap<u32, CallOutcome>,
+    pub transients: TransientLedger,
     pub verdict: Verdict,
 }
 
@@ -65,6 +68,7 @@ impl Ledger {
             groups: FxHashMap::default(),
             joins: FxHashMap::default(),
             leaves: FxHashMap::default(),
+            transients: TransientLedger::default(),
             verdict: Verdict::default(),
         }
     }
@@ -80,6 +84,9 @@ impl Ledger {
 
     pub fn finish_send(&mut self, counter: u32, outcome: CallOutcome) {
         self.sends[counter as usize].outcome = outcome;
+        if let CallOutcome::Multicast(member_count) = outcome {
+            self.transients.record_send(self.sends[counter as usize].checksum, member_count);
+        }
     }
 
     pub fn record_join(&mut self, group: u32, outcome: CallOutcome) {
@@ -100,18 +107,24 @@ impl Ledger {
         let peer = self.peer;
         match event {
             Event::Message { group: name, sequence, sender, payload, .. } => {
-                let group = parse_group_name(name.as_str());
-                let decoded = group.and_then(|group| Some((group, PayloadHeader::decode(group, sender, payload)?)));
-                let Some((group, (header, checksum))) = decoded else {
-                    let description = format_args!("peer {peer}, group {name:?}, sequence {sequence}");
-                    self.verdict.record_violation(Violation::WrongPayload, description);
-                    return None;
-                };
+                let (group, (header, checksum)) = self.decode_payload(name, *sequence, sender, payload)?;
                 let class = self.add_message(workload, group, *sequence, checksum)?;
                 if *sender == self.peer_id {
                     self.match_own_send(header.counter, *sequence);
                 }
                 Some(Delivery { group, sequence: *sequence, class, header, payload_bytes: payload.len() })
+            }
+            Event::Transient { group: name, sender, payload } => {
+                let (group, (header, checksum)) = self.decode_payload(name, 0, sender, payload)?;
+                let description = format_args!("peer {peer}, group {group}, {header:?}");
+                if !workload.get_roster(group).contains(peer) {
+                    self.verdict.record_violation(Violation::NotMember, description);
+                } else if !self.transients.record_delivery(group, header.sender, header.counter, checksum) {
+                    self.verdict.record_violation(Violation::RepeatedOrReordered, description);
+                }
+                self.verdict.delivery_count += 1;
+                let class = SizeClass::classify_group(workload, group);
+                Some(Delivery { group, sequence: 0, class, header, payload_bytes: payload.len() })
             }
             Event::Gap { .. } => {
                 self.verdict.record_violation(Violation::GapNotice, format_args!("peer {peer}, {event:?}"));
@@ -119,6 +132,22 @@ impl Ledger {
             }
             Event::Joined { .. } | Event::Left { .. } | Event::LongAbsence => None,
         }
+    }
+
+    fn decode_payload(
+        &mut self,
+        name: &GroupName,
+        sequence: Sequence,
+        sender: &PeerId,
+        payload: &[u8],
+    ) -> Option<(u32, (PayloadHeader, u64))> {
+        let group = parse_group_name(name.as_str());
+        let decoded = group.and_then(|group| Some((group, PayloadHeader::decode(group, sender, payload)?)));
+        if decoded.is_none() {
+            let description = format_args!("peer {}, group {name:?}, sequence {sequence}", self.peer);
+            self.verdict.record_violation(Violation::WrongPayload, description);
+        }
+        decoded
     }
 
     fn add_message(&mut self, workload: &Workload, group: u32, sequence: Sequence, checksum: u64) -> Option<SizeClass> {
@@ -174,7 +203,7 @@ impl Ledger {
                 verdict.record_violation(violation, format_args!("send {counter} of peer {}: {send:?}", self.peer));
             };
             let sequence = match (outcome, received_sequence) {
-                (CallOutcome::Refused, 0) => continue,
+                (CallOutcome::Refused, 0) | (CallOutcome::Multicast(_), _) => continue,
                 (CallOutcome::Unknown, 0) => {
                     evidence.unknown_sends.push(group);
                     continue;
@@ -208,7 +237,7 @@ impl Ledger {
             _ if self.has_departed => OwedEnd::Unknown,
             Some(&CallOutcome::Acknowledged(last_sequence)) => OwedEnd::Left(last_sequence),
             Some(CallOutcome::Unknown) => OwedEnd::Unknown,
-            Some(CallOutcome::Refused) | None => OwedEnd::Head,
+            Some(CallOutcome::Refused | CallOutcome::Multicast(_)) | None => OwedEnd::Head,
         };
         Some(Receipt { group, peer: self.peer, is_initial_member, owed_first, owed_end, received })
     }

@@ -9,10 +9,12 @@ mod evidence;
 mod ledger;
 #[cfg(test)]
 mod tests;
+mod transients;
 mod unknown_digests;
 mod verdict;
 
 pub use audit::{Audit, Auditor};
 pub use evidence::{Completion, Evidence};
 pub use ledger::{CallOutcome, Delivery, Ledger};
+pub use transients::TransientLedger;
 pub use verdict::{Verdict, Violation};

@@ -175,7 +175,11 @@ impl Application {
                     let lag_us = self.shared.clock.get_time_us().saturating_sub(call.scheduled_us);
                     self.recorder.lock().measurements.get_phase(call.phase).schedule_lag.record_duration(lag_us);
                 }
-                (send.group, counter, Operation::Send { payload: payload.into(), idempotency_key: None })
+                let operation = match self.shared.is_transient {
+                    true => Operation::SendTransient { payload: payload.into() },
+                    false => Operation::Send { payload: payload.into(), idempotency_key: None },
+                };
+                (send.group, counter, operation)
             }
             Action::Join(group) => {
                 ledger.record_join(group, CallOutcome::Unknown);
@@ -198,6 +202,9 @@ impl Application {
                 | Response::Joined { first_sequence: sequence }
                 | Response::Left { last_sequence: sequence },
             ) => CallOutcome::Acknowledged(sequence),
+            Ok(Response::TransientSent) if let Action::Send(send) = call.action => {
+                CallOutcome::Multicast(send.group_size)
+            }
             Err(OperationError { outcome: Outcome::Refused, .. }) => CallOutcome::Refused,
             Ok(_) | Err(_) => CallOutcome::Unknown,
         };

@@ -60,6 +60,8 @@ pub struct Shared {
     pub clock: Arc<Clock>,
     pub workload: Workload,
     latency_limit_us: u64,
+    /// Whether the sends have `durable=false`.
+    is_transient: bool,
 }
 
 /// The current application of each local node.
@@ -101,6 +103,7 @@ impl Driver {
         senders: Senders,
         clock: Arc<Clock>,
         arguments: &CommonArguments,
+        is_transient: bool,
         thread_count: usize,
     ) -> Result<Self> {
         let workload = arguments.create_workload(machine.count)?;
@@ -111,7 +114,12 @@ impl Driver {
             pacer_worker: poll_interval.is_none().then(|| Worker::start("bench-pacer".into(), None)).transpose()?,
             senders: Arc::new(senders),
             membership: Mutex::new(MembershipState::new(workload.seed(), machine)),
-            shared: Arc::new(Shared { clock, workload, latency_limit_us: arguments.latency_limit.as_micros() as u64 }),
+            shared: Arc::new(Shared {
+                clock,
+                workload,
+                latency_limit_us: arguments.latency_limit.as_micros() as u64,
+                is_transient,
+            }),
             machine,
             workers: (0..thread_count.min(machine.node_count as usize)).map(start_worker).collect::<Result<_>>()?,
             sender_workers: (0..machine.node_count as usize)
@@ -173,9 +181,13 @@ impl Driver {
                     .record_violation(Violation::NodeFailure, format_args!("machine {}: {error}", self.machine.index));
             }
         }
+        let mut transients = crate::check::TransientLedger::default();
         for application in self.list_all_applications() {
-            application.ledger.lock().export_evidence(&self.shared.workload, &mut evidence, &mut verdict);
+            let ledger = application.ledger.lock();
+            ledger.export_evidence(&self.shared.workload, &mut evidence, &mut verdict);
+            transients.add_totals(&ledger.transients);
         }
+        transients.audit_totals(&mut verdict);
         self.workers.iter().for_each(|worker| evidence.completions.extend(worker.recorder.lock().iter_completions()));
         (evidence, verdict)
     }

@@ -97,7 +97,8 @@ impl MachineSetup<'_> {
         }
         let ready_seconds = start.elapsed().as_secs_f64();
         let driver =
-            Driver::connect(backend, machine, senders, self.clock.clone(), common, apply_driver_cpus(common)?).await?;
+            Driver::connect(backend, machine, senders, self.clock.clone(), common, false, apply_driver_cpus(common)?)
+                .await?;
         let driver = self.result_file.driver.get_or_init(|| Rc::new(driver)).clone();
         self.result_file.update_result(|result| result.setup.ready_seconds = ready_seconds);
         eprintln!("the nodes are ready after {ready_seconds:.1} s");

@@ -164,7 +164,16 @@ impl LocalBench {
         let thread_count = apply_driver_cpus(common)?;
         let machine = Machine { index: 0, count: 1, node_count: common.nodes };
         let senders = Senders::new(&common.create_workload(1)?, machine.get_peers());
-        let driver = Driver::connect(backend, machine, senders, Arc::new(Clock::new()), common, thread_count).await?;
+        let driver = Driver::connect(
+            backend,
+            machine,
+            senders,
+            Arc::new(Clock::new()),
+            common,
+            arguments.transient,
+            thread_count,
+        )
+        .await?;
         driver.backend.wait_until_settled(common.nodes as usize).await?;
         let start_seconds = start.elapsed().as_secs_f64();
 

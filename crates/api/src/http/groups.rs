@@ -81,6 +81,9 @@ struct SendQuery {
     /// Whether the key is removed when this peer's membership ends. Default: false.
     #[serde(default)]
     leased: bool,
+    /// With false, the live members get the body at most once, as a `transient` event. Nothing is saved, and the answer has no
+    /// sequence. Default: true.
+    durable: Option<bool>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -213,10 +216,9 @@ pub(super) async fn send_message(
         .map(|value| String::from_utf8(value.as_bytes().to_vec()))
         .transpose()
         .map_err(|_| refuse_invalid("the Idempotency-Key header must be UTF-8"))?;
-    let SendQuery { key, expected_sequence, leased } = parse_query(&uri)?;
+    let SendQuery { key, expected_sequence, leased, durable } = parse_query(&uri)?;
     let options = SendOptions { idempotency_key, key, expected_sequence };
-    let operation =
-        if leased { Operation::SendLeased { payload, options: options.into() } } else { create_send(payload, options) };
+    let operation = create_send(payload, options, leased, durable.unwrap_or(true))?;
     submit_operation(&state, target, operation).await
 }
 

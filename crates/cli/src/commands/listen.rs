@@ -36,7 +36,7 @@ pub struct ListenArguments {
     /// Acknowledge nothing, so that the next subscriber receives the same messages
     #[arg(long, env = "LISTCAST_NO_ACK", value_parser = FalseyValueParser::new())]
     no_ack: bool,
-    /// Exit after this many messages
+    /// Exit after this many messages, transient ones included
     #[arg(long, env = "LISTCAST_COUNT", value_name = "N")]
     count: Option<usize>,
     #[command(flatten)]
@@ -85,7 +85,7 @@ async fn print_events(
         }
         for event in events {
             if arguments.groups.is_empty() || event.group().is_none_or(|group| arguments.groups.contains(group)) {
-                remaining_count -= usize::from(matches!(event, Event::Message { .. }));
+                remaining_count -= usize::from(matches!(event, Event::Message { .. } | Event::Transient { .. }));
                 printer.push_line(&format_event(&event, output), (!arguments.no_ack).then_some(event));
                 if remaining_count == 0 {
                     printer.defer_last_line_break()?;
@@ -118,6 +118,9 @@ pub fn format_event(event: &Event, output: Output) -> String {
             format!("{group:?} gap: sequences {first_sequence} to {last_sequence} {reason}")
         }
         Event::Joined { group, first_sequence, .. } => format!("{group:?} joined; first sequence {first_sequence}"),
+        Event::Transient { group, sender, payload } => {
+            format!("{group:?} transient from {sender}: {}", escape_bytes(payload))
+        }
         Event::LongAbsence => "long absence: memberships that ended meanwhile may have been dropped".to_owned(),
         Event::Left { group, last_sequence, .. } => format!("{group:?} left; last sequence {last_sequence}"),
     }

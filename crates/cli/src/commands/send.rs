@@ -7,8 +7,10 @@ use crate::{
 use anyhow::{Context, anyhow};
 use clap::builder::FalseyValueParser;
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
-use listcast_client::{Client, ErrorCode, GroupName, OperationError, Outcome, SendOptions, Sequence};
-use listcast_frames::json::SequenceBody;
+use listcast_client::{
+    Client, ErrorCode, GroupName, Operation, OperationError, Outcome, Response, SendOptions, Sequence,
+};
+use listcast_frames::json::{EmptyBody, SequenceBody, create_send};
 use std::{
     ffi::OsString,
     fs::File,
@@ -49,8 +51,22 @@ pub struct SendArguments {
     /// Save the message only if this is the group's last sequence plus 1
     #[arg(long, env = "LISTCAST_EXPECTED_SEQUENCE", value_name = "SEQUENCE", conflicts_with = "lines")]
     expected_sequence: Option<Sequence>,
+    /// With false, the live members get the message at most once, and nothing is saved
+    #[arg(long, env = "LISTCAST_DURABLE", default_value_t = true, action = clap::ArgAction::Set, value_name = "BOOLEAN")]
+    durable: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+impl SendArguments {
+    fn create_operation(&self, payload: Vec<u8>) -> Result<Operation, OperationError> {
+        let options = SendOptions {
+            idempotency_key: self.idempotency_key.clone(),
+            key: self.key.clone(),
+            expected_sequence: self.expected_sequence,
+        };
+        create_send(payload.into(), options, self.leased, self.durable)
+    }
 }
 
 pub async fn run_send(arguments: SendArguments, output: Output) -> anyhow::Result<()> {
@@ -63,7 +79,7 @@ pub async fn run_send(arguments: SendArguments, output: Output) -> anyhow::Resul
         None => Box::new(io::stdin()),
     };
     if arguments.lines {
-        return send_lines(&client, &arguments.group, read_lines(input), output).await;
+        return send_lines(&client, &arguments, read_lines(input), output).await;
     }
     let mut payload = Vec::new();
     input.take(MAX_INPUT_BYTES).read_to_end(&mut payload).context("cannot read the payload")?;
@@ -73,12 +89,12 @@ pub async fn run_send(arguments: SendArguments, output: Output) -> anyhow::Resul
 /// Pipelines the sends. After a failure it sends no further line, and reports each outcome of those in flight.
 async fn send_lines(
     client: &Client,
-    group: &GroupName,
+    arguments: &SendArguments,
     mut lines: mpsc::Receiver<io::Result<Vec<u8>>>,
     output: Output,
 ) -> anyhow::Result<()> {
     let (mut stdout, mut text, mut is_output_open) = (tokio::io::stdout(), Vec::new(), true);
-    let mut sends = FuturesOrdered::new();
+    let (group, mut sends) = (&arguments.group, FuturesOrdered::new());
     let (mut line_count, mut max_saved_bytes, mut max_sent_bytes, mut pipelined_bytes) = (0u64, None, None, 0);
     let (mut failure, mut later_saved_lines, mut later_unknown_lines) = (None, Vec::new(), Vec::new());
     let mut saved_prefix_count = 0;
@@ -104,21 +120,22 @@ async fn send_lines(
                     let (line_number, byte_count) = (line_count, line.len());
                     max_sent_bytes = max_sent_bytes.max(Some(byte_count));
                     pipelined_bytes += byte_count;
-                    sends.push_back(client.send(group, line).map(move |result| (line_number, byte_count, result)));
+                    let response = client.submit(group.clone(), arguments.create_operation(line)?);
+                    sends.push_back(response.map(move |result| (line_number, byte_count, result)));
                 }
                 Err(error) => failure = Some(error),
             },
             Some((line_number, byte_count, result)) = sends.next() => {
                 pipelined_bytes -= byte_count;
                 match result {
-                    Ok(sequence) => {
+                    Ok(response) => {
                         max_saved_bytes = max_saved_bytes.max(Some(byte_count));
                         if line_number == saved_prefix_count + 1 {
                             saved_prefix_count = line_number;
                         } else {
                             later_saved_lines.push(line_number);
                         }
-                        write_sequence(&mut text, group, sequence, output)?;
+                        write_response(&mut text, group, response, output)?;
                     }
                     Err(error) if failure.is_none() => {
                         failure = Some(anyhow!(error).context(format!("line {line_number}")));
@@ -130,12 +147,13 @@ async fn send_lines(
         }
     }
     let Some(mut error) = failure else { return Ok(()) };
+    let verb = if arguments.durable { "saved" } else { "multicast" };
     if saved_prefix_count > 0 {
-        error = mark_partial_effect(error, format!("lines 1 to {saved_prefix_count} are saved"));
+        error = mark_partial_effect(error, format!("lines 1 to {saved_prefix_count} are {verb}"));
     }
     if !later_saved_lines.is_empty() || !later_unknown_lines.is_empty() {
         let effect = format!(
-            "after the failure, lines {later_saved_lines:?} are saved, and lines {later_unknown_lines:?} may be"
+            "after the failure, lines {later_saved_lines:?} are {verb}, and lines {later_unknown_lines:?} may be"
         );
         error = mark_partial_effect(error, effect);
     }
@@ -157,8 +175,15 @@ fn read_lines(input: impl Read + Send + 'static) -> mpsc::Receiver<io::Result<Ve
     receiver
 }
 
-fn write_sequence(writer: &mut impl Write, group: &GroupName, sequence: Sequence, output: Output) -> io::Result<()> {
-    output.write_result(writer, &SequenceBody { sequence }, format_args!("saved in {group:?} as sequence {sequence}"))
+fn write_response(writer: &mut impl Write, group: &GroupName, response: Response, output: Output) -> io::Result<()> {
+    match response {
+        Response::Sent { sequence } => output.write_result(
+            writer,
+            &SequenceBody { sequence },
+            format_args!("saved in {group:?} as sequence {sequence}"),
+        ),
+        _ => output.write_result(writer, &EmptyBody {}, format_args!("multicast to the live members of {group:?}")),
+    }
 }
 
 /// Returns the next line without its LF or CRLF.
@@ -183,15 +208,6 @@ async fn send_payload(
         let message = format!("the payload has at least {MAX_INPUT_BYTES} bytes");
         return Err(OperationError::refused(ErrorCode::PayloadTooLarge, message).into());
     }
-    let group = &arguments.group;
-    let options = SendOptions {
-        idempotency_key: arguments.idempotency_key.clone(),
-        key: arguments.key.clone(),
-        expected_sequence: arguments.expected_sequence,
-    };
-    let sequence = match arguments.leased {
-        true => client.send_leased(group, payload, options).await?,
-        false => client.send_with_options(group, payload, options).await?,
-    };
-    Ok(write_sequence(&mut io::stdout(), group, sequence, output)?)
+    let response = client.submit(arguments.group.clone(), arguments.create_operation(payload)?).await?;
+    Ok(write_response(&mut io::stdout(), &arguments.group, response, output)?)
 }

@@ -133,7 +133,7 @@ pub enum ResponseBody {
     LastSequence(LastSequenceBody),
     /// Answers a send or an ack.
     Sequence(SequenceBody),
-    /// Answers a change of the admins or the settings.
+    /// Answers a change of the admins or the settings, or a transient send.
     Empty(EmptyBody),
     /// Answers a read of the summary.
     Group(GroupBody),
@@ -178,7 +178,7 @@ impl From<Response> for ResponseBody {
             | Response::Left { last_sequence }
             | Response::Purged { last_sequence } => Self::LastSequence(LastSequenceBody { last_sequence }),
             Response::Sent { sequence } | Response::Acked { sequence } => Self::Sequence(SequenceBody { sequence }),
-            Response::AdminSet | Response::Updated => Self::Empty(EmptyBody {}),
+            Response::AdminSet | Response::Updated | Response::TransientSent => Self::Empty(EmptyBody {}),
             Response::Group(group) => Self::Group(GroupBody {
                 member_count: group.member_count,
                 last_sequence: group.last_sequence,

@@ -74,14 +74,34 @@ pub fn parse_timeout(timeout_ms: Option<u64>) -> Result<Duration, OperationError
     validate_timeout(timeout_ms.map_or(DEFAULT_TIMEOUT, Duration::from_millis))
 }
 
-/// Returns the smallest operation that has `options`.
-pub fn create_send(payload: bytes::Bytes, options: SendOptions) -> Operation {
-    match options {
+/// Returns the smallest operation that has these parameters. Fails if one needs a disk, and the send is not durable.
+pub fn create_send(
+    payload: bytes::Bytes,
+    options: SendOptions,
+    is_leased: bool,
+    is_durable: bool,
+) -> Result<Operation, OperationError> {
+    if !is_durable {
+        let parameters = [
+            ("an idempotency key", options.idempotency_key.is_some()),
+            ("key", options.key.is_some()),
+            ("expected_sequence", options.expected_sequence.is_some()),
+            ("leased", is_leased),
+        ];
+        return match parameters.into_iter().find(|(_, is_set)| *is_set) {
+            Some((name, _)) => {
+                Err(refuse_invalid(format!("a send with durable=false is not saved, so it cannot have {name}")))
+            }
+            None => Ok(Operation::SendTransient { payload }),
+        };
+    }
+    Ok(match options {
+        _ if is_leased => Operation::SendLeased { payload, options: options.into() },
         SendOptions { idempotency_key, key: None, expected_sequence: None } => {
             Operation::Send { payload, idempotency_key }
         }
         _ => Operation::SendWithOptions { payload, options: options.into() },
-    }
+    })
 }
 
 impl Fields<'_> {
@@ -197,10 +217,7 @@ impl Fields<'_> {
             key: self.key.take(),
             expected_sequence: self.expected_sequence.take(),
         };
-        if self.leased.take().unwrap_or(false) {
-            return Ok(Operation::SendLeased { payload: payload.into(), options: options.into() });
-        }
-        Ok(create_send(payload.into(), options))
+        create_send(payload.into(), options, self.leased.take().unwrap_or(false), self.durable.take().unwrap_or(true))
     }
 
     fn take_create(&mut self) -> Operation {

@@ -34,6 +34,10 @@ enum EventFrame<'a> {
         event_id: EventId,
     },
     LongAbsence,
+    Transient {
+        group: &'a GroupName,
+        sender: PeerId,
+    },
 }
 
 #[derive(Serialize)]
@@ -100,15 +104,24 @@ pub fn encode_event(event: &Event) -> String {
         }
         Event::Joined { ref group, first_sequence, event_id } => EventFrame::Joined { group, first_sequence, event_id },
         Event::Left { ref group, last_sequence, event_id } => EventFrame::Left { group, last_sequence, event_id },
+        Event::Transient { ref group, sender, ref payload } => {
+            let mut text = Vec::new();
+            write_with_payload(&EventFrame::Transient { group, sender }, payload, &mut text);
+            return String::from_utf8(text).expect("JSON is UTF-8");
+        }
         Event::LongAbsence => EventFrame::LongAbsence,
     })
 }
 
-/// Appends the text frame of `message`. The payload bypasses the serializer, which would scan it for characters to escape.
+/// Appends the text frame of `message`.
 pub fn write_message(message: &MessageItem, text: &mut Vec<u8>) {
     let MessageItem { group, sequence, sender, key, payload } = *message;
-    serde_json::to_writer(&mut *text, &EventFrame::Message { group, sequence, sender, key })
-        .expect("every frame is an object with string keys");
+    write_with_payload(&EventFrame::Message { group, sequence, sender, key }, payload, text);
+}
+
+/// The payload bypasses the serializer, which would scan it for characters to escape.
+fn write_with_payload(frame: &EventFrame, payload: &[u8], text: &mut Vec<u8>) {
+    serde_json::to_writer(&mut *text, frame).expect("every frame is an object with string keys");
     text.pop();
     text.extend_from_slice(br#","payload":""#);
     append_payload(payload, text);

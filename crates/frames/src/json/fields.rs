@@ -79,6 +79,7 @@ declare_fields! {
     key: String,
     expected_sequence: Sequence,
     leased: bool,
+    durable: bool,
     compact: bool,
     admins: Vec<PeerId>,
     expected_admins: Vec<PeerId>,

@@ -9,6 +9,7 @@ mod session_counters;
 mod silence;
 #[cfg(test)]
 mod tests;
+mod transients;
 mod window;
 
 use crate::outbox::{MemberOutput, Outbox};
@@ -111,6 +112,7 @@ pub(crate) struct Calls {
     /// Whether the last reply reported overload. A late reply is then queued, and repeating its call would add load.
     has_seen_overload: bool,
     session_counters: session_counters::SessionCounters,
+    pub transients: transients::TransientSends,
     pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
 }
 
@@ -151,7 +153,8 @@ impl Calls {
         if context.network.may_be_isolated && call.is_new_write() {
             window.silence.get_or_insert_with(|| Silence::new(context.now));
         }
-        let is_held = call.is_held(context.now, window.silence.as_ref());
+        let is_held = call.is_held(context.now, window.silence.as_ref())
+            || self.transients.holds_call(self.last_counter, &call.request);
         self.pending.insert(self.last_counter, Box::new(call));
         let queue = self
             .queues
@@ -184,17 +187,7 @@ impl Calls {
             return Err(OperationError::refused(ErrorCode::Overloaded, OVERLOAD_MESSAGE));
         }
         self.check_admission(context, request)?;
-        let may_commit_locally = || {
-            context.directory.get_primary(shard) == Some(context.local)
-                && (!context.network.is_alone || context.directory.settings().write_quorum == 1)
-        };
-        if context.network.is_isolated && is_new_load(request) && !may_commit_locally() {
-            return Err(OperationError::refused(
-                ErrorCode::Unavailable,
-                "this peer is cut off: no primary or controller with a quorum answers it",
-            ));
-        }
-        Ok(())
+        if is_new_load(request) { check_isolation(context, shard) } else { Ok(()) }
     }
 
     /// Fails if `request` is a send of an overloading caller, and enough others wait before it.
@@ -270,6 +263,8 @@ impl Calls {
                 None if is_too_late => {
                     self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request))
                 }
+                // The end of those sends schedules the group again.
+                _ if self.transients.holds_call(counter, request) => continue,
                 _ if self.pending[&counter].is_held(context.now, window.silence.as_ref()) => {
                     self.hold_group(context, outbox, group);
                     continue;
@@ -385,6 +380,7 @@ impl Calls {
 
     /// Repeats the calls of `group` after a backoff: its primary is another, is busy, or lacks an earlier call.
     pub fn handle_redirect(&mut self, context: &Context, group: &GroupName) {
+        self.transients.handle_redirect(context.now, group);
         let max_delay = MIN_REPLY_TIMEOUT.max(self.reply_latency.get_timeout());
         if let Some(queue) = self.queues.get_mut(group).filter(|queue| queue.sent_count > 0)
             && queue.primary.take().is_some()
@@ -406,6 +402,7 @@ impl Calls {
 
     /// Repeats the calls of each group whose primary has changed.
     pub fn reroute_calls(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.transients.wake_all_groups();
         let is_moved = |(group, queue): &(&GroupName, &GroupQueue)| {
             outbox.find_primary(context, group) != queue.primary
                 || context.directory.find_shard(group.get_hash()) != queue.shard
@@ -483,6 +480,7 @@ impl Calls {
         while let Some(shard) = self.probes.pop_due(context.now) {
             self.repeat_probe(context, outbox, shard);
         }
+        self.advance_transients(context, outbox);
     }
 
     /// Refuses a waiting send of an overloading caller.
@@ -520,6 +518,7 @@ impl Calls {
         if call.request.operation.as_send().is_some() {
             self.backlogs.remove_send(call.request.source, size);
         }
+        self.transients.wake_group(group);
         self.deadlines.remove(&(call.submission_time + call.request.timeout, counter));
         if queue.counters.is_empty() {
             self.queues.remove(group);
@@ -531,7 +530,7 @@ impl Calls {
     }
 
     pub fn get_pending_count(&self) -> usize {
-        self.pending.len()
+        self.pending.len() + self.transients.get_pending_count()
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -543,6 +542,7 @@ impl Calls {
             self.retries.get_earliest(),
             self.pauses.get_earliest(),
             self.probes.get_earliest(),
+            self.transients.poll_timeout(),
             self.fan_out_pauses.poll_timeout(),
             self.overdue_times.front().map(|&(time, _)| time),
         ]
@@ -565,6 +565,19 @@ fn send_call(
     let Request { group, operation, session, is_operator, .. } = request.clone();
     let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, group, operation });
     outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);
+}
+
+/// Fails if this peer cannot reach a quorum of `shard`.
+fn check_isolation(context: &Context, shard: ShardId) -> Result<(), OperationError> {
+    let may_commit_locally = || {
+        context.directory.get_primary(shard) == Some(context.local)
+            && (!context.network.is_alone || context.directory.settings().write_quorum == 1)
+    };
+    if context.network.is_isolated && !may_commit_locally() {
+        let message = "this peer is cut off: no primary or controller with a quorum answers it";
+        return Err(OperationError::refused(ErrorCode::Unavailable, message));
+    }
+    Ok(())
 }
 
 /// Returns whether overload may refuse `request`. Other operations are rare or reduce the load, and a retry could not be

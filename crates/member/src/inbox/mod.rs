@@ -13,6 +13,7 @@ mod reports;
 mod skips;
 mod spool;
 mod table;
+mod transients;
 mod waits;
 
 pub use absence::AbsenceState;
@@ -102,6 +103,7 @@ pub(crate) struct Inbox {
     acks: acks::UnsavedAcks,
     waits: waits::AckWaits,
     lag: lag::LagSamples,
+    replay_filter: transients::ReplayFilter,
     pub notices: VecDeque<Notice>,
     /// That of the last directory.
     recovery_id: Option<skips::RecoveryId>,
@@ -141,6 +143,7 @@ impl Inbox {
             acks: Default::default(),
             waits: Default::default(),
             lag: Default::default(),
+            replay_filter: Default::default(),
             notices: VecDeque::new(),
             recovery_id: None,
             rng,
@@ -271,6 +274,12 @@ impl Inbox {
                 outbox.statistics.delivery_count += 1;
                 !is_period_running
             }
+            Broadcast::Transient(message) => {
+                let is_delivered = self.deliver_transient(sink, message);
+                outbox.statistics.transient_delivery_count += u64::from(is_delivered);
+                outbox.statistics.transient_drop_count += u64::from(!is_delivered);
+                false
+            }
             broadcast => {
                 self.record_broadcast(context, broadcast);
                 true
@@ -306,7 +315,7 @@ impl Inbox {
     fn record_broadcast(&mut self, context: &Context, broadcast: Broadcast) {
         match broadcast {
             Broadcast::Message(message) => self.record_message(context, message),
-            Broadcast::ForEdges(_) => {}
+            Broadcast::ForEdges(_) | Broadcast::Transient(_) => {}
             Broadcast::Repair(group, batch) => {
                 let key = self.record_sequence(context, &group, batch.through);
                 self.handle_repair(context, key, batch);

@@ -68,6 +68,10 @@ impl MembershipTable {
     }
 
     pub fn get_watermark(&self, key: Key) -> Watermark {
-        self.watermarks.get(&get_bucket(&self.entries[key].name)).copied().unwrap_or_default()
+        self.find_watermark(&self.entries[key].name)
+    }
+
+    pub fn find_watermark(&self, name: &GroupName) -> Watermark {
+        self.watermarks.get(&get_bucket(name)).copied().unwrap_or_default()
     }
 }

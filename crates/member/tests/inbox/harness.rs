@@ -29,6 +29,7 @@ pub struct Sink {
 impl EventSink for Sink {
     fn push_event(&mut self, _: SubscriberId, event: EventRef<'_>) -> bool {
         let (group, description) = match event {
+            EventRef::Transient { group, payload, .. } => (group, format!("transient {payload:?}")),
             EventRef::Message { group, sequence, .. } => (group, sequence.to_string()),
             EventRef::Gap { group, first_sequence, last_sequence, reason } => {
                 (group, format!("{reason:?} {first_sequence}..={last_sequence}"))

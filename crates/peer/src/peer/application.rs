@@ -20,10 +20,12 @@ impl Peer {
         let drain_phase = if is_ack { DrainPhase::Serving } else { self.drain_phase.get_phase_for_requests() };
         match get_serving_context(&self.cluster, drain_phase, now) {
             Ok(context)
-                if matches!(request.operation, listcast_group::Operation::SendLeased { .. })
-                    && !context.directory.is_version_5_active() =>
+                if matches!(
+                    request.operation,
+                    listcast_group::Operation::SendLeased { .. } | listcast_group::Operation::SendTransient { .. }
+                ) && !context.directory.is_version_5_active() =>
             {
-                let message = "a leased send needs protocol version 5; see `listcast cluster upgrade`";
+                let message = "a leased or transient send needs protocol version 5; see `listcast cluster upgrade`";
                 // The earlier attempt of a retry may have reached a peer whose directory was newer.
                 let is_retry = request.session.is_some_and(|session| session.is_retry);
                 let create_error = if is_retry { OperationError::unknown } else { OperationError::refused };

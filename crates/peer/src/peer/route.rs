@@ -174,12 +174,20 @@ impl Peer {
         let mut has_directory_work = false;
         while let Some((output, context)) = self.forwarder.poll_output().zip(self.cluster.get_context(now)) {
             match output {
+                // A transient message adds to no queue in which saved messages would wait.
+                ForwardOutput::Send { to, lane: Lane::Unreliable, .. } if self.network.transport.has_backlog(to) => {}
                 // The reconciler repairs a multicast. Another next hop would be behind the same slow link.
                 ForwardOutput::Send { to, lane, .. }
                     if lane != Lane::Control && !self.network.transport.has_room_for_repairable_frame(to, lane) => {}
                 ForwardOutput::Send { to, lane: Lane::LastHop, .. }
                     if is_multicast_late(&context, &self.network.transport, to, self.member.is_saturating()) => {}
                 ForwardOutput::Send { to, lane, frame } => {
+                    // Otherwise it takes their lanes, which have congestion control.
+                    let lane = match lane {
+                        Lane::Unreliable if listcast_forward::is_last_hop(&frame) => Lane::LastHop,
+                        Lane::Unreliable => Lane::Data,
+                        lane => lane,
+                    };
                     // The limit may be this peer's own link, where only acknowledged frames queue instead of being lost.
                     let lane = if lane == Lane::LastHop && self.member.is_saturating() { Lane::Data } else { lane };
                     let (directory, destination) = (Some(context.directory), Destination::Admitted(to));

@@ -72,7 +72,7 @@ impl Peer {
                 let answer = Message::ToMember(ToMember::Busy { group: group.clone(), credit });
                 self.network.send_to_endpoint(&context, from, Lane::Unreliable, answer);
             }
-            ToShard::Fetches(_) => {}
+            ToShard::Fetches(_) | ToShard::QueryMembers(_) => {}
             _ => return false,
         }
         self.input_backlog.shed_count += 1;

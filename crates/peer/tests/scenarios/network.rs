@@ -168,7 +168,9 @@ impl Network {
     pub fn list_messages(&self, index: usize) -> Vec<(u64, Bytes)> {
         let get_message = |event: &Event| match event {
             Event::Message { sequence, payload, .. } => Some((*sequence, payload.clone())),
-            Event::Gap { .. } | Event::LongAbsence => panic!("node {index} received {event:?}"),
+            Event::Gap { .. } | Event::LongAbsence | Event::Transient { .. } => {
+                panic!("node {index} received {event:?}")
+            }
             Event::Joined { .. } | Event::Left { .. } => None,
         };
         self.nodes[index].events.iter().filter_map(get_message).collect()

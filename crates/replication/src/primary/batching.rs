@@ -1,6 +1,7 @@
 //! Appends entries, and decides when they are released to the followers. See `journal/replication.md`.
 
 use super::Primary;
+use super::confirmation::Checks;
 use super::space::QuorumSpace;
 use crate::StateMachine;
 use crate::copy::{BatchWriter, ShardCopy};
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 /// A batch waits this long at most for the commit of the previous one. So an idle shard adds no wait, and a busy one
 /// shares each datagram and sync among the entries of one commit latency.
-const MAX_COMMIT_WAIT: Duration = Duration::from_millis(5);
+pub(super) const MAX_COMMIT_WAIT: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Batcher {
@@ -44,6 +45,7 @@ impl Batcher {
 pub struct LogHandle<'a> {
     writer: BatchWriter<'a>,
     batcher: &'a mut Batcher,
+    checks: &'a mut Checks,
     space: &'a mut QuorumSpace,
     assignment: &'a Assignment,
     staged_index: u64,
@@ -60,6 +62,7 @@ impl Primary {
             LogHandle {
                 writer,
                 batcher: &mut self.batcher,
+                checks: &mut self.checks,
                 space: &mut self.space,
                 staged_index,
                 assignment: &self.assignment,
@@ -137,6 +140,12 @@ impl LogHandle<'_> {
         if self.get_last_index() == self.batcher.released_index {
             self.append_entry(storage, &[], now);
         }
+    }
+
+    /// Returns the number at which [`crate::Event::Confirmed`] shows that this process is still the primary now. Unlike a
+    /// barrier, it writes nothing.
+    pub fn request_check(&mut self) -> u64 {
+        self.checks.request_check()
     }
 
     /// Brings the deadline of all entries forward to `now`.

@@ -79,6 +79,8 @@ pub(super) struct Follower {
     pub suspension: Suspension,
     /// Whether the entries that it lacks would not fit on its disk.
     pub needs_snapshot: bool,
+    /// The last check that it has answered.
+    pub checked_number: u64,
 }
 
 /// Returns the batches of one append after `index` and up to `through`, and advances `index` past them.
@@ -128,6 +130,7 @@ impl Follower {
             pause: Pause::default(),
             suspension: Suspension::default(),
             needs_snapshot: false,
+            checked_number: 0,
         }
     }
 
@@ -226,6 +229,7 @@ impl Follower {
             }
             (ToPrimary::Truncated(position), _) => self.truncated_position = Some(position),
             (ToPrimary::NoSpace, Mode::Snapshot(_)) => self.wait_for_space(now),
+            (ToPrimary::Checked(number), _) => self.checked_number = number.max(self.checked_number),
             (ToPrimary::Disk(disk), _) => self.disk = Some(disk),
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! The primary of one shard in one epoch.
 
 mod batching;
+mod confirmation;
 mod follower;
 mod latency;
 mod reconfiguration;
@@ -50,6 +51,7 @@ pub(crate) struct Primary {
     followers: Vec<Follower>,
     round_count: u64,
     batcher: batching::Batcher,
+    checks: confirmation::Checks,
     space: space::QuorumSpace,
     spares: spares::Spares,
     latency_check: latency::LatencyCheck,
@@ -102,6 +104,7 @@ impl Primary {
             followers: Vec::new(),
             round_count: 0,
             batcher: batching::Batcher::default(),
+            checks: confirmation::Checks::default(),
             space: space::QuorumSpace::default(),
             spares: spares::Spares::default(),
             latency_check: latency::LatencyCheck::default(),
@@ -257,6 +260,7 @@ impl Primary {
             self.review_suspensions(environment, copy);
             self.advance_reconfiguration(environment, copy);
             self.record_sole_position(environment);
+            self.advance_checks(environment);
             self.check_progress(environment, copy.commit_index);
             self.check_latency(environment);
             self.probe_round_trip(environment);
@@ -301,6 +305,7 @@ impl Primary {
         let timeouts = [
             self.batcher.get_release_time(),
             self.get_spare_release_time(),
+            self.checks.poll_timeout().filter(|_| self.start_index.is_some()),
             self.heartbeats.poll_timeout(),
             self.review_deadline,
         ];

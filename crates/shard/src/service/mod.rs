@@ -18,6 +18,7 @@ mod scans;
 mod segments;
 mod sessions;
 mod sharing;
+mod transients;
 
 use crate::outbox::{Environment, ShardOutput};
 use crate::state::ShardState;
@@ -48,6 +49,7 @@ pub(crate) struct Service {
     credit: CreditController,
     reconciler: reconciler::Reconciler,
     calls: calls::Calls,
+    pub member_queries: transients::MemberQueries,
     clock: clock::Clock,
     reviews: expiry::Reviews,
     restores: restores::Restores,
@@ -98,6 +100,7 @@ impl Server<'_> {
 
     pub fn handle_activation(&mut self) {
         self.state.follow_namespaces(self.context.directory);
+        self.service.member_queries.change_index = self.log.get_last_index();
         self.activate_segments();
         if !self.state.header.is_upgraded() {
             self.append_untimed_entry(Entry::Upgrade);
@@ -142,6 +145,7 @@ impl Server<'_> {
                 reports.iter().for_each(|report| self.record_report((from, from_id), report));
             }
             ToShard::Edge(hash, message) => self.handle_edge_message(from, hash, message),
+            ToShard::QueryMembers(query) => self.handle_member_query((from, from_id), query),
             ToShard::AckAbsence(id) => self.handle_absence_ack((from, from_id), id),
             ToShard::ConfirmFanOut(group, sequence) => self.confirm_fan_out(&group, sequence),
             ToShard::GetDestinations { token, group } => self.handle_get_destinations(from, token, &group),

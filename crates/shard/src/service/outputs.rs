@@ -30,6 +30,7 @@ impl Service {
     pub fn handle_commit(&mut self, now: Time, environment: &mut Environment, commit_index: u64) {
         self.credit.handle_commit(now, commit_index);
         self.clock.handle_commit(now, commit_index);
+        self.member_queries.release_answers(environment, commit_index);
         while let Some((_, mut output, _)) = self.held_outputs.pop_front_if(|held| held.0 <= commit_index) {
             self.commit_wait_start = (!self.held_outputs.is_empty()).then_some(now);
             self.held_message_bytes -= get_fetched_bytes(&output);
@@ -92,6 +93,7 @@ impl Server<'_> {
         {
             self.log.record_new_data();
         }
+        self.service.member_queries.record_entry(index, &entry);
         self.state.apply_entry(storage, index, entry);
         self.environment.statistics.entry_count += 1;
         successors.iter().for_each(|name| self.review_successor(name));

@@ -31,6 +31,7 @@ from ._types import (
     MessagePage,
     Receipts,
     StatePage,
+    Transient,
 )
 
 __all__ = [
@@ -57,6 +58,7 @@ __all__ = [
     "RefusedError",
     "StatePage",
     "Subscription",
+    "Transient",
     "UnknownOutcomeError",
     "connect",
 ]

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 from os import PathLike
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, overload
 
 from . import _frames
 from ._arguments import check_cursors, check_position, check_type, convert_payload, create_command, list_peers
@@ -27,6 +27,7 @@ from ._types import (
     Receipts,
     StateListener,
     StatePage,
+    Transient,
 )
 
 
@@ -59,6 +60,7 @@ class Client:
         """Whether operations reach an admitted node."""
         return self._driver.state
 
+    @overload
     def send(
         self,
         group: str,
@@ -68,13 +70,39 @@ class Client:
         key: str | None = None,
         expected_sequence: int | None = None,
         leased: bool = False,
+        durable: Literal[True] = True,
         timeout: float | None = None,
-    ) -> OperationFuture[int]:
+    ) -> OperationFuture[int]: ...
+
+    @overload
+    def send(
+        self,
+        group: str,
+        payload: bytes | bytearray | memoryview | str,
+        *,
+        durable: Literal[False],
+        timeout: float | None = None,
+    ) -> OperationFuture[None]: ...
+
+    def send(
+        self,
+        group: str,
+        payload: bytes | bytearray | memoryview | str,
+        *,
+        idempotency_key: str | None = None,
+        key: str | None = None,
+        expected_sequence: int | None = None,
+        leased: bool = False,
+        durable: bool = True,
+        timeout: float | None = None,
+    ) -> OperationFuture[Any]:
         """Sends a message and returns its sequence once it is saved. A string is sent as UTF-8.
 
         With `idempotency_key`, it takes effect at most once per key, also across restarts of the application. In a
         compact group, it replaces the value of `key`. It is refused as `sequence_conflict` if `expected_sequence` is
         given, and is not the group's last sequence plus 1. With `leased`, `key` is removed when this peer leaves.
+
+        With `durable=False`, nothing is saved or returned. The live members get a `Transient` at most once.
         """
         check_type("group", group, str)
         command: dict[str, object] = {"op": "send", "group": group, "payload": convert_payload(payload)}
@@ -82,6 +110,9 @@ class Client:
             command |= create_command(idempotency_key=idempotency_key, key=key, expected_sequence=expected_sequence)
         if leased:
             command |= create_command(leased=leased)
+        if durable is not True:
+            check_type("durable", durable, bool)
+            return self._driver.start_call("write", command | {"durable": False}, timeout, _frames.decode_nothing)
         return self._driver.start_call("write", command, timeout, _frames.decode_sequence)
 
     def create_group(
@@ -264,6 +295,8 @@ class Client:
             self._driver.record_processed(event.group, event.sequence, event.sequence)
         elif isinstance(event, Gap):
             self._driver.record_processed(event.group, event.first_sequence, event.last_sequence)
+        elif isinstance(event, Transient):
+            pass
         elif not isinstance(event, Event):
             raise TypeError(f"event must be an event of the subscription, got {type(event).__name__}")
         elif not self._driver.limits.acks_membership_events:

@@ -60,6 +60,7 @@ FRAME_TYPES = frozenset(
         "result",
         "error",
         "message",
+        "transient",
         "gap",
         "joined",
         "left",

@@ -12,7 +12,7 @@ from ._connection import Connection
 from ._errors import RefusedError
 from ._frames import LeftConfirmed, encode_command
 from ._options import Limits
-from ._types import Event, Gap, LongAbsence, Message
+from ._types import Event, Gap, LongAbsence, Message, Transient
 
 # The credit that an event consumes in addition to its payload and group name.
 EVENT_OVERHEAD_BYTES = 64
@@ -36,11 +36,13 @@ class Inbox:
         self._phase: Literal["unsent", "requested", "active", "ended"] = "unsent"
         self._window_bytes = max(limits.subscription_window_bytes, 2)
         self._options = options | {"subscriber_id": acks.subscriber_id, "credit": self._window_bytes}
-        # Bounded by the window plus one batch of the node.
+        # Bounded by the window plus one batch of the node, and as much again of transient messages.
         self._events: deque[Event | LeftConfirmed] = deque()
         # The groups whose buffered events are still to be dropped, in one pass for many releases.
         self._released_groups: set[str] = set()
         self._consumed_bytes = 0
+        # The size of the transient messages in `_events`. They cost no credit.
+        self._transient_bytes = 0
         self._changed = asyncio.Event()
 
     @property
@@ -93,6 +95,10 @@ class Inbox:
     def handle_event(self, event: Event | LeftConfirmed) -> None:
         # An event before the subscribe result belongs to an earlier subscription on this connection.
         if self._phase == "active":
+            if isinstance(event, Transient):
+                if self._transient_bytes >= self._window_bytes:
+                    return
+                self._transient_bytes += get_event_size(event)
             if not self._events:
                 self._changed.set()
             self._events.append(event)
@@ -108,7 +114,7 @@ class Inbox:
             self._drop_released_events()
         while self._events:
             item = self._events.popleft()
-            self._consumed_bytes += get_event_cost(item)
+            self._count_removal(item)
             if (event := self._record_event(item)) is not None:
                 return event
         return None
@@ -123,6 +129,8 @@ class Inbox:
         if isinstance(event, LongAbsence):
             if self._acks_membership_events:
                 self._acks.ack_event(None, 0)
+            return event
+        if isinstance(event, Transient):
             return event
         progress = self._acks.groups[event.group]
         cursor = progress.cursor or 0
@@ -152,14 +160,23 @@ class Inbox:
 
     def _drop_released_events(self) -> None:
         if groups := self._released_groups:
-            self._consumed_bytes += sum(get_event_cost(event) for event in self._events if event.group in groups)
+            for event in self._events:
+                if event.group in groups:
+                    self._count_removal(event)
             self._events = deque(event for event in self._events if event.group not in groups)
             groups.clear()
 
     def _drop_group_events(self) -> None:
         self._events = deque(event for event in self._events if isinstance(event, LongAbsence))
+        self._transient_bytes = 0
+
+    def _count_removal(self, event: Event | LeftConfirmed) -> None:
+        if isinstance(event, Transient):
+            self._transient_bytes -= get_event_size(event)
+        else:
+            self._consumed_bytes += get_event_size(event)
 
 
-def get_event_cost(event: Event | LeftConfirmed) -> int:
+def get_event_size(event: Event | LeftConfirmed) -> int:
     byte_count = EVENT_OVERHEAD_BYTES + len((event.group or "").encode())
-    return byte_count + len(event.payload) if isinstance(event, Message) else byte_count
+    return byte_count + len(event.payload) if isinstance(event, (Message, Transient)) else byte_count

@@ -59,7 +59,15 @@ class LongAbsence(Struct, tag="long_absence", frozen=True):
     group: ClassVar[None] = None
 
 
-Event = Message | Gap | Joined | Left | LongAbsence
+class Transient(Struct, tag="transient", frozen=True, gc=False):
+    """A message that was sent with `durable=False`. It arrives at most once, and needs no ack."""
+
+    group: str
+    sender: str
+    payload: bytes
+
+
+Event = Message | Gap | Joined | Left | LongAbsence | Transient
 
 
 class BacklogHolder(Struct, frozen=True):

@@ -11,6 +11,7 @@ mod order;
 mod skips;
 #[cfg(test)]
 mod tests;
+mod transients;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -107,6 +108,7 @@ pub fn check_history(records: &[Record], clock_error: Microseconds) -> Report {
         features::check_features(&model, group, &order, &mut report);
     }
     admins::check_admins(&model, records, &mut report);
+    transients::check_transients(&model, records, &mut report);
     liveness::check_timeouts(&model, &mut report);
     liveness::check_recovery(&model, &mut report);
     report

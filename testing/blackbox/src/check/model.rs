@@ -175,6 +175,7 @@ impl<'a> Model<'a> {
             }
             Entry::Anchor { .. } | Entry::Upgrade | Entry::MarkerLoss | Entry::Release => {}
             Entry::AdminCall { .. } | Entry::AdminReturn { .. } | Entry::AdminRead { .. } => {}
+            Entry::TransientCall { .. } | Entry::TransientReturn { .. } | Entry::Transient { .. } => {}
             Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } => {}
         }
     }

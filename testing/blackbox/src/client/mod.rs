@@ -6,6 +6,7 @@ mod pages;
 mod requester;
 mod shared;
 mod subscriber;
+mod transients;
 mod workload;
 
 use std::collections::BTreeMap;

@@ -152,6 +152,10 @@ impl Subscriber {
     ) -> Result<Option<(Name, u64)>> {
         match frame["type"].as_str() {
             Some("left_confirmed" | "long_absence") => return Ok(None),
+            Some("transient") if let Some(entry) = self.client.decode_transient(frame) => {
+                self.client.record(entry);
+                return Ok(None);
+            }
             // Only an earlier release omits the ID. Without an upgrade, the checker reports the event as missing.
             Some("joined" | "left") if frame["event_id"].is_null() => return Ok(None),
             _ => {}

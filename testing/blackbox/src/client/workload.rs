@@ -68,7 +68,18 @@ impl Action {
         Self { client, random, group_index, group }
     }
 
+    /// A tenth of the actions race with transient sends to their group.
     async fn run(mut self) {
+        let (client, group, count) = (self.client.clone(), self.group.clone(), self.random.random_range(1..=80));
+        let has_transients = count <= 8 && !client.is_before_upgrade();
+        let transients = async {
+            has_transients.then_some(())?;
+            client.send_transients(&group, count).await
+        };
+        tokio::join!(self.run_operations(), transients);
+    }
+
+    async fn run_operations(mut self) {
         let own_peer = self.client.peer.clone();
         let (join, leave) = (Operation::Join { peer: own_peer.clone() }, Operation::Leave { peer: own_peer });
         // A third of the groups keep their members, a third change them, and a third are also deleted.

@@ -20,6 +20,7 @@ mod skips;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
+mod transients;
 
 pub use devices::{PERMANENT_GROUP, check_device_progress};
 pub use losses::AcceptedLoss;
@@ -141,6 +142,7 @@ fn check_cluster(
 ) -> Result<(), Violation> {
     calls::check_calls_end(history)?;
     features::check_features(history, floors, complete_peers)?;
+    transients::check_transients(history)?;
     devices::check_devices(history)?;
     losses::check_loss_notices(history, complete_peers)?;
     retention::check_absence_notices(history)

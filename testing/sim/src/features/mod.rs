@@ -1,6 +1,7 @@
 //! Calls and events of the groups whose names start with [`NAME_PREFIX`]. They use the product's own types, have no
 //! session, and are acknowledged as soon as they are read.
 
+mod transients;
 mod workload;
 
 use listcast_group::{Event, Operation, OperationError, Request, Response};
@@ -8,10 +9,13 @@ use listcast_wire::PeerId;
 
 use crate::Simulation;
 use crate::history::{PeerNumber, Stamp};
+pub(crate) use transients::TransientWorkload;
 pub(crate) use workload::FeatureWorkload;
 
 /// Keeps these groups apart from the numbered ones.
 pub const NAME_PREFIX: &str = "feature/";
+/// The same for the groups of transient sends.
+pub const TRANSIENT_PREFIX: &str = "transient/";
 /// Has a history, conditional sends and a fixed membership.
 pub const MATCH_GROUP: &str = "feature/match";
 /// Is compact, and its members come and go.
@@ -20,6 +24,10 @@ pub const PRESENCE_GROUP: &str = "feature/presence";
 pub const HOST_GROUP: &str = "feature/host";
 /// Is added to the index of a call to give its token.
 pub(crate) const FIRST_TOKEN: u64 = 1 << 32;
+
+pub(crate) fn is_feature_group(name: &str) -> bool {
+    name.starts_with(NAME_PREFIX) || name.starts_with(TRANSIENT_PREFIX)
+}
 
 /// A request and its result.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,9 +70,9 @@ impl Simulation {
     ///
     /// # Panics
     ///
-    /// If `name` is no group name that starts with [`NAME_PREFIX`].
+    /// If `name` is no group name that starts with [`NAME_PREFIX`] or [`TRANSIENT_PREFIX`].
     pub fn start_feature_call(&mut self, peer: PeerNumber, name: &str, operation: Operation) {
-        assert!(name.starts_with(NAME_PREFIX), "name must start with {NAME_PREFIX:?}, got {name:?}");
+        assert!(is_feature_group(name), "name must start with {NAME_PREFIX:?} or {TRANSIENT_PREFIX:?}, got {name:?}");
         let (now, request) = (self.cluster.now, Request::new(name.parse().expect("name is a group name"), operation));
         let Some(process) = self.cluster.get_active_process(peer) else { return };
         let (start, token) = (self.history.create_stamp(now), FIRST_TOKEN + self.history.features.calls.len() as u64);

@@ -107,7 +107,10 @@ impl Simulation {
         let (configuration, history) = (&self.cluster.configuration, &mut self.history.features);
         let random = &mut self.feature_workload.0;
         let is_enabled = configuration.settings.retention >= RunConfiguration::LONG_RETENTION;
-        if !is_enabled || history.calls.len() >= MAX_CALL_COUNT || random.random_bool(0.6) {
+        if !is_enabled
+            || history.calls.len() >= MAX_CALL_COUNT + self.transient_workload.call_count
+            || random.random_bool(0.6)
+        {
             return;
         }
         if history.peer_ids.is_empty() {

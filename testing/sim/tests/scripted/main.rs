@@ -30,3 +30,4 @@ mod soak;
 mod stale_directory;
 mod successors;
 mod support;
+mod transients;

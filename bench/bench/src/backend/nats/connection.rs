@@ -56,6 +56,10 @@ impl Connection for NatsConnection {
                 let subject = format!("in.{}.{group}", get_stream_index(&group));
                 self.publisher.publish_message(subject, payload).map_ok(|sequence| Response::Sent { sequence }).boxed()
             }
+            Operation::SendTransient { payload } => {
+                let subject = format!("out.{}.{group}", get_stream_index(&group));
+                self.publisher.publish_message(subject, payload).map_ok(|_| Response::TransientSent).boxed()
+            }
             Operation::Create { members, .. } => {
                 let peers: Vec<_> = members.iter().map(|peer_id| u128::from_be_bytes(peer_id.0) as u32).collect();
                 let stored =
@@ -109,6 +113,9 @@ fn convert_message(message: Message) -> Result<Event> {
     let sequence = sequence.context("a republished message has no sequence")?.as_str().parse()?;
     // NATS does not name the sender, so the payload's checksum covers the sender that the payload names.
     let sender = create_peer_id(PayloadHeader::decode_unverified(&message.payload).unwrap_or_default().sender);
+    let Some(sequence) = sequence.map(|value| value.as_str().parse()).transpose()? else {
+        return Ok(Event::Transient { group, sender, payload: message.payload });
+    };
     Ok(Event::Message { group, sequence, sender, key: None, payload: message.payload })
 }
 

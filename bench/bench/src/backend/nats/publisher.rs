@@ -37,7 +37,7 @@ impl Publisher {
         Ok(Self(sender))
     }
 
-    /// Queues a publish at once. The future returns its sequence in the stream.
+    /// Queues a publish at once. The future returns its sequence in the stream, or 0 for a subject of core NATS.
     pub fn publish_message(
         &self,
         subject: String,
@@ -69,6 +69,11 @@ async fn run_publisher(
         tokio::select! {
             publish = queue.recv() => {
                 let Some(Publish { subject, payload, reply }) = publish else { return Ok(()) };
+                if subject.starts_with("out.") {
+                    client.publish(subject, payload).await?;
+                    let _ = reply.send(0);
+                    continue;
+                }
                 let mut headers = HeaderMap::new();
                 headers.insert(NATS_MESSAGE_ID, format!("{peer}.{next_id}"));
                 client.publish_with_reply_and_headers(subject, format!("ack.{peer}.{next_id}"), headers, payload).await?;

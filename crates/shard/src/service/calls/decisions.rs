@@ -51,6 +51,8 @@ impl Server<'_> {
             Operation::CreateWithOptions { members, options } => {
                 self.decide_create(name, members, options.clone(), row)
             }
+            // A correct member makes no call of it.
+            Operation::SendTransient { .. } => Err(OutsideLimits.into()),
             Operation::DeviceAcks(acks) => self.decide_device_acks(name, acks),
             &Operation::Ack { sequence, event_id } => self.decide_ack(call, caller, (sequence, event_id), row),
             operation => {

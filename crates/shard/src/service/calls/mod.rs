@@ -274,6 +274,7 @@ impl Server<'_> {
             (Operation::Join { .. }, Ok(first_sequence)) => Ok(Response::Joined { first_sequence }),
             (Operation::Leave { .. }, Ok(last_sequence)) => Ok(Response::Left { last_sequence }),
             (Operation::SetAdmin { .. } | Operation::ReplaceAdmins { .. }, _) => Ok(Response::AdminSet),
+            (Operation::SendTransient { .. }, _) => Err(RefusalReason::OutsideLimits.into()),
             (Operation::Update(_), _) => Ok(Response::Updated),
             (Operation::Purge, Ok(last_sequence)) => Ok(Response::Purged { last_sequence }),
             (Operation::Describe, _) => self.describe_group(name),

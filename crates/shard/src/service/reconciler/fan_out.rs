@@ -33,7 +33,7 @@ pub(super) struct Destinations {
 }
 
 /// Gives a large set the seed with which all multicasts to `name` take the same paths.
-pub(super) fn share_relays(destinations: DestinationSet, name: &GroupName, now: Time) -> DestinationSet {
+pub(in crate::service) fn share_relays(destinations: DestinationSet, name: &GroupName, now: Time) -> DestinationSet {
     let rotation_count = (now - Time(0)).as_secs() / ROTATION_INTERVAL.as_secs();
     let relay_seed = RelaySeed::new((name.get_hash().wrapping_add(rotation_count) % 255) as u8 + 1);
     let is_large = destinations.indexes().len() >= MIN_SHARED_MEMBER_COUNT;

@@ -22,6 +22,7 @@ use super::Server;
 use super::scans::Scan;
 use crate::state::hash_ordered_map::HashPrefix;
 pub(crate) use check_budget::CheckBudget;
+pub(super) use fan_out::share_relays;
 use lag_index::LagIndex;
 use listcast_directory::DirectoryUpdate;
 use listcast_group::GroupName;

@@ -60,6 +60,8 @@ fn hash_operation(operation: &Operation) -> u64 {
         }
         // An edge has no client session, so these are never stored.
         Operation::Device(_) | Operation::DeviceAcks(_) => 0,
+        // It is never a call.
+        Operation::SendTransient { .. } => 0,
         Operation::DescribeBacklog => hash_fields(18, ()),
         Operation::SendLeased { payload, options } => {
             let SendOptions { idempotency_key, key, expected_sequence } = &**options;

@@ -3,6 +3,7 @@
 mod features;
 mod reads;
 mod skips;
+mod transients;
 
 use std::collections::BTreeSet;
 
