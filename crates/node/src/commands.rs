@@ -179,7 +179,7 @@ impl EventLoop<'_> {
 
     fn get_status(&self) -> PeerStatus {
         let mut status = self.instance.peer.get_status();
-        let send_error_count = self.supervisor.socket.send_error_count;
+        let send_error_count = self.supervisor.socket.sender.get_error_count();
         let dropped_log_line_count = DROPPED_LOG_LINE_COUNT.load(std::sync::atomic::Ordering::Relaxed);
         add_counters(
             &mut status.counters,

@@ -140,6 +140,9 @@ impl<'a> EventLoop<'a> {
         tracing::debug!(is_threaded, "the use of further threads changed");
         (self.is_threaded, self.has_more_work) = (is_threaded, true);
         self.counters.thread_start_count += u64::from(is_threaded);
+        if let Err(error) = self.supervisor.socket.set_threaded(is_threaded) {
+            tracing::warn!(%error, "cannot start a thread for the UDP socket");
+        }
     }
 
     /// The runtime watches the loop's own epoll instance, so any number of nodes share the application's threads.
@@ -273,7 +276,7 @@ impl<'a> EventLoop<'a> {
         let (Supervisor { dispatcher, socket, .. }, peer) = (&mut *self.supervisor, &mut *self.instance.peer);
         dispatcher.flush(peer, now);
         // Other peers go first: a relay's subtree waits for these datagrams.
-        socket.send_datagrams(|buffer| peer.append_transmit(now, buffer));
+        socket.send_datagrams(|batch| peer.append_transmit(now, batch));
         dispatcher.write_streams(now);
         self.callers.forward_results(peer);
         self.start_queries();

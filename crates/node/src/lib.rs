@@ -66,6 +66,8 @@ mod stream;
 mod subscription;
 mod supervisor;
 mod tenancy;
+mod transmit_thread;
+mod udp_sender;
 
 pub use counters::{count_dropped_log_line, get_counter_help};
 pub use device::Device;

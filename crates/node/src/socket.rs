@@ -2,46 +2,41 @@
 
 use crate::NodeError;
 use crate::receive_batch::{ReceiveBatch, SLOT_COUNT, disable_unused_control_messages};
-use listcast_peer::Transmit;
+use crate::transmit_thread::TransmitThread;
+use crate::udp_sender::{SEND_BATCH_COUNT, UdpSender};
+use listcast_peer::TransmitBatch;
 use quinn_udp::UdpSocketState;
-use rustix::io::Errno;
-use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
-use smallvec::SmallVec;
 use std::cell::RefCell;
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
 /// The requested size of each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// One `recvmmsg` asks for about this much, at the mean size of the messages that the last one has returned.
 const RECEIVE_CALL_BYTES: usize = 64 << 10;
-/// The most datagrams of one `sendmmsg`.
-const SEND_BATCH_COUNT: usize = 16;
-
-type Batch<T> = SmallVec<[T; SEND_BATCH_COUNT]>;
+/// The event loop sends a batch of this size before it fills the next, which keeps the bytes in its cache.
+const SEND_BATCH_BYTES: usize = 16 << 10;
 
 thread_local! {
     /// Shared by all nodes on a thread.
-    static SEND_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static TRANSMIT_BATCH: RefCell<TransmitBatch> = RefCell::default();
 }
 
 pub(crate) struct Socket {
-    socket: UdpSocket,
-    state: UdpSocketState,
+    pub(crate) sender: UdpSender,
+    transmit_thread: Option<Box<TransmitThread>>,
     pub(crate) local_address: SocketAddr,
     /// The source address of all datagrams, if the routes must not choose it.
     pub(crate) source_ip: Option<IpAddr>,
     /// Set by the poller's event, and cleared once the socket's queue is empty.
     pub(crate) is_readable: bool,
     slot_count: usize,
-    pub(crate) send_error_count: u64,
 }
 
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.sender.socket.as_fd()
     }
 }
 
@@ -63,12 +58,11 @@ impl Socket {
         }
         Ok(Self {
             local_address: socket.local_addr()?,
-            socket,
-            state,
+            sender: UdpSender::new(socket, state)?,
+            transmit_thread: None,
             source_ip: None,
             is_readable: false,
             slot_count: SLOT_COUNT,
-            send_error_count: 0,
         })
     }
 
@@ -88,7 +82,7 @@ impl Socket {
                 byte_count += datagram.len();
                 has_room = visit(from, datagram, datagram_count);
             };
-            match batch.receive_datagrams(&self.socket, self.slot_count, visit) {
+            match batch.receive_datagrams(&self.sender.socket, self.slot_count, visit) {
                 // A short batch has emptied the queue, so the system call that would return EAGAIN is saved.
                 Ok(message_count) => {
                     self.is_readable = message_count == self.slot_count;
@@ -100,88 +94,35 @@ impl Socket {
         datagram_count
     }
 
-    /// Sends all that `poll_transmit` appends to its argument. A datagram that the kernel rejects, because its buffer is
-    /// full or the destination is unreachable, is lost like any other.
-    pub(crate) fn send_datagrams(&mut self, mut poll_transmit: impl FnMut(&mut Vec<u8>) -> Option<Transmit>) {
-        SEND_BUFFER.with_borrow_mut(|buffer| {
-            buffer.clear();
-            let (mut batch, mut start) = (Batch::new(), 0);
-            while let Some(transmit) = poll_transmit(buffer) {
-                let destination = self.map_address(transmit.destination);
-                let segment_size = transmit.segment_size.filter(|size| (1..buffer.len() - start).contains(size));
-                // Only quinn-udp sets a source address, so such a datagram is sent as one segment.
-                let segment_size = segment_size.or(self.source_ip.map(|_| (buffer.len() - start).max(1)));
-                if segment_size.is_none() {
-                    batch.push((destination, start..buffer.len()));
+    /// Starts or stops the thread that encrypts and sends the datagrams.
+    pub(crate) fn set_threaded(&mut self, is_threaded: bool) -> io::Result<()> {
+        if let Some(thread) = self.transmit_thread.take() {
+            thread.stop();
+        }
+        if is_threaded {
+            self.transmit_thread = Some(Box::new(TransmitThread::start(self.sender.try_clone()?)?));
+        }
+        Ok(())
+    }
+
+    /// Sends all that `append_transmit` adds to its argument before it returns false.
+    pub(crate) fn send_datagrams(&mut self, mut append_transmit: impl FnMut(&mut TransmitBatch) -> bool) {
+        if let Some(thread) = &mut self.transmit_thread {
+            return thread.submit_datagrams(self.source_ip, append_transmit);
+        }
+        TRANSMIT_BATCH.with_borrow_mut(|batch| {
+            let mut has_more = true;
+            while has_more {
+                batch.clear();
+                while has_more
+                    && batch.get_transmit_count() < SEND_BATCH_COUNT
+                    && batch.get_byte_count() < SEND_BATCH_BYTES
+                {
+                    has_more = append_transmit(batch);
                 }
-                if segment_size.is_some() || batch.len() == SEND_BATCH_COUNT {
-                    self.send_batch(buffer, &mut batch);
-                    segment_size.into_iter().for_each(|size| self.send_segments(destination, &buffer[start..], size));
-                    buffer.clear();
-                }
-                start = buffer.len();
-            }
-            if !batch.is_empty() {
-                self.send_batch(buffer, &mut batch);
+                self.sender.send_transmits(self.source_ip, batch.seal_datagrams());
             }
         });
-    }
-
-    /// Its arrays would otherwise enlarge the stack frame of every iteration.
-    #[inline(never)]
-    fn send_batch(&mut self, buffer: &[u8], batch: &mut Batch<(SocketAddr, Range<usize>)>) {
-        let mut parts = Batch::new();
-        for (destination, range) in batch.iter().cloned() {
-            parts.push((
-                SocketAddrAny::from(destination),
-                [IoSlice::new(&buffer[range])],
-                SendAncillaryBuffer::default(),
-            ));
-        }
-        let mut messages = Batch::new();
-        messages.extend(
-            parts.iter_mut().map(|(address, slices, control)| MMsgHdr::new_with_addr(address, slices, control)),
-        );
-        let mut index = 0;
-        while index < messages.len() {
-            index += sendmmsg(&self.socket, &mut messages[index..], SendFlags::empty()).unwrap_or_else(|error| {
-                self.record_send_error(batch[index].0, error.into());
-                1
-            });
-        }
-        batch.clear();
-    }
-
-    fn send_segments(&mut self, destination: SocketAddr, contents: &[u8], segment_size: usize) {
-        let max_message_bytes = usize::from(u16::MAX) - 512;
-        let segment_count = self.state.max_gso_segments().min(max_message_bytes / segment_size).max(1);
-        for contents in contents.chunks(segment_count * segment_size) {
-            let segment_size = Some(segment_size);
-            let src_ip = self.source_ip.filter(|ip| ip.is_ipv4() == destination.ip().to_canonical().is_ipv4());
-            let transmit = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip };
-            if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
-                return self.record_send_error(destination, error);
-            }
-        }
-    }
-
-    fn record_send_error(&mut self, destination: SocketAddr, error: io::Error) {
-        // The transport probes for a larger path MTU.
-        if Errno::from_io_error(&error) != Some(Errno::MSGSIZE) {
-            self.send_error_count += 1;
-            if self.send_error_count.is_power_of_two() {
-                tracing::warn!(%destination, %error, count = self.send_error_count, "cannot send a datagram");
-            }
-        }
-    }
-
-    fn map_address(&self, destination: SocketAddr) -> SocketAddr {
-        match destination {
-            SocketAddr::V4(address) if self.local_address.is_ipv6() => {
-                SocketAddr::new(address.ip().to_ipv6_mapped().into(), address.port())
-            }
-            address => address,
-        }
     }
 }
 
@@ -189,34 +130,34 @@ impl Socket {
 mod tests {
     use super::*;
     use crate::poller::Poller;
+    use listcast_peer::Transmit;
 
     #[test]
     fn datagrams_have_the_chosen_source_address() {
         for listen_address in ["0.0.0.0:0", "[::]:0"] {
-            let Ok(mut sender) = Socket::bind(listen_address.parse().unwrap()) else { continue };
+            let Ok(Socket { sender, .. }) = Socket::bind(listen_address.parse().unwrap()) else { continue };
             let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
-            sender.source_ip = Some("127.0.0.7".parse().unwrap());
-            let mut transmit = Some(Transmit { destination: receiver.local_addr().unwrap(), segment_size: None });
-            sender.send_datagrams(|buffer| transmit.take().inspect(|_| buffer.extend([1; 100])));
-            assert_eq!(sender.send_error_count, 0);
+            let source_ip = Some("127.0.0.7".parse().unwrap());
+            let transmit = Transmit { destination: receiver.local_addr().unwrap(), segment_size: None };
+            sender.send_transmits(source_ip, [(transmit, &[1; 100][..])].into_iter());
+            assert_eq!(sender.get_error_count(), 0);
             let (length, from) = receiver.recv_from(&mut [0; 200]).unwrap();
-            assert_eq!((length, Some(from.ip())), (100, sender.source_ip));
+            assert_eq!((length, Some(from.ip())), (100, source_ip));
         }
     }
 
     #[test]
     fn batches_and_segments_arrive_as_separate_datagrams_despite_a_rejected_one() {
-        let [mut sender, mut receiver] = [(); 2].map(|()| Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+        let [sender, mut receiver] = [(); 2].map(|()| Socket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
         let mut poller = Poller::new(&receiver).unwrap();
         let contents: Vec<u8> = (0..70_001u32).map(|index| (index % 251) as u8).collect();
         let (lengths, rejected_length) = ((1..=20).chain([contents.len(), 30]), 7);
-        let mut unsent_lengths = lengths.clone();
-        sender.send_datagrams(|buffer| {
-            let length = unsent_lengths.next()?;
-            buffer.extend_from_slice(&contents[..length]);
+        let transmits = lengths.clone().map(|length| {
             let port = if length == rejected_length { 0 } else { receiver.local_address.port() };
-            Some(Transmit { destination: SocketAddr::new(receiver.local_address.ip(), port), segment_size: Some(1400) })
+            let destination = SocketAddr::new(receiver.local_address.ip(), port);
+            (Transmit { destination, segment_size: Some(1400) }, &contents[..length])
         });
+        sender.sender.send_transmits(None, transmits);
         let lengths = lengths.filter(|&length| length != rejected_length);
         let expected: Vec<_> = lengths.flat_map(|length| contents[..length].chunks(1400)).collect();
         let mut received = Vec::new();
@@ -230,6 +171,6 @@ mod tests {
                 })
             });
         }
-        assert_eq!((received, sender.send_error_count), (expected.into_iter().map(Vec::from).collect(), 1));
+        assert_eq!((received, sender.sender.get_error_count()), (expected.into_iter().map(Vec::from).collect(), 1));
     }
 }

@@ -28,7 +28,7 @@ pub use listcast_directory::control::ClusterStatus;
 pub use listcast_forward::{Trace, TraceHop};
 pub use listcast_member::{BlockId, MemorySpool, Notice, Spool};
 pub use listcast_shard::{Continuity, MulticastSource, SegmentList, ShardActivity, audit_segments, import_shards};
-pub use listcast_transport::{ClusterSecret, Transmit};
+pub use listcast_transport::{ClusterSecret, Transmit, TransmitBatch};
 pub use options::PeerOptions;
 pub use peer::evacuation::DrainProgress;
 pub use peer::{Peer, create_cluster};

@@ -37,6 +37,7 @@ mod route;
 mod send_queue;
 mod sender;
 mod staging;
+mod transmit_batch;
 mod transport;
 
 pub use crypto::{ClusterSecret, Identity};
@@ -46,4 +47,5 @@ pub use interface::{
 pub use packet::{BASE_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE};
 pub use receiver::ACK_DELAY;
 pub use send_queue::MAX_FRAME_SIZE;
+pub use transmit_batch::TransmitBatch;
 pub use transport::{MAX_BATCH_DATAGRAMS, Transport};

@@ -1,7 +1,7 @@
 //! The record of one neighbor, which is all that an unacknowledged packet reads and writes.
 
 use crate::Source;
-use crate::crypto::{ClusterSecret, PairKey};
+use crate::crypto::{ClusterSecret, PairKey, TAG_SIZE};
 use crate::detour::Path;
 use crate::link::Link;
 use crate::packet::{ENVELOPE_SIZE, Header, KeyId, Token, write_envelope};
@@ -9,6 +9,7 @@ use crate::payload::{Ack, PayloadHeader};
 use crate::replay::ReplayWindow;
 use crate::route::Route;
 use crate::staging::StagingState;
+use crate::transmit_batch::PendingSeal;
 use listcast_directory::{Directory, NetworkConditions, SiteId};
 use listcast_wire::{Endpoint, Incarnation, PeerId, PeerIndex, RoundTripEstimator, Time};
 use std::net::SocketAddr;
@@ -235,13 +236,13 @@ impl Session {
         protector.packet_counter += count;
     }
 
-    /// Appends one datagram for `path` to `buffer`.
+    /// Appends one datagram for `path` to `buffer`. With `seals`, the encryption of a direct one is added to those.
     pub fn write_datagram(
         &mut self,
         protector: &mut PacketProtector,
         path: Path,
         payload_header: &PayloadHeader<'_>,
-        buffer: &mut Vec<u8>,
+        (buffer, seals): (&mut Vec<u8>, Option<&mut Vec<PendingSeal>>),
         write_chunks: impl FnOnce(&mut Vec<u8>),
     ) {
         let number = self.next_packet_number;
@@ -260,9 +261,13 @@ impl Session {
         let payload_start = buffer.len();
         payload_header.encode(buffer);
         write_chunks(buffer);
-        let (prefix, payload) = buffer.split_at_mut(payload_start);
-        let tag = self.key.seal_payload(number, &prefix[header_start..], payload);
-        buffer.extend_from_slice(&tag);
+        let seal =
+            PendingSeal { key: self.key, number, header: header_start..payload_start, payload_end: buffer.len() };
+        buffer.extend_from_slice(&[0; TAG_SIZE]);
+        match seals.filter(|_| path == Path::Direct) {
+            Some(seals) => seals.push(seal),
+            None => seal.seal_packet(buffer),
+        }
         if let Path::Detour(relay) = path {
             write_envelope(&protector.secret, relay, &mut buffer[datagram_start..]);
         }

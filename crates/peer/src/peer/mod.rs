@@ -31,7 +31,7 @@ use listcast_group::{EventSink, OperationError};
 use listcast_member::{Member, Notice};
 use listcast_shard::{Continuity, MulticastSource, ShardActivity, ShardHost};
 use listcast_storage::{Storage, StorageError};
-use listcast_transport::{ClusterSecret, Identity, Transmit, Transport};
+use listcast_transport::{ClusterSecret, Identity, Transmit, TransmitBatch, Transport};
 use listcast_wire::{Incarnation, PeerId, Time};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -363,12 +363,12 @@ impl Peer {
     /// Replaces the content of `buffer` with the next datagrams for one address.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
         buffer.clear();
-        self.append_transmit(now, buffer)
+        self.network.transport.poll_transmit(now, self.cluster.get_directory(), buffer)
     }
 
-    /// Like [`Self::poll_transmit`], but keeps the content of `buffer`.
-    pub fn append_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.network.transport.poll_transmit(now, self.cluster.get_directory(), buffer)
+    /// Like [`Self::poll_transmit`], but adds the datagrams to `batch`, which encrypts them. Returns false if there are none.
+    pub fn append_transmit(&mut self, now: Time, batch: &mut TransmitBatch) -> bool {
+        self.network.transport.append_transmit(now, self.cluster.get_directory(), batch)
     }
 
     /// Returns when [`Self::flush`] must run next. Call it after [`Self::poll_transmit`], which starts timers.

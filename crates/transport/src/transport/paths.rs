@@ -176,7 +176,7 @@ impl Transport {
     ) -> Vec<u8> {
         let session = &mut self.neighbors[id].session;
         let mut datagram = Vec::new();
-        session.write_datagram(&mut self.protector, path, &header, &mut datagram, |buffer| {
+        session.write_datagram(&mut self.protector, path, &header, (&mut datagram, None), |buffer| {
             buffer.resize(buffer.len().max(min_size.saturating_sub(TAG_SIZE)), PADDING);
         });
         // These packets are often lost on a clean network, so they leave a gap that is too long to count as loss.

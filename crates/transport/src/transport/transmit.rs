@@ -1,7 +1,6 @@
 //! Turns staged frames and the segments of links into datagrams.
 
 use super::Transport;
-use crate::Transmit;
 use crate::crypto::TAG_SIZE;
 use crate::detour::{Path, PathState};
 use crate::link::PathMtu;
@@ -11,6 +10,8 @@ use crate::packet::{BASE_DATAGRAM_SIZE, LOOPBACK_DATAGRAM_SIZE, MAX_DATAGRAM_SIZ
 use crate::payload::{CHUNK_HEADER_SIZE, Chunk, PayloadHeader, SEGMENT_OVERHEAD};
 use crate::route::get_envelope_size;
 use crate::staging::Cursor;
+use crate::transmit_batch::PendingSeal;
+use crate::{Transmit, TransmitBatch};
 use listcast_directory::Directory;
 use listcast_wire::{Lane, Time};
 use std::net::SocketAddr;
@@ -31,17 +32,39 @@ impl Transport {
         directory: Option<&Directory>,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
+        let mut seals = Vec::new();
+        let transmit = self.write_transmit(now, directory, buffer, &mut seals);
+        seals.into_iter().for_each(|seal| seal.seal_packet(buffer));
+        transmit
+    }
+
+    /// Like [`Self::poll_transmit`], but leaves most of the encryption to `batch`. Returns false if there is no datagram.
+    pub fn append_transmit(&mut self, now: Time, directory: Option<&Directory>, batch: &mut TransmitBatch) -> bool {
+        let start = batch.buffer.len();
+        let transmit = self.write_transmit(now, directory, &mut batch.buffer, &mut batch.seals);
+        batch.transmits.extend(transmit.map(|transmit| (transmit, start..batch.buffer.len())));
+        transmit.is_some()
+    }
+
+    /// A datagram that is copied, or put into an envelope, is encrypted at once. The others are added to `seals`.
+    fn write_transmit(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        buffer: &mut Vec<u8>,
+        seals: &mut Vec<PendingSeal>,
+    ) -> Option<Transmit> {
         let start = buffer.len();
         let (destination, first_size) = loop {
             let batch = if let Some((destination, datagram)) = self.outgoing.pop_front() {
                 buffer.extend_from_slice(&datagram);
                 Some((destination, datagram.len()))
             } else if let Some((id, cursor)) = self.staging.pop_neighbor() {
-                let batch = self.write_staged_frames(now, directory, id, cursor, buffer);
+                let batch = self.write_staged_frames(now, directory, id, cursor, (buffer, seals));
                 batch.filter(|&batch| !self.divert_to_relay(id, batch, start, buffer))
             } else {
                 let id = self.neighbors.pop_ready(now)?;
-                let batch = self.write_link_packets(now, directory, id, buffer);
+                let batch = self.write_link_packets(now, directory, id, (buffer, seals));
                 batch.filter(|&batch| !self.divert_to_relay(id, batch, start, buffer))
             };
             if let Some(batch) = batch {
@@ -81,11 +104,12 @@ impl Transport {
         directory: Option<&Directory>,
         id: NeighborId,
         mut cursor: Cursor,
-        buffer: &mut Vec<u8>,
+        (buffer, seals): (&mut Vec<u8>, &mut Vec<PendingSeal>),
     ) -> Option<(SocketAddr, usize)> {
         self.neighbors[id].staging.clear_frames();
         let (path, destination) = self.select_route(now, directory, id)?;
         let envelope_size = get_envelope_size(self.neighbors[id].get_route().len());
+        let has_route = !self.neighbors[id].get_route().is_empty();
         let Neighbor { session, link, .. } = &mut self.neighbors[id];
         let mut ack = link.as_mut().and_then(|link| link.receiver.take_cumulative_ack());
         // No acknowledgment would reveal that the MTU of a network path has fallen.
@@ -100,7 +124,8 @@ impl Transport {
         while !cursor.is_finished() {
             let header = PayloadHeader { loss_signal, ..session.take_header(now, ack.take()) };
             let max_length = buffer.len() + size - TAG_SIZE;
-            session.write_datagram(&mut self.protector, path, &header, buffer, |buffer| {
+            let seals = (!needs_copy && !has_route).then_some(&mut *seals);
+            session.write_datagram(&mut self.protector, path, &header, (buffer, seals), |buffer| {
                 self.staging.write_chunks(&mut cursor, max_length, buffer);
             });
         }
@@ -140,14 +165,14 @@ impl Transport {
         now: Time,
         directory: Option<&Directory>,
         id: NeighborId,
-        buffer: &mut Vec<u8>,
+        (buffer, seals): (&mut Vec<u8>, &mut Vec<PendingSeal>),
     ) -> Option<(SocketAddr, usize)> {
         let (path, destination) = self.select_route(now, directory, id)?;
         self.update_link_timeouts(now, id);
         let (start, mut first_size, mut probe_size) = (buffer.len(), None, None);
         // Only the first packet can carry an acknowledgment, so none is larger than a full first one.
         for count in 1..=MAX_BATCH_DATAGRAMS {
-            let is_full = self.write_link_packet(now, id, (path, destination), buffer);
+            let is_full = self.write_link_packet(now, id, (path, destination), (buffer, seals));
             let size = *first_size.get_or_insert(buffer.len() - start);
             let link = self.neighbors[id].link.as_mut()?;
             if is_full && path == Path::Direct {
@@ -171,8 +196,9 @@ impl Transport {
         now: Time,
         id: NeighborId,
         (path, destination): (Path, SocketAddr),
-        buffer: &mut Vec<u8>,
+        (buffer, seals): (&mut Vec<u8>, &mut Vec<PendingSeal>),
     ) -> bool {
+        let output = (buffer, self.neighbors[id].get_route().is_empty().then_some(seals));
         let overhead = SEGMENT_OVERHEAD + get_envelope_size(self.neighbors[id].get_route().len());
         let Neighbor { session, link: Some(link), .. } = &mut self.neighbors[id] else { return false };
         let capacity = link.get_datagram_limit() - overhead;
@@ -183,7 +209,7 @@ impl Transport {
         let segment = if has_bitmap { None } else { link.sender.transmit_segment(now, capacity) };
         let Some((segment_header, segment)) = segment else {
             self.statistics.bare_acks_sent += 1;
-            session.write_datagram(&mut self.protector, path, &header, buffer, |_| {});
+            session.write_datagram(&mut self.protector, path, &header, output, |_| {});
             return false;
         };
         self.statistics.retransmissions += u64::from(segment.transmission_count > 1);
@@ -194,7 +220,7 @@ impl Transport {
         if is_oversized {
             link.path_mtu = PathMtu::default();
         } else if segment.size <= capacity {
-            session.write_datagram(&mut self.protector, path, &header, buffer, |buffer| segment.encode(buffer));
+            session.write_datagram(&mut self.protector, path, &header, output, |buffer| segment.encode(buffer));
             return segment.size == capacity;
         }
         // The path's MTU has fallen since the segment was filled, so it travels as the fragments of one frame.
@@ -204,7 +230,7 @@ impl Transport {
         let (last_index, mut datagrams) = (parts.len() - 1, vec![Vec::new(); parts.len()]);
         for ((index, bytes), datagram) in parts.enumerate().zip(&mut datagrams) {
             let chunk = Chunk { lane: Lane::Unreliable, is_first: index == 0, is_last: index == last_index, bytes };
-            session.write_datagram(&mut self.protector, path, &header, datagram, |buffer| chunk.encode(buffer));
+            session.write_datagram(&mut self.protector, path, &header, (datagram, None), |buffer| chunk.encode(buffer));
         }
         let route = self.neighbors[id].get_route().to_vec();
         datagrams.into_iter().for_each(|datagram| self.queue_through_relays(&route, destination, datagram));
