@@ -37,6 +37,12 @@ def test_rolling_upgrade_between_other_faults_keeps_every_promise(run_blackbox, 
     assert " downgrade " in output and " activate " in output
 
 
+def test_nodes_that_start_and_stop_their_threads_keep_every_promise(run_blackbox, monkeypatch):
+    monkeypatch.setenv("LISTCAST_THREADS", "toggle")
+    faults = "kill,pause,restart-all,partial-partition,loss,small-mtu"
+    run_blackbox("--duration", "1s", "--namespaces", "--faults", faults, rate=200)
+
+
 def test_lease_ends_in_time_between_other_faults(run_blackbox):
     assert "SIGKILL leased-" in run_blackbox("--duration", "1s", "--faults", "lease,kill,restart-all,lease")
 

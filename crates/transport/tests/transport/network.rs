@@ -209,13 +209,10 @@ impl Network {
     }
 
     fn flush_node(&mut self, from: usize) {
-        loop {
-            let mut buffer = Vec::new();
-            let node = &mut self.nodes[from];
-            node.events.extend(std::iter::from_fn(|| node.transport.poll_event()).map(|event| (self.now, event)));
-            let Some(transmit) = node.transport.poll_transmit(self.now, node.directory.as_ref(), &mut buffer) else {
-                return;
-            };
+        let (node, mut batch) = (&mut self.nodes[from], listcast_transport::TransmitBatch::default());
+        while node.transport.append_transmit(self.now, node.directory.as_ref(), &mut batch) {}
+        node.events.extend(std::iter::from_fn(|| node.transport.poll_event()).map(|event| (self.now, event)));
+        for (transmit, buffer) in batch.seal_datagrams() {
             assert!(
                 buffer.len() <= listcast_transport::MAX_BATCH_DATAGRAMS * transmit.segment_size.unwrap_or(buffer.len())
             );
