@@ -259,6 +259,11 @@ impl Member {
         }
     }
 
+    /// Starts loading the state of `groups`, whose multicasts follow, so that their cache misses overlap.
+    pub fn prefetch_memberships<'a>(&self, groups: impl Iterator<Item = &'a str>) {
+        self.inbox.prefetch_memberships(groups);
+    }
+
     /// Handles a multicast that lists this peer. A message that is in order is written to `sink` at once.
     /// Returns whether [`Member::flush`] must follow.
     #[inline]

@@ -244,6 +244,10 @@ impl Inbox {
         self.table.entries.len()
     }
 
+    pub fn prefetch_memberships<'a>(&self, groups: impl Iterator<Item = &'a str>) {
+        self.table.prefetch_memberships(groups);
+    }
+
     fn mark_changed(&mut self, key: Key) {
         let membership = &mut self.table.entries[key];
         membership.is_streaming = false;

@@ -3,8 +3,10 @@
 use super::membership::Membership;
 use hashbrown::HashTable;
 use listcast_group::{GroupName, Sequence};
+use listcast_wire::prefetch_value;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
+use smallvec::SmallVec;
 use std::hash::BuildHasher;
 
 /// Names a membership in queues. It is reused after a removal, so a queued key may name another group or none.
@@ -41,6 +43,14 @@ impl MembershipTable {
     pub fn find_key(&self, name: &str) -> Option<Key> {
         let key = self.keys.find(hash_name(name), |&key| self.entries[key as Key].name.as_str() == name)?;
         Some(*key as Key)
+    }
+
+    /// Starts loading the memberships that `names` probably have. Comparing a name would wait for that memory.
+    pub fn prefetch_memberships<'a>(&self, names: impl Iterator<Item = &'a str>) {
+        // `Slab::get` reads the entry, and only a short loop overlaps many such reads.
+        let keys: SmallVec<[u32; 32]> =
+            names.filter_map(|name| self.keys.find(hash_name(name), |_| true).copied()).collect();
+        keys.into_iter().filter_map(|key| self.entries.get(key as Key)).for_each(prefetch_value);
     }
 
     pub fn find_or_insert_key(&mut self, name: &GroupName) -> Key {
