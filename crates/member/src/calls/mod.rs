@@ -56,6 +56,8 @@ struct GroupQueue {
     /// The primary that the calls are sent to, or `None` while they wait for a retry.
     primary: Option<Endpoint>,
     pending_bytes: usize,
+    /// The size of the call that has created this queue.
+    first_call_bytes: usize,
     /// The number and the size of the first calls, which were sent to `primary`.
     sent_count: usize,
     sent_bytes: usize,
@@ -72,13 +74,14 @@ struct GroupQueue {
 }
 
 impl GroupQueue {
-    fn new(shard: ShardId, primary: Option<Endpoint>) -> Self {
+    fn new(shard: ShardId, primary: Option<Endpoint>, first_call_bytes: usize) -> Self {
         let (counters, backoff) = Default::default();
         Self {
             counters,
             shard,
             primary,
             pending_bytes: 0,
+            first_call_bytes,
             sent_count: 0,
             sent_bytes: 0,
             window: LatencyWindow::default(),
@@ -98,6 +101,8 @@ pub(crate) struct Calls {
     pending: BTreeMap<u64, Box<PendingCall>>,
     pending_bytes: usize,
     queues: FxHashMap<GroupName, GroupQueue>,
+    /// The sum over `queues`. Unlike their calls in flight, it does not grow with a flood of a few groups.
+    first_call_bytes: usize,
     windows: FxHashMap<ShardId, ShardWindow>,
     backlogs: backlogs::Backlogs,
     deadlines: BTreeSet<(Time, u64)>,
@@ -156,10 +161,10 @@ impl Calls {
         let is_held = call.is_held(context.now, window.silence.as_ref())
             || self.transients.holds_call(self.last_counter, &call.request);
         self.pending.insert(self.last_counter, Box::new(call));
-        let queue = self
-            .queues
-            .entry(group.clone())
-            .or_insert_with(|| GroupQueue::new(shard, outbox.find_primary(context, &group)));
+        let queue = self.queues.entry(group.clone()).or_insert_with(|| {
+            self.first_call_bytes += size;
+            GroupQueue::new(shard, outbox.find_primary(context, &group), size)
+        });
         queue.counters.push_back(self.last_counter);
         queue.pending_bytes += size;
         if queue.counters.len() == 1 && has_reserve && !is_held {
@@ -282,7 +287,7 @@ impl Calls {
                     queue.has_been_paused = true;
                     continue;
                 }
-                _ if window.is_group_full(queue) => continue,
+                _ if window.is_group_full(queue, self.first_call_bytes) => continue,
                 _ if pause_end.is_some() || window.is_full() => {
                     queue.is_waiting = true;
                     return window.waiting_groups.push_front(group);
@@ -521,6 +526,7 @@ impl Calls {
         self.transients.wake_group(group);
         self.deadlines.remove(&(call.submission_time + call.request.timeout, counter));
         if queue.counters.is_empty() {
+            self.first_call_bytes -= queue.first_call_bytes;
             self.queues.remove(group);
             self.retries.cancel(group);
         } else {

@@ -288,6 +288,33 @@ fn flood_of_one_group_neither_delays_nor_refuses_another() {
     assert_eq!((sender.take_calls(0).len(), sender.calls.completions.len()), (50, 0));
 }
 
+/// Returns the calls to group 0 that a sender keeps in flight at 20 times the base latency. It floods the first
+/// `flooded_group_count` groups, and always has one call to each of `other_group_count` others.
+fn count_calls_of_flooded_group(flooded_group_count: usize, other_group_count: usize) -> usize {
+    let (mut sender, credit) =
+        (Sender::default(), Credit { window_bytes: 1 << 24, is_shared: true, ..Credit::INITIAL });
+    (0..other_group_count).for_each(|index| sender.submit_request(0, create_send(100 + index, 744)));
+    (0..10_000).for_each(|index| sender.submit_request(0, create_send(index % flooded_group_count, 744)));
+    let flooded_groups = Vec::from_iter((0..flooded_group_count).map(|index| create_send(index, 0).group));
+    let mut calls = sender.take_calls(0);
+    for time_ms in (1..200).step_by(20) {
+        for call in calls {
+            sender.acknowledge_send(time_ms, call.counter, credit);
+            if !flooded_groups.contains(&call.group) {
+                sender.submit_request(time_ms, Request::new(call.group, call.operation));
+            }
+        }
+        calls = sender.take_calls(time_ms);
+    }
+    sender.calls.queues[&flooded_groups[0]].sent_count
+}
+
+#[test]
+fn busy_group_gets_a_quarter_of_the_calls_of_other_groups_unless_those_are_floods() {
+    assert_eq!([count_calls_of_flooded_group(1, 0), count_calls_of_flooded_group(8, 0)], [20, 20]);
+    assert_eq!(count_calls_of_flooded_group(1, 200), 50);
+}
+
 #[test]
 fn pause_refuses_sends_but_not_membership_changes() {
     let mut sender = Sender::default();

@@ -117,9 +117,11 @@ impl ShardWindow {
         self.is_shared || queue.has_been_paused
     }
 
-    /// Returns whether the group of `queue` has as much in flight as it may.
-    pub fn is_group_full(&self, queue: &GroupQueue) -> bool {
-        self.is_limiting_group(queue) && queue.sent_bytes >= queue.window.get_bytes().max(self.get_min_group_bytes())
+    /// Returns whether the group of `queue` has as much in flight as it may. `first_call_bytes` is the size of one call of each
+    /// group that has any. A quarter of the others' calls adds at most a quarter to the queues that they cause themselves.
+    pub fn is_group_full(&self, queue: &GroupQueue, first_call_bytes: usize) -> bool {
+        let min_bytes = self.get_min_group_bytes().max((first_call_bytes - queue.first_call_bytes) / 4);
+        self.is_limiting_group(queue) && queue.sent_bytes >= queue.window.get_bytes().max(min_bytes)
     }
 
     fn get_min_group_bytes(&self) -> usize {
