@@ -1,5 +1,7 @@
 """Settings, history, compact groups, conditional changes, receipts and lists, through every client."""
 
+from unittest.mock import ANY
+
 from harness import encode_payload, get_error, get_result, wait_until
 from test_scenarios import receive_sequences, send_messages
 
@@ -38,7 +40,7 @@ def test_history_is_read_in_pages_after_the_ack(environment):
     client, group = create_group(environment, history_ms=3_600_000), environment.group
     send_messages(client, group, 3)
     client.call("ack_durably", group=group, sequence=3)
-    message = {"sequence": 2, "sender": environment.node.peer_id, "payload": encode_payload("1")}
+    message = {"sequence": 2, "sender": environment.node.peer_id, "payload": encode_payload("1"), "saved_at_ms": ANY}
     expected_page = {"messages": [message], "first_available_sequence": 1, "next_after": 2}
     assert client.call("messages", group=group, after=1, limit=1) == expected_page
     assert client.call("messages", group=group, after=2)["next_after"] is None

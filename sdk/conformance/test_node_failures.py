@@ -4,6 +4,7 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from unittest.mock import ANY
 
 from harness import DRIVER_COMMANDS, Driver, encode_payload, get_result, start_host_cluster, wait_until
 
@@ -31,6 +32,7 @@ class Participant:
                     "sequence": get_result(future),
                     "sender": self.node.peer_id,
                     "payload": encode_payload(payload),
+                    "saved_at_ms": ANY,
                 }
                 self.sent_messages.append({"type": "message", "group": GROUP, **message})
             self.receive_events(self.sent_messages[-1]["sequence"] - len(self.received_events))

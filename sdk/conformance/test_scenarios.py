@@ -1,5 +1,7 @@
 """The behavior that every client must have. Each test runs once per client."""
 
+from unittest.mock import ANY
+
 from harness import encode_payload, get_error, get_result, wait_until
 
 
@@ -89,6 +91,7 @@ def test_events_follow_the_order_of_pipelined_calls(environment):
                 "sequence": sequence,
                 "sender": peer_id,
                 "payload": encode_payload(payload),
+                "saved_at_ms": ANY,
             }
             for sequence, payload in enumerate(payloads, start=2)
         ),

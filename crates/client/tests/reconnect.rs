@@ -131,7 +131,7 @@ fn get_room() -> GroupName {
 }
 
 fn create_message(sequence: u64) -> Event {
-    Event::Message { group: get_room(), sequence, sender: PeerId::default(), key: None, payload: Bytes::new() }
+    listcast_client::MessageInfo { sequence, ..Default::default() }.into_event(get_room())
 }
 
 #[tokio::test]

@@ -100,8 +100,16 @@ impl<S> Adapter for Clients<S> {
             return false;
         }
         let item = match event {
-            EventRef::Message { group, sequence, sender, key, payload } => {
-                connection.writer.push_message(&MessageItem { group, sequence, sender, key, payload });
+            EventRef::Message { group, sequence, sender, key, payload, saved_at_ms, is_deleted } => {
+                connection.writer.push_message(&MessageItem {
+                    group,
+                    sequence,
+                    sender,
+                    key,
+                    payload,
+                    saved_at_ms,
+                    is_deleted,
+                });
                 return true;
             }
             EventRef::LeftConfirmed { group, event_id } => {

@@ -153,14 +153,19 @@ pub struct DeviceMessage {
     pub is_retained: bool,
     /// The application's bytes.
     pub payload: Bytes,
+    /// See [`Message::saved_at_ms`].
+    pub saved_at_ms: Option<u64>,
+    /// Whether it has been deleted, so that it has neither a payload nor the headers of a device.
+    pub is_deleted: bool,
 }
 
 impl From<Message> for DeviceMessage {
-    fn from(Message { sequence, sender, key, payload }: Message) -> Self {
+    fn from(Message { sequence, sender, key, payload, saved_at_ms, is_deleted }: Message) -> Self {
         let is_retained = key.is_some();
         let headers = Headers::decode_prefix(sender, &payload)
             .unwrap_or_else(|| Headers { subject: key.unwrap_or_default(), ..Headers::default() });
-        Self { sequence, sender, headers, is_retained, payload: payload.slice_ref(strip_headers(sender, &payload)) }
+        let payload = payload.slice_ref(strip_headers(sender, &payload));
+        Self { sequence, sender, headers, is_retained, payload, saved_at_ms, is_deleted }
     }
 }
 

@@ -30,8 +30,11 @@ pub fn encode_server_item(item: &ServerItem<u64>, frame: &mut Vec<u8>) {
 
 /// Appends what [`encode_server_item`] does for a message event.
 pub fn encode_message(message: &MessageItem, frame: &mut Vec<u8>) {
-    let MessageItem { group, sequence, sender, key, payload } = *message;
-    append_item(&(MESSAGE_TAGS, group, sequence, sender, key, serde_bytes::Bytes::new(payload)), frame);
+    let MessageItem { group, sequence, sender, key, payload, saved_at_ms, is_deleted } = *message;
+    append_item(
+        &(MESSAGE_TAGS, group, sequence, sender, key, serde_bytes::Bytes::new(payload), saved_at_ms, is_deleted),
+        frame,
+    );
 }
 
 /// Removes the first command from `frame`, which always becomes shorter unless it is empty.

@@ -215,6 +215,8 @@ pub struct MessageItem<'a> {
     pub sender: listcast_wire::PeerId,
     pub key: Option<&'a str>,
     pub payload: &'a [u8],
+    pub saved_at_ms: Option<u64>,
+    pub is_deleted: bool,
 }
 
 /// The `operation` label of a request in the metrics.

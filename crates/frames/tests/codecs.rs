@@ -45,8 +45,12 @@ fn unknown_and_misplaced_fields_are_refused_by_name() {
 #[test]
 fn borrowed_message_has_the_encoding_of_its_event() {
     let (group, sequence, sender, key, payload) = ("room", 300, Default::default(), Some("key"), &[1, 200][..]);
-    let event = listcast_group::EventRef::Message { group, sequence, sender, key, payload }.to_event().unwrap();
-    let (item, message) = (ServerItem::Event(event), MessageItem { group, sequence, sender, key, payload });
+    let (saved_at_ms, is_deleted) = (Some(1_800_000_000_000), false);
+    let event = listcast_group::EventRef::Message { group, sequence, sender, key, payload, saved_at_ms, is_deleted }
+        .to_event()
+        .unwrap();
+    let (item, message) =
+        (ServerItem::Event(event), MessageItem { group, sequence, sender, key, payload, saved_at_ms, is_deleted });
     let (mut actual, mut expected) = (Vec::new(), Vec::new());
     binary::encode_message(&message, &mut actual);
     binary::encode_server_item(&item, &mut expected);

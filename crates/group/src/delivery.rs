@@ -4,7 +4,10 @@
 use crate::protocol::{Intervals, Message};
 use crate::{GroupName, Position, SendRef, Sequence};
 use bytes::Bytes;
-use listcast_wire::{DestinationSet, PeerId, PeerIndex, Threshold, ThresholdKind, encode_into, get_encoded_length};
+use listcast_wire::{
+    DestinationSet, PeerId, PeerIndex, Threshold, ThresholdKind, encode_into, get_encoded_length,
+    implement_extended_serde,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -148,7 +151,7 @@ impl BehindMask {
 }
 
 /// What the sender of a saved message needs to multicast it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FanOut {
     /// The live members.
     pub destinations: DestinationSet,
@@ -156,15 +159,19 @@ pub struct FanOut {
     pub behind_mask: BehindMask,
     /// Whether the primary multicasts the message itself unless it gets [`crate::protocol::ToShard::ConfirmFanOut`].
     pub needs_confirmation: bool,
+    /// See [`Message::saved_at_ms`].
+    pub saved_at_ms: Option<u64>,
 }
+
+implement_extended_serde!(FanOut { destinations, behind_mask, [needs_confirmation + saved_at_ms] });
 
 impl FanOut {
     /// Returns the body of the multicast of `send`, which `sender` has saved as `sequence`.
     pub fn encode_message(&self, group: &GroupName, sequence: Sequence, sender: PeerId, send: SendRef) -> Bytes {
         let (group, SendRef { key, payload, .. }) = (group.as_str(), send);
         let size_class = SizeClass::from_member_count(self.destinations.indexes().len());
-        let Self { behind_mask, .. } = *self;
-        let message = MulticastMessage { group, size_class, behind_mask, sequence, sender, key, payload };
+        let Self { behind_mask, saved_at_ms, .. } = *self;
+        let message = MulticastMessage { group, size_class, behind_mask, sequence, sender, key, payload, saved_at_ms };
         let mut body = Vec::with_capacity(get_encoded_length(&Broadcast::Message(message)));
         encode_into(&Broadcast::Message(message), &mut body);
         body.into()
@@ -172,7 +179,7 @@ impl FanOut {
 }
 
 /// A saved message on its way to the members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MulticastMessage<'a> {
     /// The group's name.
     pub group: &'a str,
@@ -187,9 +194,14 @@ pub struct MulticastMessage<'a> {
     /// Its key in a compact group.
     pub key: Option<&'a str>,
     /// The application's bytes.
-    #[serde(with = "serde_bytes")]
     pub payload: &'a [u8],
+    /// See [`Message::saved_at_ms`].
+    pub saved_at_ms: Option<u64>,
 }
+
+implement_extended_serde!(MulticastMessage<'a> {
+    group, size_class, behind_mask, sequence, sender, [key + saved_at_ms], payload: serde_bytes::Bytes::new
+});
 
 /// The body of a multicast. Every destination is a member at the sequences that it names, and knows of its earlier
 /// leaves.

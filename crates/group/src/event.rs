@@ -43,6 +43,10 @@ pub enum Event {
         key: Option<String>,
         /// The application's bytes.
         payload: Bytes,
+        /// The Unix time of the primary that saved it. A message from before protocol version 5 has none.
+        saved_at_ms: Option<u64>,
+        /// Whether it has been deleted, so that its payload is empty.
+        is_deleted: bool,
     },
     /// Messages that this peer was owed and will not receive. Ack `last_sequence` to confirm the notice.
     Gap {
@@ -88,6 +92,14 @@ pub enum Event {
 }
 
 impl Event {
+    /// Returns the group and the message, if the event is [`Event::Message`].
+    pub fn into_message(self) -> Option<(GroupName, crate::MessageInfo)> {
+        let Self::Message { group, sequence, sender, key, payload, saved_at_ms, is_deleted } = self else {
+            return None;
+        };
+        Some((group, crate::MessageInfo { sequence, sender, key, payload, saved_at_ms, is_deleted }))
+    }
+
     /// Returns the group, the sequence and the event ID of the ack that covers the event.
     pub fn get_ack(&self) -> Option<(&GroupName, Sequence, EventId)> {
         match *self {

@@ -4,7 +4,7 @@ use crate::credit::Credit;
 use crate::delivery::{FanOut, Fetch, FetchAnswer, GroupStatus, Report};
 use crate::{GroupName, Operation, Refusal, Response, Sequence, SessionTag};
 use bytes::Bytes;
-use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, PeerId};
+use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, PeerId, implement_extended_serde};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -109,7 +109,7 @@ impl Interval {
 pub type Intervals = SmallVec<[Interval; 1]>;
 
 /// A saved message.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Message {
     /// Its position in the group.
     pub sequence: Sequence,
@@ -119,9 +119,21 @@ pub struct Message {
     pub key: Option<String>,
     /// The application's bytes.
     pub payload: Bytes,
+    /// The Unix time of the primary that saved it. A message from before protocol version 5 has none.
+    pub saved_at_ms: Option<u64>,
+    /// Whether it has been deleted, so that its payload is empty.
+    pub is_deleted: bool,
 }
 
+implement_extended_serde!(Message { sequence, sender, [key + saved_at_ms, is_deleted], payload });
+
 impl Message {
+    /// Returns the event that delivers the message.
+    pub fn into_event(self, group: GroupName) -> crate::Event {
+        let Self { sequence, sender, key, payload, saved_at_ms, is_deleted } = self;
+        crate::Event::Message { group, sequence, sender, key, payload, saved_at_ms, is_deleted }
+    }
+
     /// Returns the size that counts against queue bounds: the payload and the bookkeeping around it.
     pub fn get_size(&self) -> usize {
         self.payload.len() + self.key.as_ref().map_or(0, String::len) + 96

@@ -1,7 +1,6 @@
 //! The results of operations.
 
 use crate::{GroupName, GroupOrder, GroupSortKey, Sequence};
-use bytes::Bytes;
 use listcast_wire::PeerId;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -132,17 +131,7 @@ pub struct MemberPage {
 }
 
 /// A message that was read from a group's history or state.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MessageInfo {
-    /// Its position in the group.
-    pub sequence: Sequence,
-    /// The peer that sent it.
-    pub sender: PeerId,
-    /// Its key, in a compact group.
-    pub key: Option<String>,
-    /// The application's bytes.
-    pub payload: Bytes,
-}
+pub type MessageInfo = crate::protocol::Message;
 
 /// One page of a group's retained messages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,8 @@ pub enum EventRef<'a> {
         sender: PeerId,
         key: Option<&'a str>,
         payload: &'a [u8],
+        saved_at_ms: Option<u64>,
+        is_deleted: bool,
     },
     Gap {
         group: &'a str,
@@ -52,9 +54,9 @@ impl EventRef<'_> {
     /// Copies the event. Returns `None` for [`EventRef::LeftConfirmed`], which applications do not see.
     pub fn to_event(self) -> Option<Event> {
         Some(match self {
-            Self::Message { group, sequence, sender, key, payload } => {
+            Self::Message { group, sequence, sender, key, payload, saved_at_ms, is_deleted } => {
                 let (key, payload) = (key.map(str::to_owned), Bytes::copy_from_slice(payload));
-                Event::Message { group: group.parse().ok()?, sequence, sender, key, payload }
+                Event::Message { group: group.parse().ok()?, sequence, sender, key, payload, saved_at_ms, is_deleted }
             }
             Self::Gap { group, first_sequence, last_sequence, reason } => {
                 Event::Gap { group: group.parse().ok()?, first_sequence, last_sequence, reason }

@@ -80,6 +80,7 @@ fn sender_asks_the_primary_for_the_directory_that_its_destinations_need() {
             destinations,
             behind_mask: Default::default(),
             needs_confirmation: false,
+            saved_at_ms: None,
         }),
         credit: Credit::INITIAL,
     });

@@ -159,8 +159,18 @@ async fn primary_whose_rows_are_damaged_while_it_runs_is_repaired_and_serves_not
         if !matches!(event, Event::Joined { .. }) {
             let sender = cluster.nodes[0].peer_id();
             let (group, payload) = (group.clone(), payload.clone().into());
+            let saved_at_ms = Some(event.clone().into_message().unwrap().1.saved_at_ms.unwrap());
             assert!(
-                event == Event::Message { group, sequence: next_sequence, sender, key: None, payload },
+                event
+                    == Event::Message {
+                        group,
+                        sequence: next_sequence,
+                        sender,
+                        key: None,
+                        payload,
+                        saved_at_ms,
+                        is_deleted: false
+                    },
                 "{next_sequence}"
             );
             next_sequence += 1;

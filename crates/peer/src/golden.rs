@@ -49,12 +49,10 @@ fn create_lines() -> Vec<Line> {
 fn assert_round_trip<'a, T: Debug + Serialize + Deserialize<'a>>(name: &str, bytes: &'a [u8]) {
     let message: T = decode(bytes).unwrap_or_else(|error| panic!("{name}: {error}"));
     let text = format!("{message:?}").to_lowercase();
-    // An address does not print its variant.
+    // Neither an address nor an extended field prints its variant.
     assert!(
-        name.to_lowercase()
-            .replace('_', "")
-            .split('.')
-            .all(|variant| text.contains(variant) || ["v4", "v6"].contains(&variant)),
+        name.to_lowercase().replace('_', "").split('.').all(|variant| text.contains(variant)
+            || ["v4", "v6", "none", "some", "extendednone", "extendedsome"].contains(&variant)),
         "{name}: {text}"
     );
     assert_eq!(encode(&message), bytes, "{name}");

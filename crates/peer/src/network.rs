@@ -256,7 +256,14 @@ mod tests {
             intervals: Default::default(),
         };
         let payload = vec![0; 256 << 10].into();
-        let messages = vec![protocol::Message { sequence: 1, sender: PeerId([0; 16]), key: None, payload }];
+        let messages = vec![protocol::Message {
+            saved_at_ms: None,
+            is_deleted: false,
+            sequence: 1,
+            sender: PeerId([0; 16]),
+            key: None,
+            payload,
+        }];
         let batch = MessageBatch { after: 0, through: 1, messages };
         Message::ToMember(ToMember::Answers(vec![FetchAnswer {
             id,
@@ -306,9 +313,9 @@ mod tests {
         run_with_network(|network, context| {
             let create_message = |sequence: u64| MessageInfo {
                 sequence,
-                sender: PeerId([0; 16]),
                 key: Some(sequence.to_string()),
                 payload: Bytes::from_static(&[0; 4096]),
+                ..Default::default()
             };
             let messages = Vec::from_iter((1..=256).map(create_message));
             let mut lengths = Vec::new();
@@ -399,8 +406,12 @@ mod tests {
                 reader.handle_timeout(context.now, Some(&directory));
                 transfer_datagrams(context.now, &mut reader, &mut network.transport);
             }
-            let message =
-                MessageInfo { sequence: 1, sender: local_id, key: None, payload: Bytes::from_static(&[0; 4096]) };
+            let message = MessageInfo {
+                sequence: 1,
+                sender: local_id,
+                payload: Bytes::from_static(&[0; 4096]),
+                ..Default::default()
+            };
             let page = MessagePage { messages: vec![message; 256], first_available_sequence: 1, next_after: None };
             let result = Ok(Response::Messages(page.into()));
             let reply = ToMember::Reply { counter: 1, result, fan_out: None, credit: Credit::INITIAL };

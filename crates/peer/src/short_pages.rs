@@ -64,7 +64,7 @@ mod tests {
 
     #[test]
     fn small_page_is_never_shortened() {
-        let message = MessageInfo { sequence: 1, sender: Default::default(), key: None, payload: vec![0; 4096].into() };
+        let message = MessageInfo { sequence: 1, payload: vec![0; 4096].into(), ..Default::default() };
         assert_eq!(
             [8, 9].map(|count| truncate_messages(&mut vec![message.clone(); count], 0).is_some()),
             [false, true]

@@ -146,6 +146,7 @@ impl ShardHost {
                 outputs: VecDeque::new(),
                 statistics: ShardStatistics::default(),
                 multicast_source: MulticastSource::default(),
+                read_wall_clock: Continuity::default().read_wall_clock,
                 overload_time: None,
                 check_budget: Default::default(),
                 sharing: Default::default(),
@@ -177,6 +178,7 @@ impl ShardHost {
 
     /// See [`ReplicaHost::set_continuity`].
     pub fn set_continuity(&mut self, continuity: Continuity) {
+        self.environment.read_wall_clock = continuity.read_wall_clock.clone();
         self.replicas.set_continuity(continuity);
     }
 

@@ -88,6 +88,8 @@ pub(crate) struct Environment {
     pub outputs: VecDeque<ShardOutput>,
     pub statistics: ShardStatistics,
     pub multicast_source: MulticastSource,
+    /// See [`listcast_replication::Continuity::read_wall_clock`].
+    pub read_wall_clock: std::sync::Arc<dyn Fn(Time) -> std::time::Duration + Send + Sync>,
     /// When this process last shed an input or made senders pause.
     pub overload_time: Option<Time>,
     pub check_budget: CheckBudget,

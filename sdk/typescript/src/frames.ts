@@ -1,12 +1,12 @@
 /** The JSON frames that a node sends, and their conversion to the public types. */
 
-import type { GroupEvent } from "./types.js";
+import type { GroupEvent, Message } from "./types.js";
 
 /** The credit that an event consumes in addition to its payload and group name. */
 const EVENT_OVERHEAD_BYTES = 64;
 
 export type EventFrame =
-  | { type: "message"; group: string; sequence: number; sender: string; payload: string; key?: string }
+  | ({ type: "message"; group: string; sequence: number; sender: string; payload: string } & MessageDetails)
   | { type: "gap"; group: string; first_sequence: number; last_sequence: number; reason: string }
   | { type: "joined"; group: string; first_sequence: number; event_id: number }
   | { type: "left"; group: string; last_sequence: number; event_id: number }
@@ -14,6 +14,7 @@ export type EventFrame =
   | { type: "transient"; group: string; sender: string; payload: string }
   | LeftConfirmed;
 
+type MessageDetails = { key?: string; saved_at_ms?: number; deleted?: true };
 /** No event of `group` up to `event_id` will be repeated. */
 export type LeftConfirmed = { type: "left_confirmed"; group: string; event_id: number };
 /** Asks a shared subscriber to release `group`. */
@@ -28,9 +29,13 @@ export function decodeEvent(frame: EventFrame): GroupEvent | LeftConfirmed | und
   const { type } = frame;
   switch (type) {
     case "message": {
-      const { group, sequence, sender, key } = frame;
-      const message = { type, group, sequence, sender, payload: decodePayload(frame.payload) };
-      return key === undefined ? message : { ...message, key };
+      const { group, sequence, sender, key, saved_at_ms: savedAtMs, deleted } = frame;
+      const payload = decodePayload(frame.payload);
+      const message: { -readonly [Name in keyof Message]: Message[Name] } = { type, group, sequence, sender, payload };
+      if (savedAtMs !== undefined) message.savedAtMs = savedAtMs;
+      if (key !== undefined) message.key = key;
+      if (deleted) message.deleted = deleted;
+      return message;
     }
     case "gap": {
       const { group, reason } = frame;

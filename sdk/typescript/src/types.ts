@@ -8,6 +8,10 @@ export interface Message {
   readonly payload: Uint8Array;
   /** Only the messages of a compact group have a key. */
   readonly key?: string;
+  /** The Unix time at which it was saved, unless an earlier release saved it. */
+  readonly savedAtMs?: number;
+  /** Present if it has been deleted. Its payload is then empty. */
+  readonly deleted?: true;
 }
 
 /** Messages that this peer was owed and will not receive. Ack `lastSequence` to confirm the notice. */
@@ -98,7 +102,7 @@ export interface MessagePage {
 
 /** One page of a compact group's latest values, in key order. */
 export interface StatePage {
-  readonly entries: readonly Required<MessageInfo>[];
+  readonly entries: readonly (MessageInfo & { readonly key: string })[];
   /** The page shows the state after this message. */
   readonly lastSequence: number;
   readonly nextAfter: string | null;

@@ -42,7 +42,15 @@ impl History {
 
     fn deliver_message(&mut self, receivers: &[usize], sequence: Sequence, message: &Message) {
         let (group, Message { sender, payload }) = (format_group_name(GROUP).parse().unwrap(), message.clone());
-        let event = Event::Message { group, sequence, sender, key: None, payload: payload.into() };
+        let event = Event::Message {
+            group,
+            sequence,
+            sender,
+            key: None,
+            payload: payload.into(),
+            saved_at_ms: None,
+            is_deleted: false,
+        };
         for &receiver in receivers {
             self.ledgers[receiver].check_event(&self.workload, &event);
         }

@@ -104,7 +104,10 @@ async fn print_events(
 pub fn format_event(event: &Event, output: Output) -> String {
     match event {
         _ if output.is_json => escape_json(encode_event(event)),
-        Event::Message { group, sequence, sender, key, payload } => {
+        Event::Message { group, sequence, sender, is_deleted: true, .. } => {
+            format!("{group:?} {sequence} from {sender} was deleted")
+        }
+        Event::Message { group, sequence, sender, key, payload, .. } => {
             let key = key.as_ref().map(|key| format!(" key {key:?}")).unwrap_or_default();
             format!("{group:?} {sequence}{key} from {sender}: {}", escape_bytes(payload))
         }

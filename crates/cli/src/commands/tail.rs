@@ -2,7 +2,7 @@
 
 use super::{group::GroupArguments, listen::format_event};
 use crate::{output::Output, signal::StopSignal, unread_output::measure_unread_output};
-use listcast_client::{Event, GroupName, MessageInfo, Sequence};
+use listcast_client::{GroupName, MessageInfo, Sequence};
 use listcast_group::MAX_PAGE_LENGTH;
 use std::{
     io::{self, Write},
@@ -73,8 +73,6 @@ async fn follow_group(TailArguments { after, count, target }: TailArguments, out
 
 /// Prints `messages` as `listen` does.
 pub fn print_messages(group: &GroupName, messages: Vec<MessageInfo>, output: Output) -> io::Result<()> {
-    let format_message = |MessageInfo { sequence, sender, key, payload }| {
-        format_event(&Event::Message { group: group.clone(), sequence, sender, key, payload }, output) + "\n"
-    };
+    let format_message = |message: MessageInfo| format_event(&message.into_event(group.clone()), output) + "\n";
     io::stdout().write_all(messages.into_iter().map(format_message).collect::<String>().as_bytes())
 }

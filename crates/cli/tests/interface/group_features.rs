@@ -22,11 +22,14 @@ async fn http_changes_settings_and_reads_history_receipts_and_lists() {
     let group = http.call_ok("GET /v1/groups/room", "").await;
     assert_eq!(json!([group["max_bytes"], group["history_ms"]]), json!([null, 60000]));
 
+    let start_ms = listcast_node::read_unix_time_ms();
     http.call_ok("POST /v1/groups/room/messages?expected_sequence=1", "hi").await;
     let (status, conflict) = http.call("POST /v1/groups/room/messages?expected_sequence=1", "").await;
     assert_eq!((status, &conflict["last_sequence"]), (409, &json!(1)));
-    let messages = json!([{"sequence": 1, "sender": peer_id, "payload": "aGk="}]);
-    assert_eq!(http.call_ok("GET /v1/groups/room/messages?after=0&limit=5", "").await["messages"], messages);
+    let messages = &http.call_ok("GET /v1/groups/room/messages?after=0&limit=5", "").await["messages"];
+    let saved_at_ms = messages[0]["saved_at_ms"].as_u64().unwrap();
+    assert!((start_ms..=listcast_node::read_unix_time_ms()).contains(&saved_at_ms));
+    assert_eq!(*messages, json!([{"sequence": 1, "sender": peer_id, "payload": "aGk=", "saved_at_ms": saved_at_ms}]));
     assert_eq!(http.call_ok("GET /v1/groups/room/receipts/1?wait_ms=1", "").await["pending"], json!([peer_id]));
     assert_refused(&http.call("GET /v1/groups/room/receipts/first", "").await.1, "invalid_request");
     assert_eq!(http.call_ok("GET /v1/groups?member=self&sort=backlog", "").await["groups"][0]["name"], "room");

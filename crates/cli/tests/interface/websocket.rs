@@ -58,6 +58,7 @@ async fn subscriber_receives_exactly_its_membership_interval() {
     ] {
         let mut frame = subscriber.read_frame().await;
         let event_id = frame.as_object_mut().unwrap().remove("event_id");
+        assert_eq!(frame.as_object_mut().unwrap().remove("saved_at_ms").is_some(), expected["type"] == "message");
         assert_eq!((event_id.is_some_and(|id| id.is_u64()), &frame), (expected["type"] != "message", &expected));
     }
 }

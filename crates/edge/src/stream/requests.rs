@@ -6,8 +6,7 @@ use crate::connection::Link;
 use crate::subject::get_key_prefix;
 use crate::{Delivery, DeviceEvent, DeviceMessage, Subscribe, matches_subject};
 use listcast_group::device::{DeviceAction, Filter};
-use listcast_group::protocol::Message;
-use listcast_group::{MessageInfo, Operation, OperationError, Response, Sequence};
+use listcast_group::{Operation, OperationError, Response, Sequence};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -170,11 +169,8 @@ impl Stream {
         let prefix = get_key_prefix(&request.pattern);
         values.after = page.next_after.filter(|key| key.as_str() < prefix || key.starts_with(prefix));
         values.is_last_page = values.after.is_none();
-        let messages = page.entries.into_iter().filter(|entry| Some(entry.sequence) < *boundary).map(
-            |MessageInfo { sequence, sender, key, payload }| {
-                DeviceMessage::from(Message { sequence, sender, key, payload })
-            },
-        );
+        let messages =
+            page.entries.into_iter().filter(|entry| Some(entry.sequence) < *boundary).map(DeviceMessage::from);
         values.page = messages.filter(|message| matches_subject(&request.pattern, &message.headers.subject)).collect();
     }
 }

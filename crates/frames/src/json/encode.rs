@@ -16,6 +16,10 @@ enum EventFrame<'a> {
         sender: PeerId,
         #[serde(skip_serializing_if = "Option::is_none")]
         key: Option<&'a str>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        saved_at_ms: Option<u64>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        deleted: bool,
     },
     Gap {
         group: &'a GroupName,
@@ -91,10 +95,18 @@ pub fn encode_server_item(item: ServerItem<JsonId>) -> String {
 /// Returns the text frame of `event`.
 pub fn encode_event(event: &Event) -> String {
     encode_frame(&match *event {
-        Event::Message { ref group, sequence, sender, ref key, ref payload } => {
+        Event::Message { ref group, sequence, sender, ref key, ref payload, saved_at_ms, is_deleted } => {
             let mut text = Vec::new();
             write_message(
-                &MessageItem { group: group.as_str(), sequence, sender, key: key.as_deref(), payload },
+                &MessageItem {
+                    group: group.as_str(),
+                    sequence,
+                    sender,
+                    key: key.as_deref(),
+                    payload,
+                    saved_at_ms,
+                    is_deleted,
+                },
                 &mut text,
             );
             return String::from_utf8(text).expect("JSON is UTF-8");
@@ -115,8 +127,8 @@ pub fn encode_event(event: &Event) -> String {
 
 /// Appends the text frame of `message`.
 pub fn write_message(message: &MessageItem, text: &mut Vec<u8>) {
-    let MessageItem { group, sequence, sender, key, payload } = *message;
-    write_with_payload(&EventFrame::Message { group, sequence, sender, key }, payload, text);
+    let MessageItem { group, sequence, sender, key, payload, saved_at_ms, is_deleted: deleted } = *message;
+    write_with_payload(&EventFrame::Message { group, sequence, sender, key, saved_at_ms, deleted }, payload, text);
 }
 
 /// The payload bypasses the serializer, which would scan it for characters to escape.

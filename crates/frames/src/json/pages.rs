@@ -19,6 +19,13 @@ pub struct MessageBody {
     pub sender: PeerId,
     /// The payload in standard base64.
     pub payload: String,
+    /// The Unix time at which it was saved. A message from before protocol version 5 has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved_at_ms: Option<u64>,
+    /// Present if it has been deleted. Its payload is then empty.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "openapi", schema(required = false))]
+    pub deleted: bool,
 }
 
 /// One page of a group's retained messages.
@@ -98,11 +105,13 @@ pub struct GroupPageBody {
 }
 
 fn convert_messages(messages: Vec<MessageInfo>) -> Vec<MessageBody> {
-    let convert_message = |MessageInfo { sequence, sender, key, payload }| MessageBody {
+    let convert_message = |MessageInfo { sequence, sender, key, payload, saved_at_ms, is_deleted }| MessageBody {
         key,
         sequence,
         sender,
         payload: encode_payload(&payload),
+        saved_at_ms,
+        deleted: is_deleted,
     };
     messages.into_iter().map(convert_message).collect()
 }

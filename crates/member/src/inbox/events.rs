@@ -217,9 +217,19 @@ impl Inbox {
                     continue;
                 }
                 Step::Messages(first, last) => match self.buffers.find_message(key, first) {
-                    Lookup::Found(&Message { sequence, sender, ref key, ref payload }) if sequence <= last => {
+                    Lookup::Found(&Message { sequence, sender, ref key, ref payload, saved_at_ms, is_deleted })
+                        if sequence <= last =>
+                    {
                         let payload = listcast_group::headers::strip_headers(sender, payload);
-                        let event = EventRef::Message { group, sequence, sender, key: key.as_deref(), payload };
+                        let event = EventRef::Message {
+                            group,
+                            sequence,
+                            sender,
+                            key: key.as_deref(),
+                            payload,
+                            saved_at_ms,
+                            is_deleted,
+                        };
                         (event, Position::from_sequence(sequence))
                     }
                     Lookup::Found(&Message { sequence: through, .. }) | Lookup::Replaced(through) => {

@@ -294,14 +294,16 @@ impl Inbox {
     /// Writes `message` to the sink if it is the subscription's next event.
     #[inline]
     fn try_deliver_message(&mut self, context: &Context, sink: &mut dyn EventSink, message: &MulticastMessage) -> bool {
-        let &MulticastMessage { group, size_class, sequence, sender, key: message_key, payload, .. } = message;
+        let &MulticastMessage { group, size_class, sequence, sender, key: message_key, payload, saved_at_ms, .. } =
+            message;
         let (Some(subscriber), Some(key)) = (&mut self.subscriber, self.table.find_key(group)) else { return false };
         let membership = &mut self.table.entries[key];
         if subscriber.is_full || !membership.is_streaming || membership.head.checked_add(1) != Some(sequence) {
             return false;
         }
         let payload = listcast_group::headers::strip_headers(sender, payload);
-        let event = EventRef::Message { group, sequence, sender, key: message_key, payload };
+        let event =
+            EventRef::Message { group, sequence, sender, key: message_key, payload, saved_at_ms, is_deleted: false };
         if !sink.push_event(subscriber.id, event) {
             subscriber.is_full = !sink.accepts_other_groups();
             return false;
@@ -341,7 +343,7 @@ impl Inbox {
     }
 
     fn record_message(&mut self, context: &Context, message: MulticastMessage) {
-        let MulticastMessage { size_class, behind_mask, sequence, sender, payload, .. } = message;
+        let MulticastMessage { size_class, behind_mask, sequence, sender, payload, saved_at_ms, .. } = message;
         let (Ok(group), Some(after)) = (message.group.parse(), sequence.checked_sub(1)) else { return };
         let key = self.record_sequence(context, &group, sequence);
         let membership = &mut self.table.entries[key];
@@ -356,8 +358,8 @@ impl Inbox {
             self.table.entries[key].infer_status(sequence);
             self.verify_inputs(context, key, false);
         }
-        let message =
-            Message { sequence, sender, key: message.key.map(str::to_owned), payload: Bytes::copy_from_slice(payload) };
+        let (message_key, payload) = (message.key.map(str::to_owned), Bytes::copy_from_slice(payload));
+        let message = Message { sequence, sender, key: message_key, payload, saved_at_ms, is_deleted: false };
         self.buffer_multicast(key, MessageBatch { after, through: sequence, messages: vec![message] });
     }
 

@@ -86,8 +86,7 @@ pub fn create_closed_interval(join: (Sequence, u64), leave: (Sequence, u64)) -> 
 }
 
 pub fn create_batch(after: Sequence, through: Sequence) -> MessageBatch {
-    let create_message =
-        |sequence| Message { sequence, sender: PeerId::default(), key: None, payload: PAYLOAD[..].into() };
+    let create_message = |sequence| Message { sequence, payload: PAYLOAD[..].into(), ..Message::default() };
     MessageBatch { after, through, messages: (after + 1..=through).map(create_message).collect() }
 }
 
@@ -219,8 +218,16 @@ impl Harness {
         let (group, size_class, sender) =
             (get_group(number), SizeClass::from_member_count(member_count), PeerId::default());
         let group = group.as_str();
-        let message =
-            MulticastMessage { group, size_class, behind_mask, sequence, sender, key: None, payload: &PAYLOAD };
+        let message = MulticastMessage {
+            group,
+            size_class,
+            behind_mask,
+            sequence,
+            sender,
+            key: None,
+            saved_at_ms: None,
+            payload: &PAYLOAD,
+        };
         self.call_member(|member, context, sink| {
             _ = member.handle_broadcast(context, Broadcast::Message(message), sink)
         });

@@ -65,7 +65,15 @@ impl Driver {
 
     fn push_message(&mut self, id: u64, qos: u64) {
         let (sender, headers, payload) = (Default::default(), Headers::default(), vec![0; 100].into());
-        let message = DeviceMessage { sequence: id, sender, headers, is_retained: false, payload };
+        let message = DeviceMessage {
+            sequence: id,
+            sender,
+            headers,
+            is_retained: false,
+            payload,
+            saved_at_ms: None,
+            is_deleted: false,
+        };
         self.push_delivery(id, Delivery::Message(message.into(), [qos].into_iter().collect()));
     }
 

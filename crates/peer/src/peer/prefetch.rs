@@ -66,8 +66,16 @@ mod tests {
     #[test]
     fn group_is_found_only_in_the_last_hop_of_a_message() {
         let (size_class, behind_mask, sender) = Default::default();
-        let message =
-            MulticastMessage { group: "room", size_class, behind_mask, sequence: 9, sender, key: None, payload: b"a" };
+        let message = MulticastMessage {
+            group: "room",
+            size_class,
+            behind_mask,
+            sequence: 9,
+            sender,
+            key: None,
+            saved_at_ms: None,
+            payload: b"a",
+        };
         let repair =
             Broadcast::Repair("room".parse().unwrap(), MessageBatch { after: 1, through: 2, messages: Vec::new() });
         // The lowest bit of the flags marks a frame with a list of destinations.

@@ -60,8 +60,9 @@ fn import_groups(
                     .is_some_and(|range| range.0 <= sequence)
             {
                 group.backlog.push_message(sequence, get_retained_size(None, payload), clock, MAX_SPAN_MILLIS);
-                digests.push((sequence, rows::hash_message(None, payload)));
-                let message = Message { sequence, sender: PeerId(sender), key: None, payload: payload.clone() };
+                digests.push((sequence, rows::hash_message(None, payload, false)));
+                let message =
+                    Message { sequence, sender: PeerId(sender), payload: payload.clone(), ..Message::default() };
                 rows::put_message(target.get_storage()?, name, IMPORTED_ROW_INDEX, &message);
             }
             Ok(())

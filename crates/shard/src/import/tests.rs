@@ -102,7 +102,7 @@ fn idempotency_key_of_a_retained_message_has_its_digest() {
         storage.start_read(Read::from_key(rows::get_idempotency_key(&get_group_name(), PeerId(ADMIN), key)), 100);
         decode::<rows::KeyedSend>(&storage.poll_read().unwrap().1.rows[0].value).unwrap().digest
     });
-    assert_eq!(digests, [None, Some(rows::hash_message(None, b"payload"))]);
+    assert_eq!(digests, [None, Some(rows::hash_message(None, b"payload", false))]);
 }
 
 #[test]

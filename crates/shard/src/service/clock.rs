@@ -67,6 +67,12 @@ impl Server<'_> {
         self.arm_tick();
     }
 
+    /// Returns the `saved_at_ms` of a message that is saved now. Nothing in the shard depends on the wall clock.
+    pub(super) fn read_save_time(&self) -> Option<u64> {
+        let read_millis = || (self.environment.read_wall_clock)(self.context.now).as_millis() as u64;
+        self.context.directory.is_version_5_active().then(read_millis)
+    }
+
     pub(super) fn get_cluster_retention_millis(&self) -> u64 {
         self.context.directory.settings().retention.as_millis() as u64
     }

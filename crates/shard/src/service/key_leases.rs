@@ -37,12 +37,13 @@ impl Server<'_> {
                 return false;
             }
             let (key, sequence) = (key.to_owned(), group.get_next_sequence(&self.state.header));
-            self.append_entry(Entry::RemoveLeasedKey { group: name.clone(), key: key.clone(), sequence });
+            let saved_at_ms = self.read_save_time();
+            self.append_entry(Entry::RemoveLeasedKey { group: name.clone(), key: key.clone(), sequence, saved_at_ms });
             self.schedule_expiry(name);
             let send =
                 SendRef { payload: &Bytes::new(), idempotency_key: None, key: Some(&key), expected_sequence: None };
-            self.send_to_edges(name, sequence, owner, send);
-            if let Some(fan_out) = self.begin_fan_out(name, sequence) {
+            self.send_to_edges(name, (sequence, saved_at_ms), owner, send);
+            if let Some(fan_out) = self.begin_fan_out(name, sequence, saved_at_ms) {
                 let body = fan_out.encode_message(name, sequence, owner, send);
                 let destinations = fan_out.destinations;
                 self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, body }, None);

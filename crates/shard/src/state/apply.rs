@@ -96,9 +96,9 @@ impl ShardState {
                 });
             }
             Entry::Segments(entry) => self.apply_segment_entry(storage, index, entry),
-            Entry::RemoveLeasedKey { group: name, key, sequence } => {
+            Entry::RemoveLeasedKey { group: name, key, sequence, saved_at_ms } => {
                 self.update_group((storage, index), &name, |group, header| {
-                    group.remove_leased_key(key, (sequence, index), header);
+                    group.remove_leased_key(key, (sequence, index), saved_at_ms, header);
                 });
             }
             Entry::FoldNames => self.header.generations.fold_names(index),
@@ -199,11 +199,13 @@ impl ShardState {
         if self.history.record_call(&call, self.header.clock, self.header.is_upgraded()) {
             self.dirty_keys.push_back(RecordKey::Caller(call.caller));
         }
-        let CallEntry { group: name, verdict: Ok(sequence), effect: Some(effect), .. } = call else { return };
+        let CallEntry { group: name, verdict: Ok(sequence), effect: Some(effect), saved_at_ms, .. } = call else {
+            return;
+        };
         if !self.shard.contains_hash(hash) || sequence >= MAX_COUNTER {
             return;
         }
-        let mut leased_key = None;
+        let (mut leased_key, is_leased) = (None, matches!(effect, Effect::SendLeased { .. }));
         let (effect, predecessor_sends) = match effect {
             Effect::SendLeased { payload, key, idempotency_key, predecessor_sends } => {
                 leased_key = (!payload.is_empty()).then(|| key.clone());
@@ -219,7 +221,7 @@ impl ShardState {
             Effect::Send { payload, key, idempotency_key: Some(idempotency_key) } => {
                 let send = rows::KeyedSend {
                     sequence,
-                    digest: Some(rows::hash_message(key.as_deref(), payload)),
+                    digest: Some(rows::hash_message(key.as_deref(), payload, is_leased)),
                     is_renewed: false,
                 };
                 let value = rows::encode_key_row(send, &predecessor_sends);
@@ -236,7 +238,7 @@ impl ShardState {
         }
         let changes_settings = matches!(effect, Effect::Configure(_));
         self.update_group((storage, index), &name, |group, header| {
-            apply_effect(group, (caller, sequence, effect), index, header);
+            apply_effect(group, (caller, sequence, effect), (index, saved_at_ms), header);
             leased_key.into_iter().for_each(|key| group.lease_key(key, caller, sequence));
             predecessor_sends.iter().for_each(|&(_, key_index)| group.extend_last_key_span(key_index));
             if changes_settings {
@@ -345,7 +347,7 @@ fn apply_ack(group: &mut Group, peer: PeerId, position: Position, header: &Heade
 fn apply_effect(
     group: &mut Group,
     (caller, sequence, effect): (PeerId, Sequence, Effect),
-    index: u64,
+    (index, saved_at_ms): (u64, Option<u64>),
     header: &Header,
 ) {
     let is_live = group.lifecycle == Lifecycle::Live;
@@ -354,7 +356,7 @@ fn apply_effect(
             if idempotency_key.is_some() && header.is_upgraded() {
                 group.record_key(index, header);
             }
-            let message = Message { sequence, sender: caller, key, payload };
+            let message = Message { sequence, sender: caller, key, payload, saved_at_ms, is_deleted: false };
             group.add_message(StoredMessage { log_index: index, message }, header);
         }
         Effect::Ack { event_id } => {

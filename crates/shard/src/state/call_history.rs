@@ -405,7 +405,17 @@ mod tests {
     fn record_call(history: &mut CallHistory, incarnation: Incarnation, call: Call, verdict: Verdict) {
         let Call { counter, floor, session, group, operation, .. } = call;
         let session = session.map(|tag| (tag, RequestDigest::new(&operation)));
-        let entry = CallEntry { caller: PEER, incarnation, counter, floor, session, group, verdict, effect: None };
+        let entry = CallEntry {
+            caller: PEER,
+            incarnation,
+            counter,
+            floor,
+            session,
+            group,
+            verdict,
+            effect: None,
+            saved_at_ms: None,
+        };
         history.record_call(&entry, 0, true);
     }
 

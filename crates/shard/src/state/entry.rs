@@ -111,6 +111,7 @@ pub(crate) enum Entry {
         group: GroupName,
         key: String,
         sequence: Sequence,
+        saved_at_ms: Option<u64>,
     },
     /// Changes a device's fence, session or membership.
     Device(Box<super::devices::DeviceEntry>),
@@ -134,7 +135,7 @@ pub(crate) struct GroupProgress {
     pub recipients: Vec<(PeerId, Position)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct CallEntry {
     pub caller: PeerId,
     pub incarnation: Incarnation,
@@ -145,7 +146,13 @@ pub(crate) struct CallEntry {
     pub verdict: Verdict,
     /// `None` if the call was refused, is a read or a retry, or changes nothing.
     pub effect: Option<Effect>,
+    /// The primary's Unix time, if the call saves a message and protocol version 5 is active.
+    pub saved_at_ms: Option<u64>,
 }
+
+listcast_wire::implement_extended_serde!(CallEntry {
+    caller, incarnation, counter, floor, session, group, verdict, [effect + saved_at_ms]
+});
 
 /// What a call does to its group.
 #[derive(Clone, Debug, Serialize, Deserialize)]

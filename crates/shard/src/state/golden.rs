@@ -130,7 +130,12 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
         50..=52 if index > UPGRADE_INDEX => return Entry::Segments(create_segment_entry(state, index, peer, variety)),
         63 if index > UPGRADE_INDEX => {
             let key = state.groups.get(&group).and_then(|group| group.find_ended_lease()).map_or("0", |(key, _)| key);
-            return Entry::RemoveLeasedKey { key: key.into(), group, sequence: last_sequence + 1 };
+            return Entry::RemoveLeasedKey {
+                key: key.into(),
+                group,
+                sequence: last_sequence + 1,
+                saved_at_ms: Some(index),
+            };
         }
         33 => None,
         _ if state.find_live_group(&group).is_none() => {
@@ -170,7 +175,18 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
     let tag = SessionTag { id, counter: index, floor: index.saturating_sub(2), is_retry: false };
     let session = (variety % 7 == 0).then(|| (tag, RequestDigest::new(&Operation::Delete)));
     let (incarnation, floor) = (1 + index / 200, index - 1);
-    Entry::Call(CallEntry { caller: peer, incarnation, counter: index, floor, session, group, verdict, effect })
+    let saved_at_ms = (index > ENTRY_COUNT / 2).then_some(1_800_000_000_000 + index);
+    Entry::Call(CallEntry {
+        caller: peer,
+        incarnation,
+        counter: index,
+        floor,
+        session,
+        group,
+        verdict,
+        effect,
+        saved_at_ms,
+    })
 }
 
 /// Returns the header, the records and the live rows.

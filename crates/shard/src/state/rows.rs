@@ -10,7 +10,7 @@ use super::{ShardState, legacy};
 use listcast_group::protocol::Message;
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::{KeyRange, Read, ReadResult, Region, Row, Storage};
-use listcast_wire::{PeerId, decode_stored, encode, encode_into, encode_tagged, take_decoded};
+use listcast_wire::{Extended, PeerId, decode_stored, encode, encode_into, encode_tagged, take_decoded};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
@@ -91,8 +91,8 @@ pub(crate) fn decode_key_row(row: &Row) -> Option<Vec<IndexedSend>> {
     Some(sends)
 }
 
-pub(crate) fn hash_message(key: Option<&str>, payload: &[u8]) -> u64 {
-    xxh3_64_with_seed(payload, key.map_or(0, |key| xxh3_64(key.as_bytes())))
+pub(crate) fn hash_message(key: Option<&str>, payload: &[u8], is_leased: bool) -> u64 {
+    xxh3_64_with_seed(payload, key.map_or(0, |key| xxh3_64(key.as_bytes())) ^ u64::from(is_leased))
 }
 
 pub(super) fn create_key(hash: u64, kind: u8, suffix_parts: &[&[u8]]) -> Vec<u8> {
@@ -173,19 +173,22 @@ pub(crate) fn parse_message_key(key: &[u8]) -> Option<(GroupName, Sequence)> {
 /// Puts the row of the message that the entry at `index` saved.
 pub(crate) fn put_message(storage: &mut dyn Storage, name: &GroupName, index: u64, message: &Message) {
     let mut value = Vec::with_capacity(32 + message.payload.len());
-    encode_into(&(message.sender, &message.key), &mut value);
+    encode_into(&(message.sender, Extended::new(&message.key, message.saved_at_ms)), &mut value);
     value.extend_from_slice(&message.payload);
     storage.put_row(&get_message_key(name, message.sequence), index, &value);
 }
 
 pub(crate) fn decode_message(row: &Row) -> Option<Message> {
     let mut rest = &row.value[..];
-    let (sender, key) = take_decoded(&mut rest).ok()?;
+    let (sender, extended_key) = take_decoded(&mut rest).ok()?;
+    let (key, saved_at_ms) = Extended::into_parts(extended_key);
     Some(Message {
         sequence: u64::from_be_bytes(*row.key.last_chunk()?),
         sender,
         key,
         payload: row.value.slice_ref(rest),
+        saved_at_ms,
+        is_deleted: false,
     })
 }
 

@@ -75,6 +75,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
         group,
         verdict,
         effect,
+        saved_at_ms: Some(index),
     })
 }
 
@@ -107,8 +108,17 @@ fn apply_effect(
     effect: Effect,
 ) {
     let (caller, group, verdict, effect) = (PeerId([1; 16]), name.parse().unwrap(), Ok(sequence), Some(effect));
-    let call =
-        CallEntry { caller, incarnation: 1, counter: index, floor: index, session: None, group, verdict, effect };
+    let call = CallEntry {
+        caller,
+        incarnation: 1,
+        counter: index,
+        floor: index,
+        session: None,
+        group,
+        verdict,
+        effect,
+        saved_at_ms: None,
+    };
     state.apply_entry(storage, index, Entry::Call(call));
 }
 

@@ -79,3 +79,22 @@ fn leased_send_needs_a_membership_of_a_compact_group() {
     harness.call_group("presence", Operation::Leave { peer: None }).unwrap();
     assert_eq!(harness.send_leased(CALLER, "presence", "key"), Err(ErrorCode::NotMember));
 }
+
+#[test]
+fn idempotency_key_tells_a_leased_send_from_a_plain_one() {
+    let mut harness = Harness::with_presence_group();
+    for (idempotency_key, is_first_leased) in [("first", true), ("second", false)] {
+        let options = SendOptions { idempotency_key: Some(idempotency_key.into()), ..create_options("key") };
+        let mut send = |is_leased| {
+            let (payload, options) = ("online".into(), options.clone().into());
+            let operation = match is_leased {
+                true => Operation::SendLeased { payload, options },
+                false => Operation::SendWithOptions { payload, options },
+            };
+            harness.call_group("presence", operation)
+        };
+        let response = send(is_first_leased).unwrap();
+        assert_eq!(send(!is_first_leased), Err(ErrorCode::IdempotencyConflict));
+        assert_eq!(send(is_first_leased), Ok(response));
+    }
+}

@@ -14,14 +14,19 @@ ConnectionState = Literal["connecting", "connected", "failed", "closed"]
 StateListener = Callable[[ConnectionState, str | None], object]
 
 
-class Message(Struct, tag="message", frozen=True, gc=False, omit_defaults=True):
-    """A message of a group. `sender` is a peer ID. Only the messages of a compact group have a `key`."""
+class Message(Struct, tag="message", frozen=True, gc=False, omit_defaults=True, rename={"is_deleted": "deleted"}):
+    """A message of a group. `sender` is a peer ID. Only the messages of a compact group have a `key`.
+
+    `saved_at_ms` is a Unix time, and None if an earlier release saved the message. A deleted one has an empty payload.
+    """
 
     group: str
     sequence: int
     sender: str
     payload: bytes
     key: str | None = None
+    saved_at_ms: int | None = None
+    is_deleted: bool = False
 
 
 class Gap(Struct, tag="gap", frozen=True):
@@ -112,13 +117,15 @@ class MemberPage(Struct, frozen=True):
     next_after: str | None = None
 
 
-class MessageInfo(Struct, frozen=True, gc=False, omit_defaults=True):
+class MessageInfo(Struct, frozen=True, gc=False, omit_defaults=True, rename={"is_deleted": "deleted"}):
     """A message of a group's history or state."""
 
     sequence: int
     sender: str
     payload: bytes
     key: str | None = None
+    saved_at_ms: int | None = None
+    is_deleted: bool = False
 
 
 class MessagePage(Struct, frozen=True):

@@ -38,7 +38,11 @@ fn get_last_known(known: &KnownMessages, before: Stamp) -> Sequence {
     known.iter().rev().find(|(_, (stamp, _))| *stamp < before).map_or(0, |(sequence, _)| *sequence)
 }
 
-/// Fails if a sequence names two messages, or one that no send could have saved with that sequence.
+fn get_unix_millis(stamp: Stamp) -> u64 {
+    (crate::operator::START_WALL_TIME + (stamp.time - listcast_wire::Time(0))).as_millis() as u64
+}
+
+/// Fails if a sequence names two messages or times, or one that no send could have saved with that sequence and time.
 fn collect_messages(history: &FeatureHistory, floors: &SkipFloors, name: &str) -> Result<KnownMessages, Violation> {
     let mut sightings = Vec::new();
     for call in iter_calls(history, name) {
@@ -46,37 +50,46 @@ fn collect_messages(history: &FeatureHistory, floors: &SkipFloors, name: &str) -
         let messages = match (response, call.request.operation.as_send()) {
             (&Response::Sent { sequence }, Some(SendRef { payload, key, .. })) => {
                 let (sender, key) = (history.peer_ids[call.peer], key.map(String::from));
-                &vec![MessageInfo { sequence, sender, key, payload: payload.clone() }]
+                &vec![MessageInfo { sequence, sender, key, payload: payload.clone(), ..MessageInfo::default() }]
             }
             (Response::Messages(page), _) => &page.messages,
             (Response::State(page), _) => &page.entries,
             _ => continue,
         };
-        sightings.extend(messages.iter().map(|message| (stamp, message.clone())));
+        let is_read = call.request.operation.is_read();
+        sightings.extend(messages.iter().map(|message| (stamp, message.clone(), is_read)));
     }
     for (stamp, peer, event) in
         history.events.iter().filter(|(.., event)| event.group().is_some_and(|next| next.as_str() == name))
     {
         match event.clone() {
-            Event::Message { sequence, sender, key, payload, .. } => {
-                sightings.push((*stamp, MessageInfo { sequence, sender, key, payload }));
+            event @ Event::Message { .. } => {
+                sightings.extend(event.into_message().map(|(_, next)| (*stamp, next, true)))
             }
             Event::Gap { .. } => return Promise::GapOnlyIfExpired.fail(format!("peer {peer} got {event:?}")),
             _ => {}
         }
     }
-    sightings.sort_by_key(|(stamp, _)| *stamp);
-    let mut known = KnownMessages::new();
-    for (stamp, message) in sightings {
+    sightings.sort_by_key(|(stamp, ..)| *stamp);
+    let (mut known, mut save_times) = (KnownMessages::new(), BTreeMap::new());
+    for (stamp, mut message, is_read) in sightings {
+        // The result of a send has no time.
+        let saved_at_ms = message.saved_at_ms.take();
+        if is_read && *save_times.entry(message.sequence).or_insert(saved_at_ms) != saved_at_ms {
+            return Promise::OneSequence.fail(format!("{message:?} of {name} has another time than {saved_at_ms:?}"));
+        }
         let (_, first) = known.entry(message.sequence).or_insert((stamp, message.clone()));
         if *first != message {
             return Promise::OneSequence.fail(format!("group {name} has {first:?} and {message:?}"));
         }
     }
-    for (_, message) in known.values() {
+    for (stamp, message) in known.values() {
+        let saved_at_ms = save_times.get(&message.sequence).copied().flatten();
         let is_source = |(call, send): (&FeatureCall, SendRef)| {
             (history.peer_ids[call.peer], send.key, send.payload)
                 == (message.sender, message.key.as_deref(), &message.payload)
+                && saved_at_ms
+                    .is_none_or(|time| (get_unix_millis(call.start)..=get_unix_millis(*stamp)).contains(&time))
                 && send.expected_sequence.is_none_or(|expected| {
                     floors.can_follow(expected - 1, message.sequence)
                         && known.range(expected..message.sequence).next().is_none()
@@ -204,7 +217,12 @@ fn check_state_page(
         !value.payload.is_empty() && *after < value.key && (page.next_after.is_none() || value.key <= page.next_after)
     };
     let mut values = iter_last_values(history, known, (0, page.last_sequence)).filter(is_on_page);
-    require(Promise::ExactReads, values.all(|value| page.entries.contains(value)), "the state lacks a key", call)
+    require(
+        Promise::ExactReads,
+        values.all(|value| page.entries.iter().any(|entry| entry.sequence == value.sequence)),
+        "the state lacks a key",
+        call,
+    )
 }
 
 fn check_presence(

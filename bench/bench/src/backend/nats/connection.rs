@@ -116,7 +116,15 @@ fn convert_message(message: Message) -> Result<Event> {
     let Some(sequence) = sequence.map(|value| value.as_str().parse()).transpose()? else {
         return Ok(Event::Transient { group, sender, payload: message.payload });
     };
-    Ok(Event::Message { group, sequence, sender, key: None, payload: message.payload })
+    Ok(Event::Message {
+        group,
+        sequence,
+        sender,
+        key: None,
+        payload: message.payload,
+        saved_at_ms: None,
+        is_deleted: false,
+    })
 }
 
 fn create_peer_id(peer: u32) -> PeerId {

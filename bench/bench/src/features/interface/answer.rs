@@ -68,7 +68,7 @@ impl Item {
 }
 
 impl From<MessageInfo> for Item {
-    fn from(MessageInfo { sequence, sender, key, payload }: MessageInfo) -> Self {
+    fn from(MessageInfo { sequence, sender, key, payload, .. }: MessageInfo) -> Self {
         Self { sequence, peer_id: Some(sender), key, payload, ..Self::default() }
     }
 }
@@ -76,8 +76,8 @@ impl From<MessageInfo> for Item {
 impl From<Event> for Item {
     fn from(event: Event) -> Self {
         match event {
-            Event::Message { group, sequence, sender, key, payload } => {
-                Self { group: Some(group), ..MessageInfo { sequence, sender, key, payload }.into() }
+            Event::Message { group, sequence, sender, key, payload, .. } => {
+                Self { group: Some(group), sequence, peer_id: Some(sender), key, payload, ..Self::default() }
             }
             Event::Joined { .. } | Event::Left { .. } => Self { r#type: FrameType::Other, ..Self::default() },
             _ => Self { r#type: FrameType::Error, group: event.group().cloned(), ..Self::default() },

@@ -76,13 +76,14 @@ impl Server<'_> {
     /// Returns the verdict of a send that an earlier one under its idempotency key decides.
     pub(super) fn find_key_verdict(&mut self, caller: PeerId, call: &Call, row: &StoredRow) -> Option<Verdict> {
         let (Some(send), StoredRow::KeyedSend(earlier_sends)) = (call.operation.as_send(), row) else { return None };
+        let digest = hash_message(send.key, send.payload, matches!(call.operation, Operation::SendLeased { .. }));
         for &(earlier, row_index) in earlier_sends {
             let skip = self
                 .state
                 .groups
                 .get(&call.group)
                 .and_then(|group| group.find_skipped_range(earlier.sequence.saturating_sub(1)));
-            let is_equal = earlier.digest.is_none_or(|digest| digest == hash_message(send.key, send.payload))
+            let is_equal = earlier.digest.is_none_or(|earlier_digest| earlier_digest == digest)
                 && send
                     .expected_sequence
                     .is_none_or(|expected| expected == skip.map_or(earlier.sequence, |range| range.0));

@@ -184,6 +184,7 @@ impl Server<'_> {
         let session = call.session.filter(|_| !verdict.is_err_and(|refusal| is_foreign(refusal.reason)));
         let removes_device =
             matches!(effect, Some(Effect::Delete)) || matches!(effect, Some(Effect::Leave(peer)) if peer.is_device());
+        let saved_at_ms = (is_effective && call.operation.as_send().is_some()).then(|| self.read_save_time()).flatten();
         let entry = CallEntry {
             caller,
             incarnation: from.incarnation,
@@ -193,6 +194,7 @@ impl Server<'_> {
             group: name.clone(),
             verdict,
             effect,
+            saved_at_ms,
         };
         let actor = call.operation.get_actor(caller);
         self.append_entry(if is_effective && actor != caller {
@@ -208,7 +210,7 @@ impl Server<'_> {
         let mut fan_out = None;
         match (call.operation.as_send(), verdict) {
             (Some(send), Ok(sequence)) if is_effective => {
-                fan_out = self.finish_send(name, sequence, (from, actor), send)
+                fan_out = self.finish_send(name, (sequence, saved_at_ms), (from, actor), send)
             }
             _ if is_effective => {
                 if let Operation::Update(_) = call.operation {
@@ -230,15 +232,15 @@ impl Server<'_> {
     fn finish_send(
         &mut self,
         name: &GroupName,
-        sequence: Sequence,
+        (sequence, saved_at_ms): (Sequence, Option<u64>),
         (from, sender): (Endpoint, PeerId),
         send: SendRef,
     ) -> Option<FanOut> {
         self.environment.statistics.send_count += 1;
         self.schedule_expiry(name);
         self.trim_above_max_bytes(name);
-        self.send_to_edges(name, sequence, sender, send);
-        let fan_out = self.begin_fan_out(name, sequence)?;
+        self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
+        let fan_out = self.begin_fan_out(name, sequence, saved_at_ms)?;
         self.charge_fan_out(name, (sequence, send.payload.len()), fan_out.destinations.indexes().len());
         if self.choose_multicast_source(from, &fan_out) == MulticastSource::Sender {
             return Some(fan_out);

@@ -10,9 +10,7 @@ use itertools::Itertools;
 use listcast_group::RefusalReason::{NotCompact, NotMember};
 use listcast_group::credit::Credit;
 use listcast_group::protocol::{Message, ToMember};
-use listcast_group::{
-    GroupName, MAX_PAGE_BYTES, MessageInfo, MessagePage, Operation, Refusal, Response, Sequence, StatePage,
-};
+use listcast_group::{GroupName, MAX_PAGE_BYTES, MessagePage, Operation, Refusal, Response, Sequence, StatePage};
 use listcast_storage::{ReadId, ReadResult};
 use listcast_wire::{Endpoint, Lane};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -98,8 +96,7 @@ impl PageRead {
             byte_count += message.payload.len();
             byte_count < MAX_PAGE_BYTES
         });
-        let convert = |Message { sequence, sender, key, payload }| MessageInfo { sequence, sender, key, payload };
-        let messages: Vec<_> = messages.map(convert).collect();
+        let messages = messages.collect_vec();
         let (next_sequence, next_key) = match (messages.last(), &self.kind) {
             _ if !self.has_more && messages.len() == self.sequences.len() => (None, None),
             (Some(last), _) => (Some(last.sequence), last.key.clone()),

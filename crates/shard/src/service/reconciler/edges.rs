@@ -190,14 +190,15 @@ impl Server<'_> {
     pub(in crate::service) fn send_to_edges(
         &mut self,
         name: &GroupName,
-        sequence: Sequence,
+        (sequence, saved_at_ms): (Sequence, Option<u64>),
         sender: PeerId,
         send: SendRef,
     ) {
         let names = &self.service.reconciler.routes.names;
         if !names.is_empty() && names.contains_key(name) {
             let skip = self.state.groups.get(name).and_then(|group| group.find_skipped_range(sequence - 1));
-            let message = Message { sequence, sender, key: send.key.map(String::from), payload: send.payload.clone() };
+            let (key, payload) = (send.key.map(String::from), send.payload.clone());
+            let message = Message { sequence, sender, key, payload, saved_at_ms, is_deleted: false };
             let after = skip.map_or(sequence, |(first, _)| first) - 1;
             self.update_edges(name, MessageBatch { after, through: sequence, messages: vec![message] });
         }

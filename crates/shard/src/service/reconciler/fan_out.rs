@@ -86,7 +86,12 @@ impl Server<'_> {
     }
 
     /// Must follow the entry of the message `sequence`. Returns what its multicast needs, unless no member is live.
-    pub(in crate::service) fn begin_fan_out(&mut self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
+    pub(in crate::service) fn begin_fan_out(
+        &mut self,
+        name: &GroupName,
+        sequence: Sequence,
+        saved_at_ms: Option<u64>,
+    ) -> Option<FanOut> {
         let (now, group) = (self.context.now, self.state.groups.get(name)?);
         let (size_class, watches) = (get_size_class(group), &mut self.service.reconciler.watches);
         watches.record_change(self.context, name, group, self.log.get_last_index());
@@ -95,8 +100,12 @@ impl Server<'_> {
         let found = cached.unwrap_or_else(|| self.list_destinations(name, group.iter_members(), (sequence, sequence)));
         let reconciler = &mut self.service.reconciler;
         found.unlisted.iter().for_each(|&process| reconciler.queue_status(process, name, false));
-        let mut fan_out =
-            FanOut { destinations: found.listed, behind_mask: found.behind_mask, needs_confirmation: false };
+        let mut fan_out = FanOut {
+            destinations: found.listed,
+            behind_mask: found.behind_mask,
+            needs_confirmation: false,
+            saved_at_ms,
+        };
         if size_class.is_large() {
             let large_group = reconciler.watches.groups.get_mut(name)?.large_group.get_or_insert_default();
             let listed = fan_out.destinations.clone();
@@ -142,16 +151,19 @@ impl Server<'_> {
     }
 
     /// Returns what the multicast of the saved message `sequence` needs, for a sender that has repeated its call.
+    /// The reconciler repairs a message that has left memory.
     pub(in crate::service) fn repeat_fan_out(&self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
-        let recipients = self.state.groups.get(name).filter(|_| sequence > 0)?.iter_recipients();
-        let destinations = self.list_destinations(name, recipients, (sequence, sequence)).listed;
+        let group = self.state.groups.get(name)?;
+        let saved_at_ms = group.find_unstored(sequence).filter(|message| !message.is_deleted)?.saved_at_ms;
+        let destinations = self.list_destinations(name, group.iter_recipients(), (sequence, sequence)).listed;
         let destinations = share_relays(destinations, name, self.context.now);
-        let needs_confirmation = self.state.groups.get(name).map(get_size_class).is_some_and(SizeClass::is_large);
+        let needs_confirmation = get_size_class(group).is_large();
         // An earlier process of a destination may have delivered the message.
         (!destinations.indexes().is_empty()).then_some(FanOut {
             destinations,
             behind_mask: BehindMask::ALL,
             needs_confirmation,
+            saved_at_ms,
         })
     }
 

@@ -42,7 +42,7 @@ impl ShardState {
                 let creation = (AUTOMATIC_ADMIN, first_sequence, Effect::Create { members: Vec::new(), options });
                 self.groups.get_or_insert_default(&name);
                 self.update_group((storage, index), &name, |group, header| {
-                    apply_effect(group, creation, index, header)
+                    apply_effect(group, creation, (index, None), header)
                 });
             }
             DeviceEntry::Join(name, device) => {
@@ -78,7 +78,7 @@ impl ShardState {
     pub(super) fn delete_unused_group(&mut self, (storage, index): Target, name: &GroupName) {
         if self.find_live_group(name).is_some_and(|group| group.is_unused()) {
             self.update_group((storage, index), name, |group, header| {
-                apply_effect(group, (AUTOMATIC_ADMIN, 0, Effect::Delete), index, header);
+                apply_effect(group, (AUTOMATIC_ADMIN, 0, Effect::Delete), (index, None), header);
             });
         }
     }

@@ -63,6 +63,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
                 group,
                 verdict,
                 effect,
+                saved_at_ms: Some(index),
             };
             return Some(Entry::DeviceSend(device, call));
         }

@@ -4,7 +4,6 @@
 
 use super::{Group, StoredMessage};
 use crate::state::Header;
-use bytes::Bytes;
 use listcast_group::Sequence;
 use listcast_group::protocol::Message;
 use listcast_wire::PeerId;
@@ -96,12 +95,13 @@ impl Group {
         &mut self,
         key: String,
         (sequence, log_index): (Sequence, u64),
+        saved_at_ms: Option<u64>,
         header: &Header,
     ) {
         let leases = self.get_key_leases().filter(|leases| leases.ended_keys.contains(&key));
         let Some(sender) = leases.map(|leases| leases.owners[&key]) else { return };
         if sequence == self.get_next_sequence(header) {
-            let message = Message { sequence, sender, key: Some(key), payload: Bytes::new() };
+            let message = Message { sequence, sender, key: Some(key), saved_at_ms, ..Message::default() };
             self.add_message(StoredMessage { log_index, message }, header);
         }
     }

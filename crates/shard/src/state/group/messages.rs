@@ -41,7 +41,7 @@ fn compute_union(mut ranges: SequenceRanges) -> SequenceRanges {
 impl Group {
     /// Appends the next message.
     pub(in crate::state) fn add_message(&mut self, stored: StoredMessage, header: &Header) {
-        let Message { sequence, sender, ref key, ref payload } = stored.message;
+        let Message { sequence, sender, ref key, ref payload, .. } = stored.message;
         self.review_dormancy(stored.log_index, header);
         self.advance_sequence(sequence);
         let mut size = get_retained_size(key.as_deref(), payload);

@@ -12,7 +12,7 @@ const PEER: PeerId = PeerId([1; 16]);
 
 fn add_next_message(group: &mut Group, key: Option<u8>, payload: &'static str) {
     let (sequence, key) = (group.last_sequence + 1, key.map(|key| key.to_string()));
-    let message = Message { sequence, sender: PeerId::default(), key, payload: payload.into() };
+    let message = Message { sequence, key, payload: payload.into(), ..Message::default() };
     group.add_message(StoredMessage { log_index: 0, message }, &Header::default());
 }
 
