@@ -7,6 +7,7 @@ RUN cargo build --release --locked --package listcast
 FROM debian:bookworm-slim
 RUN install --directory --owner 10001 --group 10001 --mode 700 /var/lib/listcast
 COPY --from=build /source/target/release/listcast /usr/local/bin/
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 USER 10001:10001
 ENV LISTCAST_DATA_DIR=/var/lib/listcast/data \
     LISTCAST_SECRET_FILE=/etc/listcast/secret \

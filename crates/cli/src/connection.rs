@@ -1,7 +1,7 @@
 //! The options that select a node.
 
 use crate::duration::parse_duration;
-use crate::http_client::{create_unanswered_error, exchange_request};
+use crate::http_client::{HttpConnection, create_unanswered_error, exchange_request};
 use anyhow::{Context, bail};
 use hyper::{Method, Request, Response, StatusCode, body::Bytes, header::AUTHORIZATION, http::request::Builder};
 use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER, Role};
@@ -86,7 +86,7 @@ impl ConnectionArguments {
             |error: &OperationError| error.code == ErrorCode::Unavailable && error.outcome == Outcome::Refused;
         let mut should_retry = false;
         loop {
-            let challenge = self.fetch_challenge(&options).await;
+            let challenge = self.fetch_challenge(&mut HttpConnection::default(), &options).await;
             should_retry = should_retry
                 || challenge.is_err()
                 || !(self.skips_readiness_wait || self.is_node_ready(&options).await);
@@ -103,17 +103,27 @@ impl ConnectionArguments {
         }
     }
 
-    async fn probe_path(&self, options: &ClientOptions, request: Builder) -> anyhow::Result<Response<Bytes>> {
+    async fn probe_path(
+        &self,
+        connection: &mut HttpConnection,
+        options: &ClientOptions,
+        request: Builder,
+    ) -> anyhow::Result<Response<Bytes>> {
         let credentials = options.load_credentials().map_err(convert_connect_error)?;
-        exchange_request(&credentials, self.ca_file.as_deref(), request, Vec::new(), self.timeout).await
+        exchange_request(connection, &credentials, self.ca_file.as_deref(), request, Vec::new(), self.timeout).await
     }
 
     async fn is_node_ready(&self, options: &ClientOptions) -> bool {
-        self.probe_path(options, Request::get("/healthz")).await.is_ok_and(|response| response.status().is_success())
+        let response = self.probe_path(&mut HttpConnection::default(), options, Request::get("/healthz")).await;
+        response.is_ok_and(|response| response.status().is_success())
     }
 
-    async fn fetch_challenge(&self, options: &ClientOptions) -> anyhow::Result<String> {
-        let response = self.probe_path(options, Request::head("/v1/status")).await?;
+    async fn fetch_challenge(
+        &self,
+        connection: &mut HttpConnection,
+        options: &ClientOptions,
+    ) -> anyhow::Result<String> {
+        let response = self.probe_path(connection, options, Request::head("/v1/status")).await?;
         match response.headers().get(CHALLENGE_HEADER).and_then(|value| value.to_str().ok()) {
             Some(challenge) => Ok(challenge.to_owned()),
             None => Err(convert_connect_error(ConnectError::Unverified(options.load_credentials()?.address))),
@@ -137,25 +147,44 @@ impl ConnectionArguments {
 
     async fn send_request<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> anyhow::Result<T> {
         let role = Role::required_for(method.as_str(), path);
-        let send = async |challenge| self.send_attempt(method.clone(), path, body.clone(), role, challenge).await;
-        self.call_through_restart(role, send).await
+        let send = async |challenge| {
+            self.send_attempt(&mut HttpConnection::default(), method.clone(), path, body.clone(), role, challenge).await
+        };
+        serde_json::from_slice(&self.call_through_restart(role, send).await?).context("cannot read the node's answer")
     }
 
-    async fn send_attempt<T: DeserializeOwned>(
+    /// Makes one attempt to post a binary `body`, and returns that of the response.
+    pub async fn post_bytes(
         &self,
+        connection: &mut HttpConnection,
+        path: &str,
+        body: Vec<u8>,
+    ) -> anyhow::Result<Bytes> {
+        let role = Role::required_for(Method::POST.as_str(), path);
+        let send = async {
+            let challenge = self.fetch_challenge(connection, &self.create_options(role)?).await?;
+            self.send_attempt(connection, Method::POST, path, body, role, challenge).await
+        };
+        send.await.map_err(|error| error.downcast().map_or_else(|error| error, convert_connect_error))
+    }
+
+    async fn send_attempt(
+        &self,
+        connection: &mut HttpConnection,
         method: Method,
         path: &str,
         body: Vec<u8>,
         role: Role,
         challenge: String,
-    ) -> anyhow::Result<T> {
+    ) -> anyhow::Result<Bytes> {
         let has_effect = !method.is_safe();
         // The node may have moved, and a process at its old address may have relayed the challenge.
         let credentials = self.load_credentials(role)?;
         let answer = ChallengeAnswer::new(&credentials.token, &challenge);
         let request = Request::builder().method(method).uri(path).header(AUTHORIZATION, &answer.authorization);
         let timeout = self.answer_timeout.unwrap_or(self.timeout);
-        let response = exchange_request(&credentials, self.ca_file.as_deref(), request, body, timeout).await?;
+        let response =
+            exchange_request(connection, &credentials, self.ca_file.as_deref(), request, body, timeout).await?;
         let address = credentials.address;
         let (proof, status) = (response.headers().get(PROOF_HEADER), response.status());
         if proof.is_none() && status != StatusCode::UNAUTHORIZED {
@@ -173,7 +202,7 @@ impl ConnectionArguments {
         if !status.is_success() {
             return Err(serde_json::from_slice::<OperationError>(&body).with_context(describe_answer)?.into());
         }
-        serde_json::from_slice(&body).with_context(describe_answer)
+        Ok(body)
     }
 
     pub fn create_options(&self, role: Role) -> anyhow::Result<ClientOptions> {

@@ -5,6 +5,7 @@
 //! - The exit code tells a refused operation from one whose outcome is unknown.
 //! - Users' text is escaped before it reaches a terminal.
 
+mod backup_store;
 mod commands;
 mod configuration;
 mod connection;

@@ -57,9 +57,10 @@ enum Record {
 }
 
 /// Writes the log of a group whose only member is `founder` to an empty `storage`. The group exists once the checkpoint
-/// that this starts has completed.
-pub fn create_group<M: StateMachine>(storage: &mut dyn Storage, founder: PeerId, state: M) {
-    let log = Log::new(state, Configuration { voters: [(founder, 1)].into(), ..Configuration::default() }, 1, 1);
+/// that this starts has completed. A successor cluster has its `final_id` from the start.
+pub fn create_group<M: StateMachine>(storage: &mut dyn Storage, founder: PeerId, state: M, final_id: Option<FinalId>) {
+    let (voters, is_final) = ([(founder, 1)].into(), final_id.is_some());
+    let log = Log::new(state, Configuration { voters, log_id: final_id, is_final, ..Configuration::default() }, 1, 1);
     write_checkpoint(storage, &encode_image(Generation::default(), Some(&log)));
 }
 

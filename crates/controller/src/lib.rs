@@ -13,6 +13,7 @@
 mod controller;
 #[cfg(test)]
 mod golden;
+mod image;
 mod import;
 mod leader;
 mod legacy;
@@ -21,5 +22,6 @@ mod output;
 mod state;
 
 pub use controller::{Controller, ControllerOptions, ControllerStatistics, create_cluster, create_cluster_from};
+pub use image::{ControllerImage, SuccessorOptions};
 pub use listcast_consensus::ConsensusMessage;
 pub use output::ControllerOutput;

@@ -26,7 +26,7 @@ pub struct LogPosition {
 /// The in-sync replicas of a shard. Its write quorum is [`crate::ClusterSettings::get_write_quorum`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Configuration {
-    /// Processes on different hosts.
+    /// Processes on different hosts. A shard that is restored from a backup has none until it serves.
     #[n(0)]
     pub members: Vec<Endpoint>,
     /// A position that every member had made durable when it was named, in the epoch that proposed this configuration.
@@ -135,6 +135,12 @@ impl Assignment {
     /// Returns whether `primary` has had a configuration activated in its epoch, and so may serve.
     pub fn is_activated(&self) -> bool {
         self.active.as_ref().is_some_and(|active| active.start.epoch == self.epoch)
+    }
+
+    /// Returns whether the shard is restored from a backup, and has not served since. It then continues from any former
+    /// member whose log has the start of `active`, which only the restore has written.
+    pub fn is_awaiting_restored_log(&self) -> bool {
+        self.active.as_ref().is_some_and(|active| active.members.is_empty())
     }
 
     /// Returns the number of replicas that the shard should have. A controller of release 0.4.0 may name one more.

@@ -194,6 +194,17 @@ pub enum ToController {
         #[n(1)]
         after: Option<PeerId>,
     },
+    /// Asks for a chunk of the controllers' state, for a backup. Answered by `State`, if the sender is a storage peer. It
+    /// needs protocol version 5.
+    #[n(11)]
+    ReadState {
+        /// Returned in the answer.
+        #[n(0)]
+        token: u64,
+        /// The [`StateChunk::next_cursor`] of the previous chunk. Without one, the state is at least as new as the request.
+        #[n(1)]
+        cursor: Option<StateCursor>,
+    },
 }
 
 /// An operator's request to the controllers. A repeated or delayed copy has no further effect.
@@ -350,7 +361,11 @@ impl ToController {
 impl FromController {
     /// Returns the lane that carries this message. A lost redirect is made up for by the answer to the next attempt.
     pub fn get_lane(&self) -> Lane {
-        if matches!(self, Self::Redirect { .. }) { Lane::Unreliable } else { Lane::Control }
+        match self {
+            Self::Redirect { .. } => Lane::Unreliable,
+            Self::State { .. } => Lane::Bulk,
+            _ => Lane::Control,
+        }
     }
 }
 
@@ -509,6 +524,28 @@ pub enum FromController {
         #[n(1)]
         peers: crate::AbsentPeerPage,
     },
+    /// The answer to `ReadState`.
+    #[n(16)]
+    State {
+        /// The value from the request.
+        #[n(0)]
+        token: u64,
+        /// `None` if the leader no longer has the state of the cursor.
+        #[cbor(n(1), with = "as_positional")]
+        chunk: Option<StateChunk>,
+    },
+}
+
+/// The hash of an encoded state of the controllers, and an offset in it.
+pub type StateCursor = (u64, u64);
+
+/// A piece of the controllers' encoded state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateChunk {
+    /// The bytes.
+    pub bytes: bytes::Bytes,
+    /// Present unless this is the last piece.
+    pub next_cursor: Option<StateCursor>,
 }
 
 /// The reason for [`FromController::Refused`].

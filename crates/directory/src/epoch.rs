@@ -27,13 +27,17 @@ pub fn is_loss_between(earlier: Epoch, later: Epoch) -> bool {
     earlier / LOSS_STEP != later / LOSS_STEP
 }
 
+/// Returns the least epoch of `era` whose count exceeds that of `previous`.
+pub fn create_epoch_after(previous: Epoch, era: u32) -> Epoch {
+    (((previous.max(FIRST_ERA_EPOCH) >> ERA_BITS) + 1) << ERA_BITS) | u64::from(era)
+}
+
 impl Assignment {
     /// Returns an epoch of the current era that is greater than `previous`.
     pub fn get_epoch_after(&self, directory: &Directory, previous: Epoch) -> Epoch {
         let inputs = (directory.last_generation_id(), directory.restored_version(), self.get_index_floor(directory));
         let era = xxh3_64(&listcast_wire::encode(&inputs)) as u32;
-        let count = (previous.max(FIRST_ERA_EPOCH) >> ERA_BITS) + 1;
-        (count << ERA_BITS) | u64::from(era)
+        create_epoch_after(previous, era)
     }
 
     /// Returns the epoch of the next appointment.

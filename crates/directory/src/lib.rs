@@ -43,7 +43,7 @@ pub use cache::DirectoryCache;
 pub use context::{Context, NetworkConditions};
 pub use delta::{Change, Delta, DeltaError, DirectoryUpdate};
 pub use directory::Directory;
-pub use epoch::{Epoch, is_loss_between, is_same_era};
+pub use epoch::{Epoch, create_epoch_after, is_loss_between, is_same_era};
 pub use import::ImportedDirectory;
 pub use lineage::{DirectoryPosition, FinalId};
 pub use loss::AcceptedLoss;

@@ -97,6 +97,18 @@ impl SegmentId {
         verified
     }
 
+    /// Returns the corrected `file`, if it is a whole copy in which every block is valid.
+    pub fn verify_file(&self, file: &[u8]) -> Option<Vec<u8>> {
+        let mut corrected = (file.len() as u64 == self.get_file_bytes()).then(|| Vec::with_capacity(file.len()))?;
+        for first_block in self.get_blocks().step_by(CHUNK_BLOCK_COUNT as usize) {
+            let blocks = self.get_first_chunk(&(first_block..u32::MAX));
+            let mut sealed = file[corrected.len()..][..self.count_file_bytes(&blocks)].to_vec();
+            (self.verify_blocks(&blocks, &mut sealed).block_count as usize == blocks.len()).then_some(())?;
+            corrected.extend(sealed);
+        }
+        Some(corrected)
+    }
+
     /// Returns the part of a copy from the first to the last byte of the data in `range`, if a holder serves that.
     pub(crate) fn find_file_range(&self, range: &Range<u32>) -> Option<Range<u64>> {
         let find_offset =

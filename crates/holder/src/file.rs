@@ -45,6 +45,13 @@ impl FileSegmentStore {
         Ok(Self { directory, initial_copies, workers: Default::default(), completions: channel(), on_progress })
     }
 
+    /// Durably adds `file` as `copy` to `directory`, which no store has open.
+    pub fn write_copy(directory: &Path, copy: CopyId, file: Vec<u8>) -> io::Result<()> {
+        let mut files = Files { directory: directory.into(), incoming: None, unsynced_bytes: 0 };
+        let operations = [Operation::Write { offset: 0, bytes: file }, Operation::Commit(copy)];
+        operations.into_iter().try_for_each(|operation| files.execute_operation(operation).map(drop))
+    }
+
     fn spawn_worker(&self) -> io::Result<Worker> {
         let (sender, operations) = channel();
         let mut files = Files { directory: self.directory.clone(), incoming: None, unsynced_bytes: 0 };

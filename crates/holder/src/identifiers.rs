@@ -58,11 +58,20 @@ impl fmt::Display for SegmentId {
     }
 }
 
+impl SegmentId {
+    /// Returns the ID whose [`fmt::Display`] is exactly `text`.
+    pub fn parse_text(text: &str) -> Option<Self> {
+        let (origin, data_bytes) = text.split_once('.')?;
+        let id = Self { origin: UniqueId::parse_text(origin)?, data_bytes: data_bytes.parse().ok()? };
+        (id.to_string() == text).then_some(id)
+    }
+}
+
 impl CopyId {
     /// Returns the ID whose [`fmt::Display`] is exactly `name`.
     pub fn parse_file_name(name: &str) -> Option<Self> {
-        let [origin, data_bytes, placement, extension] = *name.split('.').collect::<Vec<_>>() else { return None };
-        let segment = SegmentId { origin: UniqueId::parse_text(origin)?, data_bytes: data_bytes.parse().ok()? };
+        let [extension, placement, segment] = *name.rsplitn(3, '.').collect::<Vec<_>>() else { return None };
+        let segment = SegmentId::parse_text(segment)?;
         let copy =
             Self { segment, placement: UniqueId::parse_text(placement)?, is_evictable: extension == "evictable" };
         (copy.to_string() == name).then_some(copy)

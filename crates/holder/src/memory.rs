@@ -17,6 +17,11 @@ pub struct SegmentImage {
 }
 
 impl SegmentImage {
+    /// Adds or replaces the copy `id`.
+    pub fn insert_copy(&mut self, id: CopyId, file: Vec<u8>) {
+        self.files.insert(id, file.into());
+    }
+
     /// Returns the copies.
     pub fn iter_copies(&self) -> impl Iterator<Item = CopyId> {
         self.files.keys().copied()

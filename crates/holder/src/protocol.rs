@@ -18,6 +18,8 @@ pub enum Role {
     Holder,
     /// Its service as the primary of this shard.
     Primary(ShardId),
+    /// Its reads for a backup. It needs protocol version 5.
+    Exporter,
 }
 
 /// A role of a process.

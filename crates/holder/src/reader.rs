@@ -57,6 +57,11 @@ pub struct RangeReader {
 }
 
 impl RangeReader {
+    /// Creates a reader whose blocks take only the bandwidth that other traffic leaves. It needs protocol version 5.
+    pub fn for_background() -> Self {
+        Self { is_background: true, ..Self::default() }
+    }
+
     /// Starts reading `blocks` of `segment`, from the first of `sources` that has them.
     pub fn start_read(
         &mut self,

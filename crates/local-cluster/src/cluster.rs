@@ -124,7 +124,7 @@ impl LocalCluster {
             nodes: Mutex::default(),
             directory,
             _temporary_directory: temporary_directory,
-            http_client: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build()?,
+            http_client: reqwest::Client::builder().no_proxy().tls_certs_only([]).pool_max_idle_per_host(0).build()?,
             options,
         };
         for index in 0..cluster.options.node_count {

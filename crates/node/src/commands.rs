@@ -21,6 +21,7 @@ pub(crate) struct Callers {
     host_name_queries: FxHashMap<u64, Reply<HostNames>>,
     absent_peer_queries: FxHashMap<u64, Reply<listcast_directory::AbsentPeerPage>>,
     operator_commands: FxHashMap<u64, Reply<()>>,
+    exports: FxHashMap<u64, Reply<listcast_peer::ExportResponse>>,
     traces: FxHashMap<u64, Reply<Trace>>,
     devices: crate::device::DeviceQueues,
     /// Whether a drain was requested. The peer reads the results of its commands among those of the operator's.
@@ -33,6 +34,7 @@ impl Callers {
             + self.host_name_queries.len()
             + self.absent_peer_queries.len()
             + self.operator_commands.len()
+            + self.exports.len()
             + self.traces.len()
     }
 
@@ -51,6 +53,11 @@ impl Callers {
         }
         while let Some((token, result)) = peer.poll_absent_peers() {
             drop(self.absent_peer_queries.remove(&token).map(|reply| reply.send(result)));
+        }
+        while let Some((token, result)) = peer.poll_export() {
+            if let Some(reply) = self.exports.remove(&token) {
+                drop(reply.send(result));
+            }
         }
         while let Some((token, result)) = peer.poll_trace() {
             drop(self.traces.remove(&token).map(|reply| reply.send(result)));
@@ -118,6 +125,7 @@ impl EventLoop<'_> {
             Command::GetClusterStatus(_)
             | Command::GetHostNames(..)
             | Command::ListAbsentPeers(..)
+            | Command::ReadExport(..)
             | Command::Operate(..)
             | Command::Trace(..)
                 if callers.count_calls() >= MAX_CONTROLLER_CALLS =>
@@ -138,6 +146,10 @@ impl EventLoop<'_> {
             Command::ListAbsentPeers(after, reply) => {
                 callers.absent_peer_queries.insert(token, reply);
                 peer.query_absent_peers(now, token, after);
+            }
+            Command::ReadExport(request, reply) => {
+                callers.exports.insert(token, reply);
+                peer.start_export(now, token, *request);
             }
             Command::Operate(command, reply) => {
                 callers.operator_commands.insert(token, reply);

@@ -16,12 +16,14 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) const SHARD_STORE: &str = "shards";
 pub(crate) const CONTROLLER_STORE: &str = "controller";
 pub(crate) const SEGMENT_STORE: &str = "sealed";
-const IDENTITY_FILE: &str = "identity.key";
+pub(crate) const IDENTITY_FILE: &str = "identity.key";
 pub(crate) const CLUSTER_ID_FILE: &str = "cluster.id";
 /// The mark with a time, which earlier releases wrote, and the one without that replaces it.
 const CAUGHT_UP_FILE: &str = "caught-up.time";
 const ABSENCE_PREFIXES_FILE: &str = "absence.prefixes";
 const ABSENCE_VERSION_FILE: &str = "absence.version";
+/// Exists from before the first file of a restore until after the last one.
+pub(crate) const UNFINISHED_RESTORE_FILE: &str = "restore.unfinished";
 const PEERS_FILE: &str = "peers.txt";
 
 /// A data directory that no other node can use until this value is dropped.
@@ -41,6 +43,13 @@ impl Drop for DataDirectory {
 impl DataDirectory {
     /// Creates the directory if it is absent, and locks it.
     pub(crate) fn open(path: &Path) -> Result<Self, NodeError> {
+        let directory = Self::lock_path(path)?;
+        let is_unfinished = path.join(UNFINISHED_RESTORE_FILE).exists();
+        if is_unfinished { Err(NodeError::RestoreUnfinished(path.into())) } else { Ok(directory) }
+    }
+
+    /// Like [`Self::open`], but also takes the directory of an unfinished restore.
+    pub(crate) fn lock_path(path: &Path) -> Result<Self, NodeError> {
         create_private_directory(path)?;
         let lock = File::open(path).map_err(NodeError::for_file("open", path))?;
         match lock.try_lock() {

@@ -31,6 +31,18 @@ pub enum NodeError {
     SecretExists(PathBuf),
     #[error("secret file {0:?} is that of a successor cluster; `init` needs a secret of its own")]
     SuccessorSecret(PathBuf),
+    #[error(
+        "secret file {0:?} is not that of a successor cluster; name a new file, or run `listcast secret create-successor`"
+    )]
+    NoSuccessorSecret(PathBuf),
+    #[error(
+        "data directory {0:?} belongs to a cluster or has a storage; a restore needs a new one, with at most an identity.key"
+    )]
+    RestoreOverData(PathBuf),
+    #[error(
+        "the restore into data directory {0:?} has not finished; repeat `listcast cluster restore`, or empty the directory"
+    )]
+    RestoreUnfinished(PathBuf),
     #[error("{0:?} exceeds the limit of {MAX_SECRET_FILE_BYTES} bytes")]
     FileTooLarge(PathBuf),
     #[error("token file {0:?} must hold one non-empty line of visible ASCII; delete it to generate a new token")]

@@ -50,6 +50,7 @@ pub(crate) enum Command {
     GetDirectory(Reply<Directory>),
     GetHostNames(Vec<PeerId>, Reply<HostNames>),
     ListAbsentPeers(Option<PeerId>, Reply<listcast_directory::AbsentPeerPage>),
+    ReadExport(Box<listcast_peer::ExportRequest>, Reply<listcast_peer::ExportResponse>),
     Operate(OperatorCommand, Reply<()>),
     SetSecrets(Secrets, Reply<SecretFingerprints>),
     Trace(GroupName, Reply<Trace>),
@@ -101,6 +102,7 @@ impl Command {
             Self::GetClusterStatus(reply) => drop(reply.send(Err(error))),
             Self::GetHostNames(_, reply) => drop(reply.send(Err(error))),
             Self::ListAbsentPeers(_, reply) => drop(reply.send(Err(error))),
+            Self::ReadExport(_, reply) => drop(reply.send(Err(error))),
             Self::GetDirectory(reply) => drop(reply.send(Err(error))),
         }
     }

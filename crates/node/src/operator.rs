@@ -5,6 +5,7 @@ use crate::inbox::Command;
 use listcast_directory::control::{ClusterStatus, OperatorCommand};
 use listcast_directory::{AbsentPeerPage, Epoch, MIN_EXPIRY_PERIOD, ProtocolVersion, ShardId};
 use listcast_group::{ErrorCode, OperationError};
+use listcast_peer::{ExportRequest, ExportResponse};
 use listcast_wire::PeerId;
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout};
@@ -87,6 +88,11 @@ impl Node {
     pub async fn list_absent_peers(&self, after: Option<PeerId>) -> Result<AbsentPeerPage, OperationError> {
         self.check_version_5("the list of absent peers").await?;
         self.call(|reply| Command::ListAbsentPeers(after, reply)).await
+    }
+
+    /// Makes one read of a backup, as a [`listcast_backup::Source`] must. It is refused unless this node has storage.
+    pub async fn read_export(&self, request: ExportRequest) -> Result<ExportResponse, OperationError> {
+        self.call(|reply| Command::ReadExport(request.into(), reply)).await
     }
 
     async fn check_version_5(&self, feature: &str) -> Result<(), OperationError> {

@@ -10,6 +10,7 @@
 //! - Every submitted token is completed exactly once.
 
 mod counters;
+mod export;
 #[cfg(test)]
 mod golden;
 mod message;
@@ -22,12 +23,15 @@ mod short_pages;
 mod status;
 
 pub use counters::{add_counters, get_counter_help};
+pub use export::{ClusterDescription, ExportRequest, ExportResponse};
 pub use listcast_cluster::FatalError;
 pub use listcast_controller::create_cluster_from;
 pub use listcast_directory::control::ClusterStatus;
 pub use listcast_forward::{Trace, TraceHop};
 pub use listcast_member::{BlockId, MemorySpool, Notice, Spool};
-pub use listcast_shard::{Continuity, MulticastSource, SegmentList, ShardActivity, audit_segments, import_shards};
+pub use listcast_shard::{
+    Continuity, MulticastSource, SegmentList, ShardActivity, audit_restored_shards, audit_segments, import_shards,
+};
 pub use listcast_transport::{ClusterSecret, Transmit, TransmitBatch};
 pub use options::PeerOptions;
 pub use peer::evacuation::DrainProgress;

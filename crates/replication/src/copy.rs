@@ -28,6 +28,8 @@ pub(crate) struct ShardCopy<M> {
     /// While a snapshot is being sent, the keys of the records that were staged.
     pub staged_keys: Option<Vec<Bytes>>,
     pub is_header_dirty: bool,
+    /// Whether compactions keep all rows, because a backup is reading them.
+    pub is_pinned: bool,
     /// Whether records or entries were lost. Such a copy supplies its rows, and otherwise waits for a snapshot.
     pub is_damaged: bool,
     /// Whether the only damage is lost entries. The state is then that of a prefix of the log.
@@ -75,6 +77,7 @@ impl<M: StateMachine> ShardCopy<M> {
             imported_index: 0,
             staged_keys: None,
             is_header_dirty: true,
+            is_pinned: false,
             is_damaged: false,
             is_truncated: false,
             complete_checkpoint_count: Some(0),

@@ -2,9 +2,11 @@
 
 use crate::environment::{Environment, HostState};
 use crate::evacuation::{Evacuation, EvacuationProgress};
+use crate::export::{ExportRefusal, ShardExportResponse};
 use crate::holes::{HoleFiller, RemoteReads, RowServer};
 use crate::message::{Body, ToBackup};
 use crate::persistence::load_replicas;
+use crate::primary::Requester;
 use crate::replica::{Role, report_undone_split};
 use crate::replica_table::{ReplicaKey, ReplicaTable, get_key_hash, get_replica_key};
 use crate::{Continuity, Event, LogHandle, Output, ReplicaMessage, ReplicationStatistics, StateMachine};
@@ -114,6 +116,20 @@ impl<M: StateMachine> ReplicaHost<M> {
             Body::RowRequest(request) => {
                 if context.directory.get_peer(from.index).is_some_and(|record| record.is_storage) {
                     self.row_server.handle_request(environment, table, (from, shard), *request);
+                }
+            }
+            Body::ExportRequest { request_id, request } => {
+                if context.directory.get_peer(from.index).is_some_and(|record| record.is_storage) {
+                    let requester = Requester { endpoint: from, request_id };
+                    if let Some(replica) = table.find_by_shard(shard).filter(|replica| replica.is_serving())
+                        && let Role::Primary(primary) = &mut replica.role
+                    {
+                        primary.handle_export_request(environment, requester, *request);
+                        self.touched.push(get_replica_key(shard));
+                    } else {
+                        let refusal = ShardExportResponse::Declined(ExportRefusal::NotPrimary);
+                        requester.send_response(environment, shard, refusal);
+                    }
                 }
             }
             Body::RowResponse { request_id, rows, is_busy } => {
@@ -265,6 +281,7 @@ impl<M: StateMachine> ReplicaHost<M> {
             && let Role::Primary(primary) = &mut replica.role
         {
             result = result.and_then(|result| primary.handle_read(read_id, result));
+            result = result.and_then(|result| primary.handle_export_read(environment, read_id, result));
             self.touched.extend(result.is_none().then(|| get_replica_key(replica.shard)));
         } else if let Some(Role::Backup(backup)) = table.find_by_hash(hash).map(|replica| &mut replica.role) {
             result = result.and_then(|result| backup.handle_read(environment, read_id, result));

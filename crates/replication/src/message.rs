@@ -43,6 +43,15 @@ pub(crate) enum Body {
     },
     Ping(u64),
     Pong(u64),
+    /// From any storage peer. It needs protocol version 5.
+    ExportRequest {
+        request_id: u64,
+        request: Box<crate::ShardExportRequest>,
+    },
+    ExportResponse {
+        request_id: u64,
+        response: Box<crate::ShardExportResponse>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

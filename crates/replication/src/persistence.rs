@@ -130,15 +130,34 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
     fn is_row_live(&self, key: &[u8], index: u64) -> bool {
         self.is_damaged || self.state.is_row_live(key, index)
     }
+
+    fn is_pinned(&self) -> bool {
+        self.is_pinned
+    }
 }
 
 /// Stages a copy that was converted from another format, with `state` at `position`. The caller puts its rows at
 /// [`crate::IMPORTED_ROW_INDEX`], and starts a checkpoint.
 pub fn import_copy<M: StateMachine>(storage: &mut dyn Storage, shard: ShardId, state: M, position: LogPosition) {
+    let mut copy = create_copy_at(shard, state, position);
+    copy.imported_index = position.index;
+    stage_new_copy(storage, copy);
+}
+
+/// Stages a copy from a backup, with `state` at the committed `position`. The caller puts its rows, and starts a checkpoint.
+pub fn restore_copy<M: StateMachine>(storage: &mut dyn Storage, shard: ShardId, state: M, position: LogPosition) {
+    let mut copy = create_copy_at(shard, state, position);
+    copy.advance_commit(position.index);
+    stage_new_copy(storage, copy);
+}
+
+fn create_copy_at<M: StateMachine>(shard: ShardId, state: M, position: LogPosition) -> ShardCopy<M> {
     let mut history = LogHistory::default();
     history.advance_to(position);
-    let mut copy = ShardCopy::new(shard, state, history);
-    copy.imported_index = position.index;
+    ShardCopy::new(shard, state, history)
+}
+
+fn stage_new_copy<M: StateMachine>(storage: &mut dyn Storage, mut copy: ShardCopy<M>) {
     copy.mark_all_dirty();
     while copy.stage_change(storage) {}
     copy.stage_header(storage);

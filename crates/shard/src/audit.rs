@@ -73,6 +73,41 @@ pub fn audit_segments(
     Ok(compared_count)
 }
 
+/// Checks the copies that a restore has written to the storage that `open_storage` returns: each has the row or the
+/// segment of everything that it retains, and none lacks one of `saved_sequences`.
+pub fn audit_restored_shards(
+    open_storage: &dyn Fn() -> Box<dyn Storage>,
+    read_segment: &dyn Fn(SegmentId) -> Option<Vec<u8>>,
+    saved_sequences: &[(GroupName, Sequence)],
+) -> Result<(), String> {
+    let mut storage = open_storage();
+    let replicas = ReplicaHost::<ShardState>::open(&mut *storage).map_err(|error| error.to_string())?;
+    for (name, sequence) in saved_sequences {
+        let state = replicas.iter_copies().find(|(shard, ..)| shard.contains_hash(name.get_hash()));
+        if state.is_none_or(|(_, state, _)| state.get_sequence_bound(name) < *sequence) {
+            return Err(format!("{name:?} lacks the saved sequence {sequence}"));
+        }
+    }
+    for (shard, state, _) in replicas.iter_copies() {
+        let segments = list_segments(state);
+        if let Some((id, _)) = segments.iter().find(|(id, _)| read_segment(*id).is_none()) {
+            return Err(format!("shard {shard} lacks the segment {id}"));
+        }
+        audit_segments(&mut *open_storage(), (shard, &segments), read_segment, false)?;
+        let rows = scan_rows(&mut *storage, get_shard_keys(shard).into()).ok_or(format!("shard {shard} has a hole"))?;
+        for (name, group) in state.groups.iter_range(0..END_PREFIX) {
+            let sequences = group.iter_retained(0, group.last_sequence).flat_map(|(first, last)| first..=last);
+            let value_keys =
+                sequences.filter(|&next| !group.is_sealable(next)).map(|next| rows::get_message_key(name, next));
+            let mut keys = value_keys.chain(state.list_all_archived(name).into_iter().map(rows::get_archive_key));
+            if let Some(key) = keys.find(|key| !rows.contains_key(&key[..])) {
+                return Err(format!("{name:?} lacks the row {}", key.escape_ascii()));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Returns the newest row of each key, unless `region` has a hole.
 fn scan_rows(storage: &mut dyn Storage, region: Region) -> Option<BTreeMap<Bytes, Row>> {
     let (mut regions, mut rows) = (vec![region], Vec::new());

@@ -10,8 +10,12 @@ mod outbox;
 mod service;
 mod state;
 
-pub use audit::{SegmentList, audit_segments};
+pub use audit::{SegmentList, audit_restored_shards, audit_segments};
 pub use host::{ShardActivity, ShardHost, ShardStatistics};
 pub use import::import_shards;
 pub use listcast_replication::{Continuity, EvacuationProgress, ReplicaMessage};
+pub use listcast_replication::{
+    ExportCursor, ExportRefusal, ExportedSnapshot, ShardExportRequest, ShardExportResponse,
+};
 pub use outbox::{MulticastSource, ShardOutput};
+pub use state::image::ShardImage;

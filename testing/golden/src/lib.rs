@@ -33,7 +33,8 @@ impl Line {
         Self { name: name.into(), values: values.iter().map(|value| Bytes::copy_from_slice(value)).collect() }
     }
 
-    fn parse(text: &str) -> Self {
+    /// Parses one line of a file.
+    pub fn parse(text: &str) -> Self {
         let mut words = text.split(' ');
         let name = words.next().expect("a split has a first part").into();
         let parse_value = |word| hex::decode(word).unwrap_or_else(|error| panic!("{error} in {text:?}")).into();

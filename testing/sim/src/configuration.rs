@@ -172,6 +172,8 @@ pub struct RunConfiguration {
     pub starts_with_previous_version: bool,
     /// The kinds of fault to draw from.
     pub fault_kinds: Vec<FaultKind>,
+    /// Whether an operator takes backups all the time.
+    pub has_backups: bool,
     /// The number of faults to draw.
     pub fault_count: usize,
     /// Whether a destructive fault may overlap other faults. No safe recovery may exist then, so only safety is checked.
@@ -208,6 +210,7 @@ impl RunConfiguration {
             spool_loss_interval: None,
             starts_with_previous_version: false,
             fault_kinds: Vec::new(),
+            has_backups: false,
             fault_count: 0,
             overlaps_destructive_faults: false,
         }
@@ -291,6 +294,7 @@ impl RunConfiguration {
             max_shard_worker_delay: matches!(seed % 11, 4..=6 | 8)
                 .then(|| Duration::from_millis([1, 10, 100][(seed / 11 % 3) as usize])),
             has_devices: seed % 4 == 1,
+            has_backups: seed % 13 < 4,
             spool_bytes: [0, 16 << 10, 1 << 30][(seed / 3 % 3) as usize],
             spool_loss_interval: (seed % 7 < 3).then_some(3),
             ..Self::new(seed, 0, 0)

@@ -7,6 +7,7 @@
 //! - No datagram arrives within the time window in which it was sent, so the workers of a window are independent.
 //! - The cost of an event does not depend on the number of peers.
 
+mod backups;
 pub mod check;
 mod client;
 mod cluster;
@@ -43,6 +44,7 @@ mod usage;
 mod worker;
 mod workload;
 
+pub use backups::BackupResult;
 pub use configuration::{FaultKind, RunConfiguration, Topology};
 pub use disk::{DiskCondition, DiskDamage};
 pub use fault::Fault;

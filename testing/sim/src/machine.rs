@@ -26,7 +26,7 @@ use crate::usage::Usage;
 
 type Completion = (u64, Result<Response, OperationError>);
 
-const CLUSTER_ID: [u8; 16] = *b"simulatedcluster";
+pub const CLUSTER_ID: [u8; 16] = *b"simulatedcluster";
 /// The position of the shard storage in [`Machine::volumes`].
 pub const SHARD_VOLUME: usize = 0;
 /// The position of the controller storage in [`Machine::volumes`].

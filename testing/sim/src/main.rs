@@ -59,6 +59,7 @@ impl Summary {
         self.run_count += 1;
         let counts = [
             ("acknowledged calls", report.acknowledged_count as u64),
+            ("backups", report.backup_count as u64),
             ("calls", report.call_count as u64),
             ("converged runs", report.has_converged.into()),
             ("datagrams", report.datagram_count),

@@ -45,6 +45,8 @@ pub struct RunReport {
     pub device_delivery_count: usize,
     /// The number of transient messages that subscribers received.
     pub transient_count: usize,
+    /// The number of backups that have ended and were checked.
+    pub backup_count: usize,
     /// The number of datagrams sent.
     pub datagram_count: u64,
     /// A hash of the times of all results and deliveries.
@@ -81,6 +83,7 @@ fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
         simulation.wait_until_healthy()?;
     }
     simulation.start_workload();
+    simulation.start_random_backups();
     let result = Injector::inject_faults(simulation, images).and_then(|is_recoverable| {
         simulation.heal_faults()?;
         simulation.stop_workload();
@@ -91,6 +94,7 @@ fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
             Err(violation) if !is_recoverable && violation.promise == Promise::Progress => Ok(false),
             // A cluster that calls itself healthy must have everything, whatever the faults were.
             result => result
+                .and_then(|()| simulation.check_last_backup())
                 .and_then(|()| simulation.check_service())
                 .and_then(|()| simulation.check_no_later_absence())
                 .map(|()| true),
@@ -132,6 +136,7 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
         transient_count: (simulation.history.features.events.iter())
             .filter(|(.., event)| matches!(event, listcast_group::Event::Transient { .. }))
             .count(),
+        backup_count: simulation.backups.checked_count,
         datagram_count: simulation.get_datagram_count(),
         fingerprint: hasher.finish(),
     }

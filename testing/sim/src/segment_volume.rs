@@ -63,6 +63,12 @@ impl SegmentVolume {
         self.store.as_ref().map_or_else(|| self.image.clone(), |store| store.capture_image(false))
     }
 
+    /// Starts with the copies that a restore has written.
+    pub fn install_image(&mut self, image: SegmentImage) {
+        self.fates = image.iter_copies().map(|copy| (copy, Fate::Stored)).collect();
+        self.image = image;
+    }
+
     pub fn save_backup(&mut self) {
         self.backup = self.copy_image();
     }

@@ -106,7 +106,7 @@ impl Simulation {
     }
 
     /// Returns whether the history of a shard may fork, so that an earlier table returns.
-    fn may_fork_history(&self) -> bool {
+    pub(crate) fn may_fork_history(&self) -> bool {
         let configuration = &self.cluster.configuration;
         self.segment_checker.has_restored_image
             || configuration.overlaps_destructive_faults

@@ -32,6 +32,7 @@ pub struct Simulation {
     pub(crate) feature_workload: FeatureWorkload,
     pub(crate) transient_workload: crate::features::TransientWorkload,
     pub(crate) devices: crate::devices::Devices,
+    pub(crate) backups: crate::backups::Backups,
     pub(crate) scheduled_faults: EventQueue<Fault>,
     pub(crate) limited_disks: LimitedDisks,
     pub(crate) segment_checker: crate::segments::SegmentChecker,
@@ -67,6 +68,7 @@ impl Simulation {
             feature_workload: FeatureWorkload::new(configuration.seed),
             transient_workload: crate::features::TransientWorkload::new(configuration.seed),
             devices: crate::devices::Devices::new(configuration.seed),
+            backups: crate::backups::Backups::new(configuration.seed),
             cluster: Cluster::new(configuration),
             scheduled_call_indexes: Vec::new(),
             scheduled_faults: EventQueue::default(),
@@ -157,6 +159,7 @@ impl Simulation {
         loop {
             let limit = [self.scheduled_faults.peek_time(), self.workload.next_step_time, self.devices.next_step_time]
                 .into_iter()
+                .chain([self.backups.next_step_time])
                 .flatten()
                 .fold(end, Time::min);
             let (result, entries) = (self.cluster.run_until(limit), self.cluster.take_entries());
@@ -170,6 +173,8 @@ impl Simulation {
                 self.run_workload_step();
             } else if self.devices.next_step_time == Some(limit) {
                 self.run_device_step();
+            } else if self.backups.next_step_time == Some(limit) {
+                self.run_backup_step()?;
             } else {
                 return Ok(());
             }

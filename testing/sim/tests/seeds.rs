@@ -18,6 +18,7 @@ fn fixed_seeds_keep_every_promise() {
         compute_total(|report| report.unknown_count),
         compute_total(|report| report.gap_count),
         compute_total(|report| report.split_count),
+        compute_total(|report| report.backup_count),
         compute_total(|report| report.absence_count),
         compute_total(|report| report.decommission_count),
     ];

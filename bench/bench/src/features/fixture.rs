@@ -111,8 +111,10 @@ impl<'a> Fixture<'a> {
 
     pub async fn wait_for_subscribers(&self, count: usize) -> Result<()> {
         let node = self.application.as_ref().context("the application's node is embedded")?.get_node(0)?;
-        let (client, url) =
-            (reqwest::Client::builder().no_proxy().build()?, format!("http://{}/metrics", node.api_address));
+        let (client, url) = (
+            reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?,
+            format!("http://{}/metrics", node.api_address),
+        );
         let (line, start) = (format!("\nlistcast_stream_subscribers {count}\n"), Instant::now());
         while !client.get(&url).bearer_auth(&node.api_token).send().await?.text().await?.contains(&line) {
             ensure!(start.elapsed() < EVENT_TIMEOUT, "the node did not get {count} subscribers");

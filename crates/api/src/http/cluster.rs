@@ -1,8 +1,8 @@
-//! The routes with which an operator changes the cluster's settings and recovers it.
+//! The routes with which an operator changes the cluster's settings, backs it up and recovers it.
 
 use super::{
     ApiError, SharedState,
-    extract::{parse_query, read_json_body},
+    extract::{parse_query, read_body, read_json_body},
     peers::convert_to_millis,
 };
 use axum::{Json, body::Body, http::Uri};
@@ -65,6 +65,16 @@ pub(super) async fn update_settings(state: SharedState, body: Body) -> Result<Js
         tracing::warn!(?retention, "changed the cluster's retention");
     }
     get_settings(state).await
+}
+
+/// Makes one read for `listcast cluster backup`. The bodies are binary, and may change with each protocol version.
+#[utoipa::path(post, path = "/v1/cluster/export",
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = OK, body = String, content_type = "application/octet-stream"), (status = "default", body = ErrorBody)))]
+pub(super) async fn read_export(state: SharedState, body: Body) -> Result<bytes::Bytes, ApiError> {
+    let request = listcast_wire::decode(&read_body(body).await?)
+        .map_err(|error| listcast_frames::refuse_invalid(format!("the body is not a read of a backup: {error}")))?;
+    Ok(listcast_wire::encode(&state.node.read_export(request).await?))
 }
 
 /// Makes the controllers and all shards continue from the running nodes' disks, and returns the cluster's status.

@@ -40,6 +40,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/openapi.json", get(|| async { Json(openapi::ApiDescription::openapi()) })),
         ("/v1/status", get(status::get_status)),
         ("/v1/cluster", get(status::get_cluster)),
+        ("/v1/cluster/export", post(cluster::read_export)),
         ("/v1/cluster/recover", post(cluster::recover_cluster)),
         ("/v1/cluster/settings", get(cluster::get_settings).patch(cluster::update_settings)),
         ("/v1/cluster/upgrade", get(upgrade::get_upgrade).post(upgrade::activate_version)),

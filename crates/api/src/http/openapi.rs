@@ -59,6 +59,7 @@ static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock
         status::get_cluster,
         cluster::get_settings,
         cluster::update_settings,
+        cluster::read_export,
         cluster::recover_cluster,
         super::upgrade::get_upgrade,
         super::upgrade::activate_version,

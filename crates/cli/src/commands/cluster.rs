@@ -1,6 +1,6 @@
 //! `listcast cluster`.
 
-use super::{recover, settings, upgrade};
+use super::{backup, recover, restore, settings, upgrade};
 use crate::{output::Output, signal::StopSignal};
 use anyhow::{Context, bail};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
@@ -24,6 +24,10 @@ pub enum ClusterCommand {
     Upgrade(upgrade::UpgradeArguments),
     /// Make the controllers and all shards continue from the running nodes' disks
     Recover(recover::RecoverArguments),
+    /// Take an incremental backup of the running cluster through a storage node, or list or verify backups
+    Backup(backup::BackupArguments),
+    /// Create a data directory of a successor cluster from a backup
+    Restore(restore::RestoreArguments),
 }
 
 #[derive(clap::Args)]
@@ -47,6 +51,8 @@ pub async fn run_cluster(command: ClusterCommand, output: Output) -> anyhow::Res
         ClusterCommand::Up(arguments) => run_local_cluster(arguments, output).await,
         ClusterCommand::Settings(arguments) => settings::run_settings(arguments, output).await,
         ClusterCommand::Upgrade(arguments) => upgrade::run_upgrade(arguments, output).await,
+        ClusterCommand::Backup(arguments) => backup::run_backup(arguments, output).await,
+        ClusterCommand::Restore(arguments) => restore::run_restore(arguments, output).await,
         ClusterCommand::Recover(arguments) => recover::run_recover(arguments, output).await,
     }
 }

@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod backup;
 pub mod cluster;
 pub mod dashboard;
 pub mod demo;
@@ -12,6 +13,7 @@ pub mod namespace;
 pub mod node;
 pub mod peer;
 pub mod recover;
+mod restore;
 pub mod secret;
 pub mod send;
 pub mod settings;

@@ -54,6 +54,7 @@ impl Cluster {
         self.status_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.host_name_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.absent_peer_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
+        self.state_queries.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.operator_commands.collect_requests(now, &mut self.outbox.random, &mut requests);
         self.detect_failures(now, &mut requests);
         self.report_local_state(now, &mut requests);
@@ -76,6 +77,7 @@ impl Cluster {
         self.status_queries.repeat_requests(now);
         self.host_name_queries.repeat_requests(now);
         self.absent_peer_queries.repeat_requests(now);
+        self.state_queries.repeat_requests(now);
         self.operator_commands.repeat_requests(now);
     }
 
@@ -145,6 +147,7 @@ impl Cluster {
             self.status_queries.poll_timeout(),
             self.host_name_queries.poll_timeout(),
             self.absent_peer_queries.poll_timeout(),
+            self.state_queries.poll_timeout(),
             self.operator_commands.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()

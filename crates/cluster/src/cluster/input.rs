@@ -155,6 +155,7 @@ impl Cluster {
                 self.request_version(now, version, Some(source));
             }
             FromController::AbsentPeers { token, peers } => self.absent_peer_queries.complete_query(token, peers),
+            FromController::State { token, chunk } => self.state_queries.complete_query(token, chunk),
             FromController::HostNames { token, names } => self.host_name_queries.complete_query(token, names),
             FromController::Status { token, status } => {
                 self.status_queries.handle_answer(&ToController::QueryStatus { token }, Ok(*status));

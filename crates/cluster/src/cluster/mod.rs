@@ -18,7 +18,9 @@ use crate::snapshot_server::SnapshotServer;
 use crate::spreader::{Spreader, StandbyDeltas};
 use crate::suspicions::Suspicions;
 use crate::{ClusterOutput, ClusterStatistics, FatalError, QueryError};
-use listcast_directory::control::{AdmissionRequest, ClusterStatus, HostNames, OperatorCommand, ToController};
+use listcast_directory::control::{
+    AdmissionRequest, ClusterStatus, HostNames, OperatorCommand, StateChunk, StateCursor, ToController,
+};
 use listcast_directory::{Context, Directory, DirectoryCache, DirectoryUpdate, NetworkConditions, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, RateBudget, Time};
 use std::net::SocketAddr;
@@ -77,6 +79,7 @@ pub struct Cluster {
     status_queries: Queries<ClusterStatus>,
     host_name_queries: Queries<HostNames>,
     absent_peer_queries: Queries<listcast_directory::AbsentPeerPage>,
+    state_queries: Queries<Option<StateChunk>>,
     operator_commands: Queries<()>,
 }
 
@@ -113,6 +116,7 @@ impl Cluster {
             status_queries: Queries::new(),
             host_name_queries: Queries::new(),
             absent_peer_queries: Queries::new(),
+            state_queries: Queries::new(),
             operator_commands: Queries::new(),
         }
     }
@@ -333,6 +337,17 @@ impl Cluster {
     /// Returns the result of a [`Self::query_absent_peers`] call, with its token.
     pub fn poll_absent_peers(&mut self) -> Option<(u64, Result<listcast_directory::AbsentPeerPage, QueryError>)> {
         self.absent_peer_queries.poll_result()
+    }
+
+    /// Asks the leader for a chunk of its state. The result comes from [`Self::poll_state`] within 2 s.
+    pub fn query_state(&mut self, now: Time, token: u64, cursor: Option<StateCursor>) {
+        self.state_queries.start_query(now, token, ToController::ReadState { token, cursor });
+        self.is_dirty = true;
+    }
+
+    /// Returns the result of a [`Self::query_state`] call, with its token.
+    pub fn poll_state(&mut self) -> Option<(u64, Result<Option<StateChunk>, QueryError>)> {
+        self.state_queries.poll_result()
     }
 
     /// Sends `command` to the controllers. The result comes from [`Self::poll_operator_result`] within 2 s.

@@ -36,7 +36,7 @@ impl ShardTable {
     }
 
     /// Makes `holder`, which has asked about its copy of `shard`, a former member again if no member has a log. Only a
-    /// forced recovery continues from the log of a former member.
+    /// forced recovery, or a shard that is restored from a backup, continues from the log of a former member.
     pub fn record_replaced_holder(&mut self, draft: &Draft, shard: ShardId, holder: Endpoint) -> Option<()> {
         let directory = &draft.directory;
         directory.get_peer(holder.index).filter(|record| record.is_storage)?;

@@ -12,6 +12,7 @@ mod detector;
 mod draft;
 mod drains;
 mod expiry;
+mod exports;
 mod grace;
 mod group;
 mod host_ids;
@@ -94,6 +95,7 @@ pub(crate) struct Leader {
     peer_requests: VecDeque<(Sender, ToController)>,
     shard_reports: VecDeque<(Sender, Endpoint, ShardReport)>,
     status_queries: VecDeque<(Sender, u64)>,
+    exports: exports::StateExports,
     commands: VecDeque<(Sender, u64, OperatorCommand)>,
     deferred: DeferredCommands,
     decommissions: DecommissionProgress,
@@ -146,6 +148,7 @@ impl Leader {
             peer_requests: VecDeque::new(),
             shard_reports: VecDeque::new(),
             status_queries: VecDeque::new(),
+            exports: Default::default(),
             commands: VecDeque::new(),
             deferred: DeferredCommands::default(),
             decommissions: DecommissionProgress::default(),
@@ -189,6 +192,12 @@ impl Leader {
             }
             (request @ ToController::Admit(_), _) => return push_bounded(&mut self.admissions, (sender, request)),
             (ToController::QueryStatus { token }, _) => return push_bounded(&mut self.status_queries, (sender, token)),
+            (ToController::ReadState { token, cursor }, endpoint) => {
+                let record = endpoint.and_then(|endpoint| self.draft.directory.get_peer(endpoint.index));
+                if record.is_some_and(|record| record.is_storage) {
+                    self.exports.handle_request(now, sender, token, cursor, outputs);
+                }
+            }
             (ToController::Command { token, command }, _) => {
                 return push_bounded(&mut self.commands, (sender, token, command));
             }
@@ -317,12 +326,13 @@ impl Leader {
         if is_confirmed {
             self.answer_status_queries(state, &members, outputs);
         }
+        let needs_commit = self.exports.answer_first_requests(state, &mut self.draft);
         let batch = self.plan_batch(state, &members, consensus.get_committed_final_id(), is_confirmed)?;
         self.ping_silent_replicas(now, outputs);
         let (directory, loads) = (&self.draft.directory, &self.shards.loads);
         self.survey.send_probes(now, directory, loads, outputs);
         let desired_members = self.group.choose_members(now, directory, loads, &members, self.peer_id);
-        let command = (batch != Batch::default()).then(|| batch.encode_command());
+        let command = (needs_commit || batch != Batch::default()).then(|| batch.encode_command());
         if command.is_none() {
             self.draft.release_messages(outputs);
         }
@@ -456,7 +466,9 @@ impl Leader {
 
     pub fn poll_timeout(&self, can_propose: bool) -> Option<Time> {
         let has_commands = !self.commands.is_empty() && self.deferred.is_empty();
-        let has_requests = has_commands || !(self.shard_reports.is_empty() && self.status_queries.is_empty());
+        let has_requests = has_commands
+            || self.exports.has_requests()
+            || !(self.shard_reports.is_empty() && self.status_queries.is_empty());
         let planning_deadlines = [
             has_requests.then_some(self.last_flush_time),
             self.shards.poll_timeout(self.last_flush_time),

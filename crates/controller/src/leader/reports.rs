@@ -73,6 +73,10 @@ impl ShardTable {
                 if let Some(watch) = self.watches.get_mut(&shard) {
                     watch.blockage = Some(Blockage { missing_replicas, best_holder, report_time: draft.now });
                 }
+                // A holder that the primary probes as a target asks nobody about its copy.
+                if let Some(holder) = best_holder.filter(|_| assignment.is_awaiting_restored_log()) {
+                    self.record_replaced_holder(draft, shard, holder);
+                }
             }
             ShardReport::BacklogMissing { .. } => {
                 if let Some(watch) = self.watches.get_mut(&shard) {

@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 enum ShardOutage {
     TooFewHosts,
     NoLiveReplica,
+    Restoring,
     Blocked,
     BacklogMissing,
     SegmentsMissing,
@@ -213,6 +214,8 @@ impl<'a> StatusBuilder<'a> {
             Some(ShardOutage::NoController)
         } else if host_count < directory.get_replica_floor() {
             Some(ShardOutage::TooFewHosts)
+        } else if assignment.is_awaiting_restored_log() {
+            Some(ShardOutage::Restoring)
         } else if !is_primary_live {
             Some(ShardOutage::NoLiveReplica)
         } else if self.get_missing_replicas(assignment.shard).is_some() {
@@ -237,6 +240,7 @@ impl<'a> StatusBuilder<'a> {
                 )
             }
             ShardOutage::NoLiveReplica => "none of its replicas is live".to_owned(),
+            ShardOutage::Restoring => "waits for the node to which its part of the backup was restored".to_owned(),
             ShardOutage::Blocked => "too few intact logs for a safe recovery".to_owned(),
             ShardOutage::BacklogMissing => "a part of its backlog is on no live peer".to_owned(),
             ShardOutage::SegmentsMissing => "a sealed segment of its backlog is intact on no live peer".to_owned(),

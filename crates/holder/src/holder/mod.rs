@@ -105,7 +105,7 @@ impl Holder {
                 copies.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
                 self.update_sizes();
             }
-            (Body::Report(_) | Body::Shed(_) | Body::Data { .. }, _) | (_, Role::Holder) => {}
+            (Body::Report(_) | Body::Shed(_) | Body::Data { .. }, _) | (_, Role::Holder | Role::Exporter) => {}
         }
     }
 

@@ -185,6 +185,7 @@ impl Harness {
                     .push_back((PRIMARY, Output::new(Role::Primary(shard), Address::for_holder(sender), body)));
             }
             (Role::Primary(shard), _) => self.received.push((from, shard, message.body)),
+            (Role::Exporter, _) => unreachable!("no test takes a backup"),
         }
     }
 }

@@ -4,6 +4,7 @@ mod application;
 mod devices;
 mod drain;
 pub(crate) mod evacuation;
+mod exports;
 mod inspection;
 mod prefetch;
 mod receive;
@@ -85,6 +86,8 @@ pub struct Peer {
     rejections: VecDeque<(u64, OperationError)>,
     notices: VecDeque<Notice>,
     traces: Traces,
+    /// Present once a backup has been taken through this peer.
+    exports: Option<Box<exports::Exports>>,
     input_backlog: shedding::InputBacklog,
     malformed_frame_count: u64,
 }
@@ -170,6 +173,7 @@ impl Peer {
             succession: succession::Succession::new(successor_id),
             rejections: VecDeque::new(),
             traces: Traces::default(),
+            exports: None,
             notices: VecDeque::new(),
             input_backlog: shedding::InputBacklog::default(),
             malformed_frame_count: 0,
@@ -387,6 +391,7 @@ impl Peer {
             self.holder_timeout.filter(|_| is_admitted),
             self.edge.as_ref().and_then(|edge| edge.poll_timeout()).filter(|_| is_admitted),
             self.drain_phase.poll_timeout(),
+            self.exports.as_ref().and_then(|exports| exports.poll_timeout()).filter(|_| is_admitted),
         ];
         deadlines.into_iter().flatten().min()
     }

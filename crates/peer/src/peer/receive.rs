@@ -5,6 +5,7 @@ use crate::message::{FORWARD_CHANNEL_TAG, Message};
 use listcast_cluster::Obstacle;
 use listcast_group::EventSink;
 use listcast_group::protocol::ToMember;
+use listcast_holder::Role;
 use listcast_transport::{Source, TransportEvent};
 use listcast_wire::{DecodeError, Time};
 
@@ -134,6 +135,12 @@ impl Peer {
                 if !context.directory.is_live(endpoint) {
                     self.cluster.notify_down_peer(now, endpoint);
                 }
+            }
+            (Message::Replica(message), Source::Admitted { endpoint }, _) if message.is_export_response() => {
+                self.dispatch_export_response(endpoint, message)
+            }
+            (Message::Segment(message), Source::Admitted { endpoint }, _) if message.receiver == Role::Exporter => {
+                self.dispatch_exported_blocks(now, endpoint, message)
             }
             (Message::Replica(message), Source::Admitted { endpoint }, Some(context)) => {
                 self.shards.handle_replica_message(&context, endpoint, message);

@@ -68,6 +68,9 @@ impl Peer {
         if take(&mut self.unflushed.holder) {
             self.flush_holder(now);
         }
+        if self.exports.is_some() {
+            self.flush_exports(now);
+        }
         self.advance_drain(now);
         self.flush_cluster(now);
         let has_directory_work = self.route_forwarder_outputs(now);

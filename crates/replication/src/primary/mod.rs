@@ -2,6 +2,7 @@
 
 mod batching;
 mod confirmation;
+mod exports;
 mod follower;
 mod latency;
 mod reconfiguration;
@@ -13,6 +14,7 @@ mod spares;
 mod suspension;
 
 pub use batching::LogHandle;
+pub(crate) use exports::Requester;
 
 use crate::StateMachine;
 use crate::copy::ShardCopy;
@@ -49,6 +51,8 @@ pub(crate) struct Primary {
     /// The index up to which recovery has found the adopted log on another member.
     recovered_shared_index: u64,
     followers: Vec<Follower>,
+    /// The sessions of backups, in the order of their last requests.
+    exports: Vec<exports::Session>,
     round_count: u64,
     batcher: batching::Batcher,
     checks: confirmation::Checks,
@@ -102,6 +106,7 @@ impl Primary {
             start_index: None,
             recovered_shared_index: 0,
             followers: Vec::new(),
+            exports: Vec::new(),
             round_count: 0,
             batcher: batching::Batcher::default(),
             checks: confirmation::Checks::default(),
@@ -269,6 +274,9 @@ impl Primary {
                 self.local_waiting_since.is_some() || copy.staged_keys.is_some() || copy.is_completing(environment);
         } else if self.resignation.is_some() {
             self.followers.clear();
+        }
+        if let Some(copy) = copy.as_mut().filter(|copy| copy.is_pinned || !self.exports.is_empty()) {
+            self.serve_exports(environment, copy);
         }
         self.continue_resignation(environment);
         is_waiting

@@ -67,7 +67,8 @@ impl Primary {
         let own_position = copy.as_ref().and_then(ShardCopy::get_intact_position);
         self.followers.iter_mut().for_each(|follower| follower.send_probe(environment, own_position));
         let Some(active) = &self.assignment.active else { return self.start_first_log(environment, copy) };
-        let is_member = |endpoint: Endpoint| active.members.iter().any(|member| member.index == endpoint.index);
+        let members = if self.assignment.is_awaiting_restored_log() { &active.former_members } else { &active.members };
+        let is_member = |endpoint: Endpoint| members.iter().any(|member| member.index == endpoint.index);
         let straggler_deadline = self.phase_start + self.get_answer_timeout(MIN_STRAGGLER_TIMEOUT);
         if context.now < straggler_deadline
             && self.followers.iter().any(|next| is_member(next.endpoint) && next.get_probed_log().is_none())

@@ -59,7 +59,8 @@ impl Primary {
         }
         if let Some(staged_keys) = copy.staged_keys.take() {
             let mut snapshot_index = None;
-            for snapshot in self.followers.iter_mut().filter_map(Follower::get_snapshot_mut) {
+            let exported_snapshots = self.exports.iter_mut().filter_map(|session| session.get_snapshot_mut());
+            for snapshot in self.followers.iter_mut().filter_map(Follower::get_snapshot_mut).chain(exported_snapshots) {
                 snapshot.queue_staged_keys(&staged_keys, true);
                 (snapshot_index, copy.staged_keys) = (snapshot_index.max(snapshot.index), Some(Vec::new()));
             }

@@ -4,6 +4,7 @@
 //! them. A record that changes after it was sent is sent again in the next pass. The snapshot's position is that of the moment at which
 //! no change is left. Rows that are committed by then become a hole at the receiver; later ones are in the snapshot.
 
+mod export;
 mod imported_rows;
 mod receiver;
 mod sender;

@@ -16,6 +16,7 @@ mod generations;
 mod golden;
 pub(crate) mod group;
 pub(crate) mod hash_ordered_map;
+pub(crate) mod image;
 pub(crate) mod key_extents;
 mod legacy;
 pub(crate) mod member_page;

@@ -48,6 +48,10 @@ pub trait Partition {
     fn mark_all_dirty(&mut self);
     /// Returns whether a row is still needed. A dead row must stay dead, and so must the older rows of its key.
     fn is_row_live(&self, key: &[u8], index: u64) -> bool;
+    /// Returns whether its dead and replaced rows must be kept for now, because an earlier state is being read.
+    fn is_pinned(&self) -> bool {
+        false
+    }
 }
 
 /// Call [`Scheduler::run`] after each batch of inputs, at [`Scheduler::poll_timeout`] and on storage progress.
@@ -179,7 +183,7 @@ impl Scheduler {
                 None => return,
                 Some(MaintenanceRequest::ClassifyRows(rows)) => {
                     storage.submit_liveness(self.classifier.classify_rows(&rows, partitions));
-                    if self.classifier.has_stalled_partition() {
+                    if self.classifier.has_stalled_partition() || partitions.iter().any(|next| next.is_pinned()) {
                         self.request_compaction(now, storage);
                     }
                 }

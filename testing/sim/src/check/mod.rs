@@ -43,6 +43,8 @@ const MAX_FLEET_SEARCH_SIZE: usize = 1000;
 pub enum Promise {
     /// Every call ends within its timeout.
     CallsEnd,
+    /// A backup has what was acknowledged before it started, and each row and segment that its state needs.
+    BackupIsComplete,
     /// A sequence names one message and a message has one sequence, for senders and all members.
     OneSequence,
     /// Sequences are consecutive, unless a shard has started from disks that cannot be told from restored ones.

@@ -2,6 +2,7 @@
 
 mod absences;
 mod backlog_copies;
+mod backups;
 mod catch_up;
 mod devices;
 mod disks;

@@ -17,7 +17,7 @@ pub struct HttpInterface {
 
 impl HttpInterface {
     pub fn new(credentials: Credentials) -> Result<Self> {
-        Ok(Self { client: reqwest::Client::builder().no_proxy().build()?, credentials })
+        Ok(Self { client: reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?, credentials })
     }
 
     pub async fn run_calls(&self, calls: Vec<Call>) -> Result<Vec<Answer>> {

@@ -1,0 +1,212 @@
+//! Copies one shard: a snapshot, the rows that the store lacks, and the segments that it lacks.
+//!
+//! A row never changes, and a dead one stays dead. So the rows that were copied for one snapshot serve every later one of
+//! the same history, and the next backup, a failover, a split and an interruption all continue in the same way. So does
+//! the deletion of a segment before it was copied: the next snapshot no longer lists it.
+
+use crate::create::Job;
+use crate::format::{CHUNK_BYTES, Chunk, ShardManifest, get_segment_name, iter_chunk_files, sum_chunk_bytes};
+use crate::source::{Retry, report_unavailable};
+use crate::{BackupError, Source, Store};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use listcast_directory::ShardId;
+use listcast_holder::SegmentId;
+use listcast_peer::{ExportRequest, ExportResponse};
+use listcast_shard::{ExportCursor, ExportedSnapshot, ShardExportRequest, ShardExportResponse, ShardImage};
+use listcast_storage::{KeyRange, Region};
+use listcast_wire::{PeerId, encode_into};
+
+/// The reads of one segment that run at a time.
+const CONCURRENT_READ_COUNT: usize = 4;
+/// The failed attempts that renew the timeout because they have copied something. Past it, the shard probably changes
+/// faster than it is copied.
+const MAX_RENEWAL_COUNT: usize = 64;
+/// An earlier backup's rows are reused until they exceed twice the shard's size by a chunk, or until they have this many
+/// chunks more than their size needs.
+const MAX_SMALL_CHUNK_COUNT: usize = 64;
+
+/// The state of the attempts to copy one shard.
+struct ShardCopy<'a, S, T> {
+    job: &'a Job<'a, S, T>,
+    shard: ShardId,
+    /// Whether the stored rows are those of an earlier attempt.
+    has_started: bool,
+    /// Whether the present attempt has copied something that the next one would otherwise have had to.
+    has_progress: bool,
+}
+
+impl<S: Source, T: Store> Job<'_, S, T> {
+    /// Adds `shard` to the backup, unless it is split first.
+    pub async fn copy_shard(&self, shard: ShardId) -> Result<(), BackupError> {
+        let mut copy = ShardCopy { job: self, shard, has_started: false, has_progress: false };
+        let (mut retry, mut renewal_count) = (Retry::new(self.unavailable_timeout), 0);
+        while let Err(error) = copy.run_attempt().await {
+            if std::mem::take(&mut copy.has_progress) && renewal_count < MAX_RENEWAL_COUNT {
+                (retry, renewal_count) = (Retry::new(self.unavailable_timeout), renewal_count + 1);
+            }
+            self.report_progress(Some(&error).filter(|error| matches!(error, BackupError::Unavailable { .. })));
+            retry.wait_after(self.reader.source, error).await?;
+            if self.reader.describe_cluster().await.is_ok_and(|cluster| !cluster.shards.contains(&shard)) {
+                return Ok(());
+            }
+        }
+        self.finish_shard(shard);
+        Ok(())
+    }
+}
+
+fn is_mostly_dead(rows: &[Chunk], image: &ShardImage) -> bool {
+    let (byte_count, chunk_bytes) = (sum_chunk_bytes(rows), CHUNK_BYTES.get() as u64);
+    byte_count > 2 * image.estimate_stored_bytes() + chunk_bytes
+        || rows.len() > MAX_SMALL_CHUNK_COUNT + (byte_count / chunk_bytes) as usize
+}
+
+impl<S: Source, T: Store> ShardCopy<'_, S, T> {
+    async fn run_attempt(&mut self) -> Result<(), BackupError> {
+        let (snapshot, cursor) = self.read_snapshot().await?;
+        let records = snapshot.records.iter().map(|(key, value)| (&key[..], &value[..]));
+        let image =
+            ShardImage::decode(self.shard, &snapshot.header, records).map_err(|error| self.report_failure(error))?;
+        let mut manifest = self.plan_rows(&snapshot, &image);
+        let cursor = self.copy_rows(&mut manifest, &image, cursor).await?;
+        // The session would expire by itself.
+        drop(self.call_primary(ShardExportRequest::Close(cursor)).await);
+        let segments = image.list_segments();
+        drop(image);
+        manifest.segments = segments.iter().map(|(segment, _)| *segment).collect();
+        self.copy_segments(segments).await?;
+        manifest.records = self.add_records(snapshot).await?;
+        self.job.record_shard(&manifest).await
+    }
+
+    fn report_failure(&self, cause: impl std::fmt::Display) -> BackupError {
+        report_unavailable(format_args!("shard {}", self.shard), cause)
+    }
+
+    async fn call_primary(&self, request: ShardExportRequest) -> Result<ShardExportResponse, BackupError> {
+        let select = |response| if let ExportResponse::Shard(response) = response { Some(response) } else { None };
+        let (subject, request) = (format!("shard {}", self.shard), ExportRequest::Shard(self.shard, request));
+        match self.job.reader.read_export(subject, request, select).await? {
+            ShardExportResponse::Declined(refusal) => Err(self.report_failure(refusal)),
+            response => Ok(response),
+        }
+    }
+
+    async fn read_snapshot(&self) -> Result<(ExportedSnapshot, ExportCursor), BackupError> {
+        let (mut encoded, mut request) = (Vec::new(), ShardExportRequest::Open);
+        while let ShardExportResponse::Snapshot { cursor, bytes, is_last } = self.call_primary(request).await? {
+            encoded.extend_from_slice(&bytes);
+            if is_last {
+                let snapshot = ExportedSnapshot::decode(&encoded).map(|snapshot| (snapshot, cursor));
+                return snapshot.ok_or_else(|| self.report_failure("its snapshot is malformed"));
+            }
+            request = ShardExportRequest::ReadSnapshot(cursor);
+        }
+        Err(self.report_failure("its primary has answered another request"))
+    }
+
+    /// Returns the manifest of `snapshot` with the rows that the store has, and without records and segments.
+    fn plan_rows(&mut self, snapshot: &ExportedSnapshot, image: &ShardImage) -> ShardManifest {
+        let (position, has_started) = (snapshot.get_position(), std::mem::replace(&mut self.has_started, true));
+        let stored = self.job.find_stored_shard(self.shard).filter(|stored| {
+            snapshot.descends_from(stored.position)
+                && iter_chunk_files(&stored.rows).all(|file| self.job.repository.has_file(&file))
+                && (has_started || !stored.missing_rows.is_empty() || !is_mostly_dead(&stored.rows, image))
+        });
+        let (rows, mut missing_rows, first_index) = stored
+            .map_or_else(Default::default, |stored| (stored.rows, stored.missing_rows, stored.position.index + 1));
+        let all_rows = Region { keys: KeyRange::from_hashes(self.shard.get_hash_range()), indexes: 0..=position.index };
+        missing_rows.insert(0, Region { indexes: first_index..=position.index, ..all_rows.clone() });
+        ShardManifest {
+            shard: self.shard,
+            position,
+            header: snapshot.header.clone(),
+            records: Vec::new(),
+            rows,
+            missing_rows: missing_rows.iter().filter_map(|region| region.intersect(&all_rows)).collect(),
+            segments: Vec::new(),
+        }
+    }
+
+    /// Copies the missing rows that `image` needs, and returns the next cursor.
+    async fn copy_rows(
+        &mut self,
+        manifest: &mut ShardManifest,
+        image: &ShardImage,
+        mut cursor: ExportCursor,
+    ) -> Result<ExportCursor, BackupError> {
+        let (mut regions, mut chunk) = (manifest.missing_rows.clone(), Vec::new());
+        while let Some(region) = regions.last().cloned() {
+            let response = self.call_primary(ShardExportRequest::ReadRows(cursor, region.clone())).await;
+            let result = response.and_then(|response| match response {
+                ShardExportResponse::Rows { cursor: next_cursor, covered, rows } if region.overlaps(&covered) => {
+                    rows.iter().filter(|row| image.needs_row(row)).for_each(|row| encode_into(row, &mut chunk));
+                    regions.pop();
+                    regions.extend(region.subtract(&covered).into_iter().rev());
+                    cursor = next_cursor;
+                    Ok(())
+                }
+                _ => Err(self.report_failure("its primary has answered another request")),
+            });
+            if result.is_err() || regions.is_empty() || chunk.len() >= CHUNK_BYTES.get() {
+                self.has_progress |= result.is_err() && manifest.missing_rows != regions;
+                self.has_progress |= chunk.len() >= CHUNK_BYTES.get() && !regions.is_empty();
+                self.flush_chunk(&mut chunk, &mut manifest.rows).await?;
+                manifest.missing_rows.clone_from(&regions);
+                self.job.record_shard(manifest).await?;
+            }
+            result?;
+        }
+        Ok(cursor)
+    }
+
+    async fn flush_chunk(&self, contents: &mut Vec<u8>, chunks: &mut Vec<Chunk>) -> Result<(), BackupError> {
+        if !contents.is_empty() {
+            chunks.push(self.job.repository.add_chunk(std::mem::take(contents).into()).await?);
+        }
+        Ok(())
+    }
+
+    async fn add_records(&self, snapshot: ExportedSnapshot) -> Result<Vec<Chunk>, BackupError> {
+        let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
+        for (key, value) in snapshot.records {
+            encode_into(&listcast_storage::Row { key, index: 0, value }, &mut chunk);
+            if chunk.len() >= CHUNK_BYTES.get() {
+                self.flush_chunk(&mut chunk, &mut chunks).await?;
+            }
+        }
+        self.flush_chunk(&mut chunk, &mut chunks).await.map(|()| chunks)
+    }
+
+    /// Copies the newest segments first, because the oldest are the first to be deleted.
+    async fn copy_segments(&mut self, segments: Vec<(SegmentId, Vec<PeerId>)>) -> Result<(), BackupError> {
+        for (segment, holders) in segments.into_iter().rev() {
+            let file = (get_segment_name(segment), segment.get_file_bytes());
+            if !self.job.repository.has_file(&file) {
+                self.job.repository.add_file(file.0, self.read_segment(segment, holders).await?).await?;
+                self.has_progress = true;
+                self.job.report_progress(None);
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_segment(&self, segment: SegmentId, holders: Vec<PeerId>) -> Result<Bytes, BackupError> {
+        let subject = format!("segment {segment} of shard {}", self.shard);
+        let select = |response| if let ExportResponse::Segment(blocks) = response { Some(blocks) } else { None };
+        let read_blocks = |first_block: u32| {
+            let blocks = first_block..first_block + ExportRequest::MAX_BLOCK_COUNT;
+            self.job.reader.read_export(
+                &subject,
+                ExportRequest::Segment { segment, holders: holders.clone(), blocks },
+                select,
+            )
+        };
+        let reads =
+            stream::iter(segment.get_blocks().step_by(ExportRequest::MAX_BLOCK_COUNT as usize)).map(read_blocks);
+        let pieces: Vec<Bytes> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+        let file = segment.verify_file(&pieces.concat());
+        file.map(Bytes::from).ok_or_else(|| report_unavailable(subject, "the node has sent damaged blocks"))
+    }
+}
