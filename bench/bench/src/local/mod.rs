@@ -140,7 +140,8 @@ async fn start_backend(arguments: &LocalArguments) -> Result<(Arc<dyn Backend>, 
         #[cfg(feature = "nats")]
         Some(executable) => {
             let options = LocalClusterOptions { executable: executable.clone(), ..options };
-            let (workload, should_fsync) = (arguments.common.create_workload(1)?, !arguments.nats_no_fsync);
+            let (workload, should_fsync) =
+                (arguments.common.create_workload(1)?, !arguments.nats_no_fsync && !arguments.transient);
             let backend = crate::backend::NatsBackend::start(&options, &workload, should_fsync).await?;
             Ok((
                 Arc::new(backend),

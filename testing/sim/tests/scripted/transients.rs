@@ -67,6 +67,18 @@ fn transient_sends_reach_every_member_without_a_log_entry_or_a_disk() -> TestRes
 }
 
 #[test]
+fn silent_backup_delays_a_transient_send_by_no_reply_timeout() -> TestResult {
+    for rank in 1..STORAGE_PEERS.len() {
+        let mut simulation = start_group(5)?;
+        simulation.apply_fault(Fault::Pause(list_replicas(&simulation)[rank]))?;
+        let start_time = simulation.get_time();
+        send_transient(&mut simulation)?.unwrap();
+        assert!(simulation.get_time() - start_time < MILLISECOND * 20, "rank {rank}");
+    }
+    Ok(())
+}
+
+#[test]
 fn deposed_primary_confirms_no_members_for_a_transient_send() -> TestResult {
     let mut simulation = start_group(2)?;
     send_transient(&mut simulation)?.unwrap();

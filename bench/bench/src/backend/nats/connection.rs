@@ -110,7 +110,6 @@ impl EventSource for SelectAll<Subscriber> {
 fn convert_message(message: Message) -> Result<Event> {
     let group = message.subject.rsplit('.').next().unwrap_or_default().parse()?;
     let sequence = message.headers.as_ref().and_then(|headers| headers.get(NATS_SEQUENCE));
-    let sequence = sequence.context("a republished message has no sequence")?.as_str().parse()?;
     // NATS does not name the sender, so the payload's checksum covers the sender that the payload names.
     let sender = create_peer_id(PayloadHeader::decode_unverified(&message.payload).unwrap_or_default().sender);
     let Some(sequence) = sequence.map(|value| value.as_str().parse()).transpose()? else {
