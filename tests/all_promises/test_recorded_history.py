@@ -10,6 +10,14 @@ RUNS = {
     "crashes_and_partitions": Options(faults="process,network,disk", seed=2, duration_s=40),
     "absences": Options(faults="absence,network", retention_ms=1000, offline_member_counts="0,70,300", duration_s=40),
     "topology": Options(faults="topology,empty-disk", storage_client_count=0, member_count=5, duration_s=40),
+    "sealed_segments": Options(
+        faults="process,slow-primary,tokens",
+        init_arguments="--seal-size=1MiB",
+        shard_count=1,
+        history_share=0.7,
+        payload_sizes="200,4000",
+        duration_s=25,
+    ),
 }
 
 
@@ -18,3 +26,4 @@ async def test_client_libraries_see_every_promise_kept(namespaces, tmp_path, opt
     report = check_history(await record_history(tmp_path / "cluster-0", options))
     assert not report.violations, str(report)
     assert report.counts["send ok"] > 100 and report.counts["event message"] > 100, str(report)
+    assert "--seal-size" not in options.init_arguments or report.counts["shard_segments"], str(report)

@@ -4,6 +4,7 @@ import itertools
 import random
 
 from harness import Node
+from harness.messages import Item
 from harness.polling import wait_until_async
 
 from .clients import Client, CursorlessClient, LibraryClient, RawClient
@@ -23,6 +24,9 @@ class Applications:
         self.workers: list[LibraryClient] = []
         # The subscribers on nodes that are in no group, so that the checker sees any misdirected message.
         self.observers: list[Client] = []
+        # The answer to the creation of the raw clients' token, and their earlier tokens.
+        self.team_token: Item | None = None
+        self.revoked_tokens: list[str] = []
 
     async def start_clients(self, nodes: list[Node], options: Options) -> None:
         kinds = itertools.cycle(random.sample([*LIBRARY_KINDS, *RAW_KINDS], 5))
@@ -43,6 +47,12 @@ class Applications:
 
     def add_observer(self, node: Node) -> None:
         self.observers.append(RawClient(self.history, node, "raw"))
+
+    def check_revoked_tokens(self, nodes: list[Node]) -> None:
+        for node, token in itertools.product(nodes, self.revoked_tokens):
+            status, _ = node.send_http("GET", "/v1/status", headers={"Authorization": f"Bearer {token}"})
+            if status != 401:
+                self.history.record_violation("revoked token", f"{node} has answered with the status {status}")
 
     async def close(self) -> None:
         for client in [*self.clients, *self.workers, *self.observers]:

@@ -56,6 +56,8 @@ class Client(abc.ABC):
     def __init__(self, history: History, node: Node, kind: str, is_shared: bool = False) -> None:
         self.history, self.node, self.kind, self.is_shared = history, node, kind, is_shared
         self.is_subscribed = self.is_stalled = False
+        # A raw client prefers it to the node's token.
+        self.team_token: str | None = None
         self.cursors: dict[str, int] = {}
         self.request_ids = itertools.count(1)
         self.callbacks: dict[int, Callback] = {}
@@ -208,7 +210,7 @@ class RawClient(Client):
     async def _run_connection(self, session: aiohttp.ClientSession) -> None:
         url, headers = (
             f"http://{self.node.api_address}/v1/stream",
-            {"Authorization": f"Bearer {self.node.read_token()}"},
+            {"Authorization": f"Bearer {self.team_token or self.node.read_token()}"},
         )
         async with session.ws_connect(url, headers=headers, max_msg_size=0) as socket:
 

@@ -1,6 +1,7 @@
 """Faults of processes, applications, links and disks. Each function injects one, holds it for a while and ends it."""
 
 import asyncio
+import itertools
 import random
 from collections.abc import Sequence
 
@@ -157,6 +158,32 @@ async def lose_packets(injector: Injector) -> None:
     injector.record_fault("lose_packets", loss_percent=loss_percent)
     injector.control.lose_packets(loss_percent)
     await hold_network_fault()
+
+
+async def choose_primary(injector: Injector) -> Node:
+    """Returns any storage node if none says that it is a primary."""
+    nodes = injector.list_storage_nodes()
+    shards = await asyncio.gather(*(asyncio.to_thread(node.get_field, "primary_shards") for node in nodes))
+    return random.choice(list(itertools.compress(nodes, shards)) or nodes)
+
+
+async def degrade_primary_links(injector: Injector) -> None:
+    node, loss_percent = await choose_primary(injector), random.choice([10, 30])
+    injector.record_fault("lose_packets", [node], loss_percent=loss_percent)
+    injector.control.lose_packets(loss_percent, node)
+    await asyncio.sleep(2)
+    await hold_network_fault()
+
+
+async def throttle_primary(injector: Injector) -> None:
+    """Lets a primary run only for short intervals, as if it shared its core."""
+    node, pause_s = await choose_primary(injector), random.choice([0.03, 0.15])
+    injector.record_fault("pause", [node], pause_s=pause_s)
+    for _ in range(int(random.uniform(2, 6) / pause_s)):
+        injector.control.set_paused([node], True)
+        await asyncio.sleep(pause_s)
+        injector.control.set_paused([node], False)
+        await asyncio.sleep(pause_s / 5)
 
 
 async def erase_disk(injector: Injector) -> None:

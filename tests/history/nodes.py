@@ -22,6 +22,7 @@ class NodeControl:
 
     def create_node(self, is_storage: bool) -> Node:
         arguments = ["--disk-quota", self.options.disk_quota] if self.options.disk_quota else []
+        arguments += self.options.node_arguments.split() + ([] if is_storage else self.options.member_arguments.split())
         site = f"site-{len(self.cluster.nodes) % self.options.site_count}"
         self.active.append(self.cluster.create_node(is_storage, arguments, site))
         return self.active[-1]
@@ -96,5 +97,7 @@ class NodeControl:
     def isolate_nodes(self, nodes: Sequence[Node]) -> None:
         self.block_links(nodes, [node for node in self.active if node not in nodes])
 
-    def lose_packets(self, loss_percent: int) -> None:
-        drop_packets(f"{UDP} numgen random mod 100 < {loss_percent}")
+    def lose_packets(self, loss_percent: int, node: Node | None = None) -> None:
+        """Affects the links of `node`, or else all."""
+        for condition in [f"ip saddr {node.ip}", f"ip daddr {node.ip}"] if node else [""]:
+            drop_packets(f"{UDP} {condition} numgen random mod 100 < {loss_percent}")

@@ -20,6 +20,12 @@ class Options:
     retention_ms: int = 86_400_000
     # For example "64MiB".
     disk_quota: str = ""
+    # Further options of `listcast init`, of every node, and of the nodes without storage, each separated by spaces.
+    init_arguments: str = ""
+    node_arguments: str = ""
+    member_arguments: str = ""
+    # For example "0.4.0". The storage nodes without an application start with it, and the profile "upgrade" moves them.
+    previous_release: str = ""
 
     # The storage nodes that also run an application, as each member does.
     storage_client_count: int = 3

@@ -3,11 +3,12 @@
 import asyncio
 import random
 
-from harness import Node, heal_network
+from harness import RELEASE_EXECUTABLE, Node, heal_network
 from harness.polling import poll_until_async
 
 from . import faults
 from .injector import Injector, sleep_randomly
+from .workload import GROUP_PREFIX
 
 # The directory removes a peer after 10 minutes.
 REMOVAL_TIME_S = 625
@@ -59,6 +60,41 @@ async def change_addresses(injector: Injector) -> None:
         node.address = f"127.0.{random.randint(1, 200)}.{node.index + 1}:7400"
     await faults.kill_nodes(injector, nodes)
     await injector.require_health()
+
+
+async def continue_upgrade(injector: Injector) -> None:
+    """Restarts a node with the other release. Once all have the current one, it activates that."""
+    control, nodes = injector.control, injector.list_removable_nodes()
+    if control.cluster.executable == RELEASE_EXECUTABLE:
+        return await sleep_randomly()
+    if outdated_nodes := [node for node in nodes if node.executable != RELEASE_EXECUTABLE]:
+        node = random.choice(outdated_nodes if random.random() < 0.85 else nodes)
+        node.executable = RELEASE_EXECUTABLE if node in outdated_nodes else control.cluster.executable
+        injector.record_fault("terminate", [node], is_upgrade=node in outdated_nodes)
+        await control.terminate_node(node)
+        control.start_nodes([node])
+    elif await injector.require_health():
+        exit_code, output = await control.run_command(random.choice(nodes), "cluster", "upgrade", "--activate")
+        injector.record_fault("activate", exit_code=exit_code, output=output[-200:] if exit_code else "")
+        if exit_code == 0:
+            control.cluster.set_executable(RELEASE_EXECUTABLE)
+
+
+async def rotate_team_token(injector: Injector) -> None:
+    """Gives the raw clients a new token of a team, and revokes their last one. No node may accept a revoked token again."""
+    node, applications = random.choice(injector.list_present_nodes()), injector.applications
+    body = {"prefix": GROUP_PREFIX, "rights": ["send", "read"]}
+    status, created = await asyncio.to_thread(node.send_http, "POST", "/v1/tokens", body, role="operator")
+    if not 200 <= status < 300:
+        return
+    previous, applications.team_token = applications.team_token, created
+    for client in applications.clients:
+        client.team_token = created["token"]
+    injector.record_fault("rotate_token")
+    if previous:
+        path = f"/v1/tokens/{previous['id']}"
+        if 200 <= (await asyncio.to_thread(node.send_http, "DELETE", path, role="operator"))[0] < 300:
+            applications.revoked_tokens.append(previous["token"])
 
 
 def record_failed_drain(injector: Injector, node: Node, exit_code: int | None, output: str) -> None:

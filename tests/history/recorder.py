@@ -1,11 +1,13 @@
 """The course of a run: start, load with faults, recovery, and the last deliveries."""
 
 import asyncio
+import contextlib
 import random
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from harness import RELEASE_EXECUTABLE, Cluster, PrivateLoopback, require
+from harness import RELEASE_EXECUTABLE, Cluster, HttpError, PrivateLoopback, require
+from harness.executables import get_previous_executable
 
 from . import faults, procedures
 from .applications import Applications
@@ -18,6 +20,15 @@ from .records import History, Record, save_records
 from .workload import Workload
 
 HISTORY_FILE_NAME = "history.jsonl.xz"
+# They show whether a run has reached the mechanisms that start only with a large backlog or load.
+COVERAGE_METRICS = {
+    "shards",
+    "shard_sealed_key_read_total",
+    "shard_sealed_read_total",
+    "shard_segment_repair_total",
+    "shard_segment_rewrite_total",
+    "shard_segments",
+}
 
 Fault = Callable[[Injector], Awaitable[None]]
 # A repeated fault is chosen more often.
@@ -39,6 +50,7 @@ PROFILES: dict[str, list[Fault]] = {
         faults.lose_packets,
         faults.isolate_and_kill_nodes,
     ],
+    "slow-primary": [faults.degrade_primary_links, faults.throttle_primary],
     "empty-disk": [faults.erase_disk],
     "disk": [faults.erase_disk, faults.roll_back_disk],
     "workers": [faults.replace_worker],
@@ -51,6 +63,8 @@ PROFILES: dict[str, list[Fault]] = {
         procedures.decommission_node,
         procedures.decommission_node_in_partition,
     ],
+    "tokens": [procedures.rotate_team_token],
+    "upgrade": [procedures.continue_upgrade],
     "removal": [procedures.outlast_removal],
 }
 
@@ -91,6 +105,18 @@ async def wait_for_deliveries(history: History) -> None:
                 return
 
 
+async def record_coverage(control: NodeControl, history: History) -> None:
+    """Records the highest value that any node has had for each of `COVERAGE_METRICS`, until it is canceled."""
+    maximums: dict[str, int] = {}
+    history.append_record("coverage", maximums=maximums)
+    while True:
+        await asyncio.sleep(2 / len(control.active))
+        with contextlib.suppress(HttpError):
+            metrics = await asyncio.to_thread(random.choice(control.active).get_metrics)
+            for name in metrics.keys() & COVERAGE_METRICS:
+                maximums[name] = max(maximums.get(name, 0), int(metrics[name]))
+
+
 async def run_cluster(injector: Injector) -> None:
     control, applications, history, options = (
         injector.control,
@@ -102,14 +128,18 @@ async def run_cluster(injector: Injector) -> None:
         control.create_node(is_storage)
         for is_storage in [True] * options.storage_count + [False] * options.member_count
     ]
+    client_nodes = nodes[options.storage_count - options.storage_client_count :]
+    for node in client_nodes:
+        node.executable = RELEASE_EXECUTABLE
     control.start_nodes(nodes)
     require(await injector.poll_health(90), "the cluster is not healthy 90 s after its start")
     peers = {node.peer_id: node.name for node in nodes}
     history.append_record("origin", retention_ms=options.retention_ms, has_quota=bool(options.disk_quota), peers=peers)
-    await applications.start_clients(nodes[options.storage_count - options.storage_client_count :], options)
+    await applications.start_clients(client_nodes, options)
     workload = Workload(applications.clients, applications.managers, options)
     bulk_load = BulkLoad(applications.clients[-2].node, history, options.bulk_message_count)
     bulk_task = asyncio.create_task(bulk_load.send_batches())
+    coverage_task = asyncio.create_task(record_coverage(control, history))
 
     await inject_faults(injector, history.get_time() + options.duration_s)
 
@@ -126,7 +156,10 @@ async def run_cluster(injector: Injector) -> None:
         for group in workload.groups:
             await applications.managers[0].start_call("show", group)
         await asyncio.to_thread(bulk_load.check_groups)
+    coverage_task.cancel()
     await wait_for_deliveries(history)
+    if is_healthy:
+        await asyncio.to_thread(applications.check_revoked_tokens, control.active)
 
 
 async def record_history(output_directory: Path, options: Options) -> list[Record]:
@@ -135,8 +168,10 @@ async def record_history(output_directory: Path, options: Options) -> list[Recor
     history = History()
     applications = Applications(history)
     arguments = ["--retention", f"{options.retention_ms}ms", "--shards", str(options.shard_count)]
+    arguments += options.init_arguments.split()
+    executable = get_previous_executable(options.previous_release) if options.previous_release else RELEASE_EXECUTABLE
     network = PrivateLoopback()
-    with Cluster(output_directory, init_arguments=arguments, executable=RELEASE_EXECUTABLE, network=network) as cluster:
+    with Cluster(output_directory, init_arguments=arguments, executable=executable, network=network) as cluster:
         try:
             await run_cluster(Injector(NodeControl(cluster, options), applications, history))
         finally:

@@ -12,6 +12,7 @@ from .options import Options
 from .records import Record, create_payload
 
 STATE_KEYS = [f"key-{index}" for index in range(12)]
+GROUP_PREFIX = "group-"
 CONTENDED_GROUP = "contention"
 
 
@@ -37,7 +38,7 @@ class Workload:
         self._peers = [client.node.peer_id for client in clients]
         self._message_ids = itertools.count(1)
         self._sending_pairs: set[tuple[Client, str]] = set()
-        coroutines = [self._manage_group(f"group-{index}") for index in range(options.group_count)]
+        coroutines = [self._manage_group(f"{GROUP_PREFIX}{index}") for index in range(options.group_count)]
         coroutines += [self._run_sender(client) for client in clients for _ in range(options.senders_per_client)]
         coroutines += [self._run_reader(client) for client in clients]
         self.tasks = [asyncio.create_task(coroutine) for coroutine in [*coroutines, self._contend_for_admins()]]
@@ -175,7 +176,7 @@ class Workload:
                 case "groups":
                     query: Item = random.choice([{}, {"member": random.choice(self._peers)}])
                     query |= random.choice([{}, {"after": name}])
-                    await client.start_call("groups", None, prefix="group-", limit=random.choice([5, 1000]), **query)
+                    await client.start_call("groups", None, prefix=GROUP_PREFIX, limit=random.choice([5, 1000]), **query)
 
     async def _contend_for_admins(self) -> None:
         """In each round, all managers try to become the only admin, and the winner restores the list."""

@@ -63,6 +63,8 @@ class Receiver:
         self._event_ids: set[int] = set()
         # The indexes of the memberships for which `long_absence` stands.
         self._replaced_indexes: set[int] = set()
+        # The time of the first event that was taken for each membership, by index.
+        self._first_event_times: dict[int, float] = {}
         # The number of a cursorless client's subscription, and its last step.
         self._subscription_position: Position = (0, 0)
 
@@ -119,6 +121,7 @@ class Receiver:
         if event["kind"] == "gap":
             self._check_gap(event)
         self.position = (later_indexes[0], last)
+        self._first_event_times.setdefault(later_indexes[0], event["time"])
 
     def _has_repeat_cause(self, event: Record) -> bool:
         """Returns whether the subscription is shared, and a worker or its node has failed before `event`."""
@@ -141,6 +144,10 @@ class Receiver:
         for other_index in range(index, -1, -1):
             other = self.memberships[other_index]
             if (other.first_sequence, other.last_sequence) != bounds:
+                break
+            # An event from before the next join is the earlier membership's own.
+            event_time = self._first_event_times.get(other_index, math.inf)
+            if other_index < index and event_time <= self.memberships[other_index + 1].join["time"]:
                 break
             is_unassigned = other_index == index or other_index not in self._replaced_indexes
             if is_unassigned and self._is_replaced_by_notice(other, time):

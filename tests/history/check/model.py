@@ -44,6 +44,10 @@ class Run:
         for record in records:
             if record["type"] == "violation":
                 self.report_violation(record["rule"], f"t={record['time']:.2f} {record['detail']}")
+            elif record["type"] == "coverage":
+                self.report.counts.update(record["maximums"])
+            elif record["type"] == "fault":
+                self.report.counts["faults"] += 1
             elif record["type"] == "call":
                 defaults: Record = {"end": math.inf, "outcome": "unknown", "code": None, "value": None}
                 call: Record = defaults | record | {"is_answered": "end" in record}

@@ -15,7 +15,7 @@ use super::{Fault, Injector};
 use crate::cluster::run_command;
 
 /// Damage to these makes another peer or another client, not a damaged disk.
-const CREDENTIAL_FILES: [&str; 4] = ["identity.key", "monitor.token", "api.token", "operator.token"];
+const CREDENTIAL_FILES: [&str; 5] = ["identity.key", "dashboard.token", "monitor.token", "api.token", "operator.token"];
 
 impl Injector<'_> {
     /// Damages a stopped node's disk. Sometimes all nodes are down meanwhile, so that no memory helps the recovery.
