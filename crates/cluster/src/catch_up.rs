@@ -243,19 +243,16 @@ impl CatchUp {
         outbox: &mut Outbox,
     ) -> Option<Recipient> {
         let Some(directory) = follower.directory() else {
-            let address = match attempt as usize % MAX_SOURCE_COUNT {
-                7 => None,
-                6 => leader.get_leader(now).map(|leader| leader.address),
-                _ => self.named_sources.pop_front().inspect(|&source| self.named_sources.push_back(source)),
-            };
-            return address.or_else(|| leader.take_candidate(None, &mut outbox.random)).map(create_address_recipient);
+            return self.choose_named_source(now, None, leader, attempt, outbox);
         };
+        let informed_source = self.preferred_source.take();
         // Only the controllers are sure to have an admission that has not been spread yet.
-        let is_joining = self.required_version > directory.version();
-        let informed_source =
-            self.preferred_source.take().or(leader.get_leader(now).filter(|_| is_joining && attempt == 0));
+        if self.required_version > directory.version() && informed_source.is_none() {
+            let first_source = leader.get_leader(now).filter(|_| attempt == 0);
+            return first_source.or_else(|| self.choose_named_source(now, Some(directory), leader, attempt, outbox));
+        }
         let informed_source = informed_source.or_else(|| self.named_sources.pop_front().map(create_address_recipient));
-        let is_large = directory.live_peer_count() >= LARGE_PEER_COUNT && !is_joining;
+        let is_large = directory.live_peer_count() >= LARGE_PEER_COUNT;
         let source = informed_source.or_else(|| match (attempt, is_large) {
             (0 | 1 | 3, _) | (..=5, true) => {
                 find_recipient(directory, directory.choose_live_peer(outbox.random.random())?)
@@ -263,6 +260,23 @@ impl CatchUp {
             _ => leader.take_candidate(Some(directory), &mut outbox.random).map(create_address_recipient),
         })?;
         Some(if attempt == 0 { source } else { create_address_recipient(source.address) })
+    }
+
+    /// Asks the named sources in turn, and keeps them, because every address in a stored `directory` may be stale.
+    fn choose_named_source(
+        &mut self,
+        now: Time,
+        directory: Option<&Directory>,
+        leader: &mut LeaderLocator,
+        attempt: u32,
+        outbox: &mut Outbox,
+    ) -> Option<Recipient> {
+        let address = match attempt as usize % MAX_SOURCE_COUNT {
+            7 => None,
+            6 => leader.get_leader(now).map(|leader| leader.address),
+            _ => self.named_sources.pop_front().inspect(|&source| self.named_sources.push_back(source)),
+        };
+        address.or_else(|| leader.take_candidate(directory, &mut outbox.random)).map(create_address_recipient)
     }
 }
 

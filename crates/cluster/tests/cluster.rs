@@ -184,6 +184,33 @@ fn unanswered_catch_up_keeps_asking_both_the_own_host_and_the_neighbor_that_is_a
 }
 
 #[test]
+fn admitted_peer_whose_stored_addresses_are_stale_keeps_asking_the_named_source() {
+    let (mut cluster, leader) = (create_peer(2), create_sender(100));
+    cluster.restore_directory(Time(0), &create_directory(20));
+    let admitted = FromController::Admitted {
+        nonce: 1,
+        cluster_id: CLUSTER_ID,
+        endpoint: Endpoint { index: PeerIndex(2), incarnation: 2 },
+        directory_version: 2,
+        snapshot_sources: vec![create_sender(1).address, leader.address],
+        decommission_version: None,
+    };
+    cluster.handle_controller_message(Time(0), leader, admitted);
+    // Every request is lost.
+    let mut last_request_time = Time(0);
+    for now in (0..1200).map(|step| Time(0) + Duration::from_millis(50) * step) {
+        for output in take_outputs(&mut cluster, now) {
+            if let ClusterOutput::ToPeer { to, message: ClusterMessage::RequestDirectory { .. } } = output
+                && to.address == leader.address
+            {
+                last_request_time = now;
+            }
+        }
+        assert!(now - last_request_time < Duration::from_secs(12), "no request since {last_request_time:?}");
+    }
+}
+
+#[test]
 fn reordered_batches_need_no_catch_up() {
     let mut cluster = admit_peer(2, Some(&create_directory(5)));
     for version in [4, 3, 2] {
