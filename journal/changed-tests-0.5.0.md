@@ -11,13 +11,19 @@ This test is new in this release. Its limit was loosened after it had failed, so
 |---|---|
 | sim: `repair_yields_to_sends_unless_two_copies_are_left` (9dbbf817) | An urgent repair had to take under 80% of the time of one in the background, and now only less. They take 9.5 s and 10.2 s (simulated by its author). A new assertion shows that the urgent one does not yield |
 
-## Wider than their reason
+A second model, which wrote none of these changes either, confirms that verdict. The limit cannot be restored without a faster urgent repair, and docs/known-issues.md lists the miss.
 
-| Test | Change | What is no longer checked |
+## Narrowed after their review
+
+That second model also reviewed the checker changes of 67a03603 and ef3b2350. It narrowed these five, and ran the simulator's tests and recorded histories with them.
+
+| Test | The change had stopped checking | Now |
 |---|---|---|
-| sim: the checker of segments (93fc29ac) | `damage_segment` and `lose_rows` allow orphans and relax the audit for the rest of the run | The quarantine that justifies this needs an accepted loss, and the test of a damaged copy is exempt too. Only scripted tests call them |
-| sim: the checker of segments (c9d47a3d) | A segment with idempotency keys may stay listed when no message is retained | Keys outlast messages, but the check has no end for such a segment, so only one scripted test shows that it is collected |
-| sim: the devices' checker (2e9d6b38) | A repeated publication may be saved twice after a deletion and a purge of its group | The manual allows that. The checker does not compare the times of those two calls |
+| sim: the checker of segments (93fc29ac) | Orphans and the audit, for the rest of a run with `damage_segment` or `lose_rows` | Orphans are allowed only after a command that accepts a loss. A damaged copy relaxes nothing |
+| sim: the checker of segments (c9d47a3d) | That a segment with idempotency keys is ever deleted | Each seed with a short retention period ends with that check |
+| sim: the devices' checker (2e9d6b38, 67a03603) | The order of the publication, the deletion and the purge that excuse a second save | The three must be possible in that order |
+| sim: `CallsEnd` (also 67a03603) | Any missed deadline of a process with a CPU cost. It moved to the next iteration or to the kill, even if the process had set no timer | Only the time in which the process was ready and had no core is excused |
+| tests/history: `long_absence` (ef3b2350) | A lost membership after an equal one that could be dropped. The change is right where the events fit both | Events that arrived before the later join count as the earlier membership's own |
 
 ## Weaker, for a reason
 
@@ -27,7 +33,6 @@ This test is new in this release. Its limit was loosened after it had failed, so
 | sim: linearizability | In an old run with devices, a new group may start above a deleted group of devices | It already could above a deleted numbered group. Runs without devices are unchanged |
 | sim: the checker of skips | After a stop of a storage peer before the first response, a group may start above a skip | The manual allows that for a forming cluster. ce8060d3 had then accepted any skip for the whole run; after this review, b0530701 refuses a skip between two sends of a group |
 | sim: the devices' checker | The unanswered commands of a connection without any event count as possible | Its claim can follow that of a later connection |
-| sim: `CallsEnd` | A deadline that passes while a process waits for a core moves to its next iteration | The same holds for a pause. Only processes with a CPU cost are affected |
 | sim: `large_group_that_is_behind…` | 500 members instead of 550, with the same limits | From 512 members on the primary multicasts, so a dead sender leaves no hole |
 | sim: `both_halves_of_a_split…` | It looks for the shared segments 2 s after the split, not 30 s after its cause | Each half later rewrites its part |
 | sim: `check_active_version` | It skips directories of over 32 peers | It now also covers the current version, at each step |
@@ -75,5 +80,4 @@ Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` stil
 
 | Test | Change | Reason |
 |---|---|---|
-| tests/history: `long_absence` | It may stand for a membership whose events equal those of an earlier one that could be dropped, once per such membership | The checker took the events of the second of two empty memberships for those of the first, and reported the second as skipped |
-| sim: `CallsEnd` | A deadline is also extended if the process is killed while it waits for a core | The extension happened only at its next iteration |
+| Black-box test | It does not damage `dashboard.token` | It spares the three other tokens too. A node refuses to start with a token that is not text, and says how to replace it |

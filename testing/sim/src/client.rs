@@ -174,10 +174,10 @@ impl Client {
         self.extend_deadlines(journal, Time(0));
     }
 
-    /// Extends the deadlines that have passed since the process last ran.
-    pub fn extend_deadlines(&self, journal: &mut Journal, last_run_time: Time) {
+    /// Extends each deadline that has passed by the time that the process has waited since then and since `ready_time`.
+    pub fn extend_deadlines(&self, journal: &mut Journal, ready_time: Time) {
         for token in self.list_tokens(true) {
-            journal.record_entry(Entry::DeadlineExtended { token, last_run_time });
+            journal.record_entry(Entry::DeadlineExtended { token, ready_time });
         }
     }
 }

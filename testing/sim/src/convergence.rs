@@ -129,6 +129,7 @@ impl Simulation {
     }
 
     /// Fails if a peer that has confirmed every event gets `long_absence` when the last leaves become old enough for it.
+    /// By then the idempotency keys have expired too.
     pub(crate) fn check_no_later_absence(&mut self) -> Result<(), Violation> {
         let retention = self.find_newest_directory().map(|directory| directory.settings().retention);
         let Some(period) = retention.filter(|&period| period < RunConfiguration::LONG_RETENTION) else { return Ok(()) };
@@ -141,7 +142,7 @@ impl Simulation {
         };
         match self.history.records[record_count..].iter().find(is_needless) {
             Some(record) => Promise::NoticeOnlyIfAbsent.fail(format!("every event was confirmed before {record:?}")),
-            None => Ok(()),
+            None => self.check_segments_collected(),
         }
     }
 

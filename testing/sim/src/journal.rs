@@ -20,9 +20,9 @@ pub enum Entry {
         token: u64,
         deadline: Time,
     },
-    /// The process has not run since `last_run_time`, so a later deadline moves to the present.
+    /// The process has been unable to run since `ready_time`, which does not count against a deadline that has passed.
     DeadlineExtended {
-        last_run_time: Time,
+        ready_time: Time,
         token: u64,
     },
     /// `result` is `None` if the process has ended.
@@ -80,11 +80,9 @@ impl Simulation {
                 let start = history.create_stamp(time);
                 history.calls[get_index(token)].attempts.push(Attempt { start, deadline, end: None });
             }
-            Entry::DeadlineExtended { token, last_run_time } => {
+            Entry::DeadlineExtended { token, ready_time } => {
                 let attempt = history.calls[get_index(token)].attempts.last_mut().expect("a call has an attempt");
-                if last_run_time < attempt.deadline {
-                    attempt.deadline = attempt.deadline.max(time);
-                }
+                attempt.deadline = attempt.deadline + (time - attempt.deadline.max(ready_time).min(time));
             }
             Entry::AttemptEnded { token, result } => {
                 let (index, is_answered) = (get_index(token), result.is_some());

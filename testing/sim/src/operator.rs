@@ -25,6 +25,7 @@ impl Simulation {
     /// Sends an operator's `command` through `peer`, and does not wait for its result.
     pub fn submit_command(&mut self, peer: PeerNumber, command: OperatorCommand) {
         let now = self.cluster.now;
+        self.segment_checker.has_accepted_loss |= matches!(command, OperatorCommand::RecoverShard { .. });
         self.operator_command = (self.operator_command.0 + 1, None);
         if let Some(process) = self.cluster.get_active_process(peer) {
             process.peer.submit_command(process.read_clock(now), self.operator_command.0, command);

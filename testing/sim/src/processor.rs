@@ -40,7 +40,8 @@ pub(crate) struct HostCores(Vec<Time>);
 #[derive(Default)]
 pub(crate) struct Processor {
     cost: CpuCost,
-    pub last_run_time: Time,
+    /// The earliest time for which the next iteration has been requested.
+    pub ready_time: Option<Time>,
     pub busy_until: Time,
     /// The duration of the previous iteration, for which the next one reserves a core.
     iteration_duration: Duration,

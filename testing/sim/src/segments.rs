@@ -27,6 +27,8 @@ pub(crate) struct SegmentChecker {
     next_audit_time: Time,
     pub has_restored_image: bool,
     has_lost_rows: bool,
+    /// Whether a script has forced the recovery of a shard.
+    pub has_accepted_loss: bool,
     pub compared_message_count: usize,
 }
 
@@ -93,7 +95,6 @@ impl Simulation {
 
     /// Damages one copy of a sealed segment at `peer`, and no other file.
     pub fn damage_segment(&mut self, peer: PeerNumber, fault: listcast_storage::FileFault) {
-        self.segment_checker.has_lost_rows = true;
         self.cluster.machines[peer].segment_volume.damage_file(&mut self.cluster.random, fault);
     }
 
@@ -212,11 +213,24 @@ impl Simulation {
             return Some(format!("{keyless_count} segments without keys are listed, although no message is retained"));
         }
         // The copies of another history, or from before an accepted loss, are in quarantine.
-        let has_quarantine = self.may_fork_history() || self.segment_checker.has_lost_rows;
+        let has_quarantine = self.may_fork_history() || self.segment_checker.has_accepted_loss;
         let mut stored =
             peers.iter().flat_map(|&peer| self.list_stored_copies(peer).into_iter().map(move |copy| (peer, copy)));
         let (peer, copy) = stored.find(|stored| !listed.contains(stored) && !has_quarantine)?;
         Some(format!("peer {peer} keeps the orphan {copy}"))
+    }
+
+    /// Fails if a segment is still listed although no message is retained, and every idempotency key has expired.
+    pub(crate) fn check_segments_collected(&mut self) -> Result<(), Violation> {
+        let is_collected = |simulation: &Self| {
+            let mut peers = simulation.cluster.list_current_peers().into_iter();
+            simulation.list_sealed_segments().is_empty()
+                || peers.any(|peer| simulation.get_counter(peer, "shard_retained_messages") > 0)
+        };
+        if !self.wait_until(CONVERGENCE_TIMEOUT, is_collected)? {
+            return Promise::Progress.fail(format!("{:?} outlast their keys", self.list_sealed_segments()));
+        }
+        Ok(())
     }
 
     /// Lets time pass until every listed segment has its copies, and every other copy is deleted.

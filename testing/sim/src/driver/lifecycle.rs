@@ -75,8 +75,8 @@ impl Driver<'_> {
         tracing::info!("process ended");
         if is_paused {
             machine.client.handle_pause_end(journal);
-        } else if let Some(processor) = &machine.interface.processor {
-            machine.client.extend_deadlines(journal, processor.last_run_time);
+        } else if let Some(processor) = &mut machine.interface.processor {
+            machine.client.extend_deadlines(journal, processor.ready_time.take().unwrap_or(self.now));
         }
         machine.client.handle_disconnection(journal);
         machine.subscriber.handle_process_end(self.now);

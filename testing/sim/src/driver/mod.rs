@@ -43,7 +43,10 @@ impl Driver<'_> {
     }
 
     fn schedule_wake(&mut self, time: Time) {
-        let time = self.machine.interface.processor.as_ref().map_or(time, |processor| time.max(processor.busy_until));
+        let time = self.machine.interface.processor.as_mut().map_or(time, |processor| {
+            processor.ready_time = Some(processor.ready_time.map_or(time, |earlier| earlier.min(time)));
+            time.max(processor.busy_until)
+        });
         let Some(process) = self.machine.get_active_process() else { return };
         if process.wake_time.is_none_or(|wake_time| time < wake_time) {
             process.wake_time = Some(time);
@@ -185,7 +188,7 @@ impl Driver<'_> {
             return self.flush_process();
         };
         let journal = &mut Journal { now: self.now, peer: self.peer, entries: &mut self.output.entries };
-        client.extend_deadlines(journal, std::mem::replace(&mut processor.last_run_time, self.now));
+        client.extend_deadlines(journal, processor.ready_time.take().unwrap_or(self.now));
         let (start_usage, mut datagram_count) = (*usage, 0);
         while !process.peer.is_batch_full(datagram_count, (usage.received_bytes - start_usage.received_bytes) as usize)
             && let Some(datagram) = processor.pop_datagram()

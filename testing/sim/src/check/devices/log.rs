@@ -149,21 +149,21 @@ impl<'a> Log<'a> {
         Ok(())
     }
 
-    /// Returns whether `send` was repeated, and a purge after its start may have dropped the key of its deleted group.
+    /// Returns whether `send` was repeated, and a deletion and then a purge may have followed its start and dropped its key.
     fn may_be_saved_again(&self, send: &Send) -> bool {
-        let is_deleted = self.history.calls.iter().any(|call| {
-            (&call.request.group, &call.request.operation) == (send.group, &Operation::Delete)
-                && !matches!(&call.end, Some((_, Err(error))) if error.outcome == Outcome::Refused)
-        });
-        send.start < send.last_start
-            && is_deleted
-            && self.history.calls.iter().any(|call| {
-                (&call.request.group, &call.request.operation) == (send.group, &Operation::Purge)
+        let find_first_start = |operation: Operation, after: Stamp| {
+            let calls = self.history.calls.iter().filter(|call| {
+                (&call.request.group, &call.request.operation) == (send.group, &operation)
                     && call.end.as_ref().is_none_or(|(end, result)| match result {
-                        Ok(_) => send.start < *end,
+                        Ok(_) => after < *end,
                         Err(error) => error.outcome != Outcome::Refused,
                     })
-            })
+            });
+            calls.map(|call| call.start.max(after)).min()
+        };
+        let deletion_start = find_first_start(Operation::Delete, send.start);
+        send.start < send.last_start
+            && deletion_start.and_then(|start| find_first_start(Operation::Purge, start)).is_some()
     }
 
     fn record_sequence(&mut self, mut index: usize, sequence: Sequence) -> Result<(), Violation> {
