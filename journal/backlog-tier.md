@@ -143,7 +143,7 @@ A holder admits new segments up to 75%, repairs up to 94%, urgent repairs up to 
 
 **A drain and a crowded disk use one message.** `Shed` asks for the release of copies, and the primary grants it where enough others are confirmed. A process that only restarts sends none.
 
-**The controllers get a summary per shard**, and replicate only whether it has segments. A decommission waits up to 2 s for summaries that have seen the last departure, and counts the removals since.
+**The controllers get a summary per shard**, and replicate only whether it has segments. A decommission waited up to 2 s for summaries that had seen the last departure. It now [asks the primaries](bug-901-decommission-counts-failed-holder.md).
 
 ### Wrong guesses
 
@@ -187,6 +187,6 @@ also under old, empty and full disks and drains. Only one of them had a split. B
 
 - In one of 36 runs of the upgrade from 0.4.0, a node still had over 7 of 24 MiB of rows two minutes after the activation. Replicas had moved during the restarts. The cause is unknown.
 - A forced recovery that undoes a rewrite finds the older segments deleted, and gives a gap for messages that the quarantined rewrite has.
-- A decommission trusts the summaries, so it counts a holder that has failed and is not yet marked down. `critical_sites` ignores segments.
+- `critical_sites` ignores segments.
 - Location rows split no shard. They take about 33 MB per shard and day of the peak, so years of history lengthen a replica's copy.
 - The quarantine's clock is in the holder's memory, so a restart starts it again. A review costs time in proportion to the table, about 900 segments per shard and day.

@@ -1,10 +1,13 @@
 """A shard's backlog is sealed into segments, which other hosts hold, repair, serve and delete."""
 
 import collections
+import shutil
 import subprocess
 import time
 
-from harness import get_messages, poll_until
+import pytest
+
+from harness import get_messages, poll_until, require
 
 GROUPS = [f"room-{index}" for index in range(8)]
 COPY_COUNT = 3
@@ -180,6 +183,26 @@ def test_backup_restores_sealed_messages_that_were_deleted_since(start_cluster):
     cluster.storage_nodes[0].force_recovery()
     member.wait_until_ready()
     assert get_messages(member.receive_through(saved, 60)) == saved
+
+
+@pytest.mark.known_issue(902)
+def test_forced_recovery_that_undoes_a_rewrite_keeps_the_rewritten_messages(start_cluster):
+    cluster = start_cluster(3, 2, init_arguments=INIT_ARGUMENTS[:2])
+    saved, (sender, member) = seal_backlog(cluster), cluster.member_nodes
+    cluster.back_up_nodes(cluster.storage_nodes)
+    for group in GROUPS[1:]:
+        sender.run_command("group", "purge", group)
+    require(poll_until(lambda: sum_metric(cluster, "shard_segment_rewrite_total"), 60), "no segment was rewritten")
+    cluster.wait_until_settled()
+    # Only the logs go back. The holders keep the rewritten segments, as those without a replica would.
+    cluster.stop_nodes(cluster.storage_nodes)
+    for node in cluster.storage_nodes:
+        shutil.rmtree(node.image_directory / "sealed")
+        shutil.copytree(node.data_directory / "sealed", node.image_directory / "sealed")
+    cluster.restore_nodes(cluster.storage_nodes)
+    cluster.storage_nodes[0].force_recovery()
+    member.wait_until_ready()
+    assert len(member.read_retained_messages(GROUPS[:1])) == len(saved) // len(GROUPS)
 
 
 def test_node_serves_although_its_segment_directory_cannot_be_opened(start_cluster):

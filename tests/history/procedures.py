@@ -81,7 +81,7 @@ async def continue_upgrade(injector: Injector) -> None:
 
 
 async def rotate_team_token(injector: Injector) -> None:
-    """Gives the raw clients a new token of a team, and revokes their last one. No node may accept a revoked token again."""
+    """Gives the raw clients a new token of a team, and revokes their last one."""
     node, applications = random.choice(injector.list_present_nodes()), injector.applications
     body = {"prefix": GROUP_PREFIX, "rights": ["send", "read"]}
     status, created = await asyncio.to_thread(node.send_http, "POST", "/v1/tokens", body, role="operator")

@@ -176,7 +176,9 @@ class Workload:
                 case "groups":
                     query: Item = random.choice([{}, {"member": random.choice(self._peers)}])
                     query |= random.choice([{}, {"after": name}])
-                    await client.start_call("groups", None, prefix=GROUP_PREFIX, limit=random.choice([5, 1000]), **query)
+                    await client.start_call(
+                        "groups", None, prefix=GROUP_PREFIX, limit=random.choice([5, 1000]), **query
+                    )
 
     async def _contend_for_admins(self) -> None:
         """In each round, all managers try to become the only admin, and the winner restores the list."""

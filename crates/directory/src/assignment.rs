@@ -401,6 +401,9 @@ pub enum ShardReport {
         #[n(3)]
         may_be_own_load: bool,
     },
+    /// The answer to [`ShardDirective::holder_check`].
+    #[n(19)]
+    NeededHolders(#[n(0)] crate::HolderCheck),
 }
 
 /// A message from the controllers to a shard replica.
@@ -419,4 +422,7 @@ pub struct ShardDirective {
     /// The answer to a [`ShardReport::NamespaceUsage`].
     #[n(3)]
     pub namespace_usage: Option<crate::NamespaceUsage>,
+    /// Precedes the removal of storage peers. Only a shard with sealed segments gets it, which needs protocol version 5.
+    #[n(4)]
+    pub holder_check: Option<crate::HolderCheck>,
 }

@@ -50,7 +50,7 @@ pub use loss::AcceptedLoss;
 pub use record::{HostId, Location, PeerRecord, PeerState, SiteId};
 pub use release::{ProtocolRange, ProtocolVersion, Release};
 pub use removals::{InheritedRemovals, Removal, UndoneRemovals};
-pub use segments::{SegmentSummary, SegmentTotals};
+pub use segments::{HolderCheck, SegmentSummary, SegmentTotals};
 pub use settings::ClusterSettings;
 pub use shard_id::ShardId;
 pub use snapshot::{SnapshotDecoder, SnapshotError};

@@ -1,6 +1,7 @@
 //! What the controllers learn of the sealed segments. They know no single one.
 
-use listcast_wire::{DirectoryVersion, PeerId};
+use crate::ShardId;
+use listcast_wire::{DirectoryVersion, PeerId, as_positional};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,23 @@ pub struct SegmentSummary {
     /// The listed holders of segments of which no other peer has a confirmed copy.
     #[n(4)]
     pub needed_peers: Vec<PeerId>,
+}
+
+/// The controllers' question which of some storage peers the segments of a shard need, or the primary's answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct HolderCheck {
+    /// The shard.
+    #[cbor(n(0), with = "as_positional")]
+    pub shard: ShardId,
+    /// It is the same in each repetition of the question, and in the answers.
+    #[n(1)]
+    pub token: u64,
+    /// The version of the directory that has all earlier removals.
+    #[n(2)]
+    pub version: DirectoryVersion,
+    /// The peers in the order of their removal. An answer has those that must stay.
+    #[n(3)]
+    pub peers: Vec<PeerId>,
 }
 
 /// Counts sealed segments. One that two shards share counts twice.
@@ -63,10 +81,5 @@ impl SegmentSummary {
             under_replicated_count: (copy_count < target_count).into(),
             lowest_copy_count: Some(copy_count),
         });
-    }
-
-    /// Returns whether `peer` may have the last copy of a segment.
-    pub fn needs_peer(&self, peer: &PeerId) -> bool {
-        self.needed_peers.len() >= Self::MAX_PEER_COUNT || self.needed_peers.contains(peer)
     }
 }

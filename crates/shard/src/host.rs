@@ -80,7 +80,7 @@ pub struct ShardStatistics {
     pub segments: u64,
     /// Those of these segments that had too few copies at their last review, now.
     pub under_replicated_segments: u64,
-    /// Those of `segments` that had unexpired idempotency keys at their last review.
+    /// Those of `segments` that had unexpired idempotency keys at their last review, now.
     pub key_segments: u64,
     /// Shards served as a primary whose messages are being sealed, or wait for that, now.
     pub sealing_shards: u64,
@@ -259,6 +259,11 @@ impl ShardHost {
             && let Some(mut server) = self.open_server(context, get_first_hash(usage.shard))
         {
             server.handle_namespace_usage(usage);
+        }
+        if let Some(check) = directive.holder_check
+            && let Some(mut server) = self.open_server(context, get_first_hash(check.shard))
+        {
+            server.handle_holder_check(check);
         }
         if let Some(removals) = directive.undone_removals
             && let Some(mut server) = self.open_server(context, get_first_hash(removals.shard))

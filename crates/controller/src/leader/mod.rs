@@ -213,6 +213,8 @@ impl Leader {
                     }
                     if let ShardReport::Silent { primary, answer_delay } = report {
                         self.detector.add_suspicion(now, &self.draft.directory, endpoint, primary, answer_delay);
+                    } else if let ShardReport::NeededHolders(answer) = report {
+                        self.record_needed_holders(endpoint, answer);
                     } else if !push_bounded(&mut self.shard_reports, (sender, endpoint, report)) {
                         return false;
                     }

@@ -1,4 +1,5 @@
-//! Defers commands that remove a holder until the replicas that count in its place have answered a ping.
+//! Defers commands that remove a holder until the replicas that count in its place have answered a ping, and the primaries
+//! have asked the other holders of its sealed segments.
 //!
 //! The directory shows a failed process as live until the detector's verdict, so its state does not prove a copy.
 
@@ -7,8 +8,10 @@ use super::{Leader, take_batch};
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use listcast_directory::control::{FromController, OperatorCommand, Sender};
-use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex, Time};
-use std::collections::BTreeSet;
+use listcast_directory::{HolderCheck, ShardDirective, ShardId};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use rand::RngExt;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -23,8 +26,10 @@ pub(super) struct DeferredCommands {
     requests: Vec<CommandRequest>,
     /// The replicas that have not answered since the batch was taken from the queue.
     pub silent_replicas: BTreeSet<Endpoint>,
-    /// If the batch removes a storage peer, the version that the summaries of the sealed segments should have seen.
-    summary_version: Option<DirectoryVersion>,
+    /// The question to the primaries, if the batch removes a storage peer.
+    holder_check: Option<HolderCheck>,
+    /// The answer of each shard.
+    pub needed_holders: BTreeMap<ShardId, Vec<PeerId>>,
     deadline: Time,
     next_ping_time: Time,
 }
@@ -46,21 +51,47 @@ impl Leader {
         if self.deferred.is_empty() {
             let requests = take_batch(&mut self.commands);
             let removed_peers = requests.iter().filter_map(|request| self.find_removed_peer(request));
-            let is_storage = |index| self.draft.directory.get_peer(index).is_some_and(|record| record.is_storage);
-            let summary_version = removed_peers.clone().any(is_storage).then_some(self.shards.segments.change_version);
+            let records = removed_peers.clone().filter_map(|index| self.draft.directory.get_peer(index));
+            let peers = Vec::from_iter(records.filter(|record| record.is_storage).map(|record| record.peer_id));
             let silent_replicas = removed_peers.flat_map(|index| self.iter_other_members(index)).collect();
+            let (shard, version) = (ShardId::ROOT, self.draft.directory.version());
+            let holder_check =
+                (!peers.is_empty()).then(|| HolderCheck { shard, token: self.random.random(), version, peers });
             self.deferred = DeferredCommands {
                 requests,
                 silent_replicas,
-                summary_version,
+                holder_check,
+                needed_holders: BTreeMap::new(),
                 deadline: now + ANSWER_TIMEOUT,
                 next_ping_time: now,
             };
         }
-        let Self { deferred, draft, shards, .. } = self;
-        let is_awaiting = deferred.silent_replicas.iter().any(|&replica| draft.directory.is_live(replica))
-            || deferred.summary_version.is_some_and(|version| shards.is_awaiting_summary(now, version));
-        if is_awaiting && now < deferred.deadline { Vec::new() } else { std::mem::take(&mut deferred.requests) }
+        let is_awaiting = self.deferred.silent_replicas.iter().any(|&replica| self.draft.directory.is_live(replica))
+            || self.iter_open_checks().next().is_some();
+        if is_awaiting && now < self.deferred.deadline {
+            Vec::new()
+        } else {
+            std::mem::take(&mut self.deferred.requests)
+        }
+    }
+
+    /// Returns the question to each shard with segments that has not answered it.
+    fn iter_open_checks(&self) -> impl Iterator<Item = HolderCheck> {
+        let is_open = |shard: &ShardId| !self.deferred.needed_holders.contains_key(shard);
+        self.deferred.holder_check.iter().flat_map(move |check| {
+            let shards = self.shards.iter_sealed_shards(self.draft.now).map(|(shard, _)| shard);
+            shards.filter(is_open).map(|shard| HolderCheck { shard, ..check.clone() })
+        })
+    }
+
+    pub(super) fn record_needed_holders(&mut self, primary: Endpoint, answer: HolderCheck) {
+        let directory = &self.draft.directory;
+        if self.deferred.holder_check.as_ref().is_some_and(|check| check.token == answer.token)
+            && directory.has_shard(answer.shard)
+            && directory.get_primary(answer.shard) == Some(primary)
+        {
+            self.deferred.needed_holders.insert(answer.shard, answer.peers);
+        }
     }
 
     fn find_removed_peer(&self, (sender, _, command): &CommandRequest) -> Option<PeerIndex> {
@@ -90,6 +121,13 @@ impl Leader {
             let replicas = self.deferred.silent_replicas.iter();
             let recipients = replicas.filter_map(|replica| find_recipient(&self.draft.directory, replica.index));
             outputs.extend(recipients.map(|to| ControllerOutput::ToPeer { to, message: FromController::Ping }));
+            let directory = &self.draft.directory;
+            outputs.extend(self.iter_open_checks().filter_map(|check| {
+                let to = find_recipient(directory, directory.get_primary_index(check.shard)?)?;
+                let (holder_check, generation) = (Some(check), directory.last_generation());
+                let message = FromController::Shards(ShardDirective { holder_check, generation, ..Default::default() });
+                Some(ControllerOutput::ToPeer { to, message })
+            }));
         }
     }
 }

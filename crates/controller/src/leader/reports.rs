@@ -32,6 +32,7 @@ impl ShardTable {
             | ShardReport::Silent { .. }
             | ShardReport::Backlog { .. }
             | ShardReport::NamespaceUsage(_)
+            | ShardReport::NeededHolders(_)
             | ShardReport::AbsentBacklog { .. } => {
                 return;
             }

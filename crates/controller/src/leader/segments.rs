@@ -9,13 +9,11 @@ use crate::state::find_peer;
 use listcast_directory::control::CommandError;
 use listcast_directory::{Assignment, Change, SegmentSummary, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, Time};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A primary repeats its summary every 3 s. An older one than this no longer describes the shard.
 const SUMMARY_LIFETIME: Duration = Duration::from_secs(10);
-/// No segment has more copies.
-const MAX_REMOVAL_COUNT: usize = 512;
 
 #[derive(Default)]
 pub(super) struct SegmentSummaries {
@@ -23,8 +21,6 @@ pub(super) struct SegmentSummaries {
     reports: BTreeMap<ShardId, (u64, Time, Box<SegmentSummary>)>,
     /// The last version at which a storage peer has come or gone, or the number of copies has changed.
     pub change_version: DirectoryVersion,
-    /// The versions after which live storage peers were removed. A summary up to that version may count their copies.
-    removal_versions: VecDeque<DirectoryVersion>,
 }
 
 impl SegmentSummaries {
@@ -64,14 +60,9 @@ impl ShardTable {
     }
 
     /// Returns each shard that has segments, with its summary.
-    fn iter_sealed_shards(&self, now: Time) -> impl Iterator<Item = (ShardId, Option<&SegmentSummary>)> {
+    pub fn iter_sealed_shards(&self, now: Time) -> impl Iterator<Item = (ShardId, Option<&SegmentSummary>)> {
         let sealed = self.assignments.values().filter(|assignment| assignment.sealed_since.is_some());
         sealed.map(move |assignment| (assignment.shard, self.find_segment_summary(now, assignment.shard)))
-    }
-
-    /// Returns whether a shard with segments has yet to report what the directory of `version` means for them.
-    pub fn is_awaiting_summary(&self, now: Time, version: DirectoryVersion) -> bool {
-        self.iter_sealed_shards(now).any(|(_, summary)| summary.is_none_or(|summary| summary.version < version))
     }
 }
 
@@ -93,15 +84,11 @@ impl Leader {
         let Some(record) = self.draft.directory.get_peer(index).filter(|record| record.is_storage) else {
             return Ok(());
         };
-        let is_safe = |summary: &SegmentSummary| {
-            let versions = self.shards.segments.removal_versions.iter();
-            let removal_count = versions.filter(|&&version| version >= summary.version).count();
-            let has_copies = summary.totals.lowest_copy_count.is_none_or(|count| count > removal_count + 1);
-            !summary.needs_peer(&record.peer_id) && (removal_count == 0 || has_copies || !record.is_live())
+        let is_unsafe = |shard: &ShardId| {
+            self.deferred.needed_holders.get(shard).is_none_or(|peers| peers.contains(&record.peer_id))
         };
-        let unsafe_shard =
-            self.shards.iter_sealed_shards(self.draft.now).find(|(_, summary)| !summary.is_some_and(is_safe));
-        unsafe_shard.map_or(Ok(()), |(shard, _)| Err(CommandError::ShardQuorum(shard)))
+        let unsafe_shard = self.shards.iter_sealed_shards(self.draft.now).map(|(shard, _)| shard).find(is_unsafe);
+        unsafe_shard.map_or(Ok(()), |shard| Err(CommandError::ShardQuorum(shard)))
     }
 
     /// Fails if a summary says that a segment needs `peer_id`, which has been down for too long to be in the directory.
@@ -117,8 +104,6 @@ impl Leader {
         let (directory, segments) = (&self.draft.directory, &mut self.shards.segments);
         if find_peer(directory, &peer_id).is_some_and(|(_, record)| record.is_storage && record.is_live()) {
             segments.change_version = directory.version() + 1;
-            segments.removal_versions.push_front(directory.version());
-            segments.removal_versions.truncate(MAX_REMOVAL_COUNT);
         }
     }
 }

@@ -263,11 +263,13 @@ impl ShardState {
 
     /// Returns whether a key of `extent` may be unexpired.
     pub fn has_unexpired_keys(&self, extent: &Extent) -> bool {
-        let hash = extent.group.get_hash();
-        extent.keys.as_ref().is_some_and(|keys| {
-            let mut groups = self.groups.iter_prefix(get_hash_prefix(hash));
-            groups.any(|(name, group)| group.has_key_rows(keys.indexes) && name.get_hash() == hash)
-        })
+        extent.keys.as_ref().is_some_and(|keys| self.has_key_rows(extent.group.get_hash(), keys.indexes))
+    }
+
+    /// Returns whether a group with `hash` may have an unexpired key from the first to the last of `indexes`.
+    pub(super) fn has_key_rows(&self, hash: u64, indexes: (u64, u64)) -> bool {
+        let mut groups = self.groups.iter_prefix(get_hash_prefix(hash));
+        groups.any(|(name, group)| group.has_key_rows(indexes) && name.get_hash() == hash)
     }
 
     /// Returns a group with `hash` that has sealed keys, and the lookups of the buckets that may have that with `suffix`.

@@ -165,7 +165,11 @@ pub(super) fn get_sequence_key(kind: u8, name: &GroupName, sequence: Sequence) -
 
 /// Returns the group and the sequence, if `key` is that of a message.
 pub(crate) fn parse_message_key(key: &[u8]) -> Option<(GroupName, Sequence)> {
-    let (_, _, suffix) = parse_key(key).filter(|&(_, kind, _)| kind == kind::MESSAGE)?;
+    parse_sequence_key(kind::MESSAGE, key)
+}
+
+pub(super) fn parse_sequence_key(expected_kind: u8, key: &[u8]) -> Option<(GroupName, Sequence)> {
+    let (_, _, suffix) = parse_key(key).filter(|&(_, kind, _)| kind == expected_kind)?;
     let (name, &sequence) = suffix.get(1..)?.split_last_chunk()?;
     Some((parse_name(name)?, u64::from_be_bytes(sequence)))
 }

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
 use listcast_holder::{CopyId, SegmentId, UniqueId};
-use listcast_storage::{KeyRange, Region, Storage};
+use listcast_storage::{KeyRange, Region, Row, Storage};
 use listcast_wire::{PeerId, as_positional};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -311,6 +311,29 @@ impl ShardState {
         let Run { last_index, next_key } = run.as_ref()?;
         let keys = KeyRange { start: keys.start.max(next_key.clone()), end: keys.end };
         Some(Region { keys, indexes: sealed_index.saturating_add(1)..=*last_index })
+    }
+
+    /// Returns a region with the location and fingerprint rows of the segment at `index`, and no other row.
+    pub fn find_location_region(&self, index: SegmentIndex) -> Option<Region> {
+        let KeyRange { start, end } = &self.segments.get_segment(index)?.region.keys;
+        let parse_hash = |key: &Bytes| key.first_chunk().copied().map(u64::from_be_bytes);
+        let keys = KeyRange::from_hashes(parse_hash(start).unwrap_or(0)..=parse_hash(end).unwrap_or(u64::MAX));
+        Region { keys, indexes: index..=index }.intersect(&get_shard_keys(self.shard).into())
+    }
+
+    /// Returns whether the extent of the location or fingerprint row `row` may have a retained message or an unexpired key.
+    pub fn is_extent_needed(&self, row: &Row) -> bool {
+        let Some(segment) = self.segments.get_segment(row.index) else { return false };
+        match (rows::parse_sequence_key(rows::kind::LOCATION, &row.key), rows::parse_key(&row.key)) {
+            (Some((name, _)), _) => extents::decode_location(row).is_none_or(|(location, last)| {
+                let group = self.groups.get(&name);
+                group.is_some_and(|group| group.iter_retained(location.first.saturating_sub(1), last).next().is_some())
+            }),
+            (_, Some((hash, rows::kind::FINGERPRINTS, _))) => {
+                self.has_key_rows(hash, segment.region.indexes.clone().into_inner())
+            }
+            _ => true,
+        }
     }
 
     /// Estimates the size of the retained messages and the idempotency keys that no run has started with.

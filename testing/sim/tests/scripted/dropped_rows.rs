@@ -1,5 +1,7 @@
 //! Segments as the only copies of their messages: replicas, status, drains, decommissions and rewrites.
 
+use std::collections::BTreeSet;
+
 use listcast_directory::control::OperatorCommand;
 use listcast_directory::{ClusterSettings, SegmentTotals};
 use listcast_group::GapReason;
@@ -114,6 +116,49 @@ fn status_counts_the_copies_and_names_the_holders_of_a_missing_segment() -> Test
 }
 
 #[test]
+fn missing_segment_ends_the_outage_of_its_shard_once_none_of_its_messages_and_keys_is_needed() -> TestResult {
+    for has_idempotency_key in [false, true] {
+        let mut simulation = start_with_spare_hosts(0)?;
+        let send = simulation.create_send(SENDER, PAYLOAD_BYTES, has_idempotency_key);
+        acknowledge_call(&mut simulation, SENDER, send)?;
+        assert!(simulation.wait_until(SECOND * 30, |simulation| !simulation.list_sealed_segments().is_empty())?);
+        simulation.advance_time(SECOND * 5)?;
+        let holders = BTreeSet::from_iter(simulation.list_sealed_segments().into_values().flatten());
+        apply_faults(&mut simulation, holders.into_iter().map(Fault::Retire))?;
+        let count_outages = |simulation: &mut Simulation| {
+            simulation.advance_time(SECOND * 30)?;
+            Ok::<_, Violation>(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count)
+        };
+        assert_eq!(count_outages(&mut simulation)?, 1);
+        acknowledge_call(&mut simulation, SENDER, Action::Purge { is_operator: false })?;
+        // The group retains a message again, which the missing segment does not have.
+        save_messages(&mut simulation, 1)?;
+        assert_eq!(count_outages(&mut simulation)?, usize::from(has_idempotency_key));
+        assert_all_delivered(&mut simulation, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn reader_continues_at_once_if_a_loss_is_accepted_while_a_new_primary_reads_the_lists() -> TestResult {
+    // With the default thresholds, a primary needs a minute for the lists of these segments.
+    let mut simulation = start_cluster(1, 2, |configuration| configuration.settings.seal_bytes = Some(16_000))?;
+    iter_storage_peers().skip(STORAGE_PEERS.len()).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    for _ in 0..16 {
+        save_messages(&mut simulation, 16)?;
+        simulation.advance_time(SECOND * 2)?;
+    }
+    wait_for_segments(&mut simulation, 256)?;
+    lose_rows(&mut simulation, LOCATION_KIND)?;
+    accept_row_loss(&mut simulation)?;
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    simulation.advance_time(SECOND * 3)?;
+    assert_eq!(count_messages(&simulation, RECEIVER), 256);
+    Ok(())
+}
+
+#[test]
 fn holders_that_come_back_empty_lose_no_listed_copy() -> TestResult {
     let mut simulation = start_with_spare_hosts(1)?;
     let holders = list_first_holders(&simulation);
@@ -139,6 +184,17 @@ fn absent_holder_of_the_last_copies_cannot_be_decommissioned() -> TestResult {
     simulation.advance_time(SECOND * 5)?;
     assert!(try_decommission(&mut simulation, holders[0])?);
     Ok(())
+}
+
+#[test]
+fn holder_is_not_decommissioned_for_a_copy_whose_failure_is_not_detected_yet() -> TestResult {
+    let mut simulation = start_with_spare_hosts(1)?;
+    let holders = Vec::from_iter(list_first_holders(&simulation));
+    // A repair would make the decommission safe.
+    let others = iter_storage_peers().filter(|peer| !holders.contains(peer));
+    apply_faults(&mut simulation, others.map(|peer| Fault::SetQuota(peer, 1000)).chain([Fault::Retire(holders[0])]))?;
+    assert!(!try_decommission(&mut simulation, holders[1])?);
+    assert_all_delivered(&mut simulation, 1)
 }
 
 #[test]

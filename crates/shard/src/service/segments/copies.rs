@@ -55,7 +55,7 @@ pub(super) enum Status {
 #[derive(Clone, Copy)]
 pub(super) struct ListedCopy {
     pub placement: Placement,
-    holder: Option<Holder>,
+    pub holder: Option<Holder>,
     pub status: Status,
 }
 

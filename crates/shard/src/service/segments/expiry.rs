@@ -104,10 +104,12 @@ impl Server<'_> {
         let Some(segment) = self.state.segments.get_segment(index) else { return };
         match self.measure_usage(index, segment, &extents) {
             None => self.remove_segment(index),
-            Some(_) if index <= self.get_loss_index() => {
+            Some(usage) if index <= self.get_loss_index() => {
                 // The same segment at a new index gets its location rows again, which the loss may have taken.
                 let segment = segment.clone().into();
                 self.append_segment_entry(SegmentEntry::AddSegment { segment, extents, replaced: vec![index] });
+                // Otherwise its list would be read again, ahead of those of the segments for which readers wait.
+                self.service.segments.expiry.usages.insert(self.log.get_last_index(), usage);
                 self.service.segments.review_time = Some(self.context.now);
             }
             Some(usage) => {

@@ -41,7 +41,7 @@ impl Server<'_> {
     pub(super) fn review_health(&mut self, copies: &[(SegmentIndex, SegmentId, Vec<ListedCopy>)]) {
         let (now, target) = (self.context.now, self.get_copy_target());
         let mut summary = SegmentSummary { version: self.context.directory.version(), ..Default::default() };
-        let mut unreadable_since = BTreeMap::new();
+        let (mut unreadable_since, mut missing_indexes) = (BTreeMap::new(), Vec::new());
         for (index, id, copies) in copies {
             let holders = list_counted_holders(copies, &[Status::Intact]);
             summary.add_segment(id.data_bytes, holders.len(), target);
@@ -57,6 +57,7 @@ impl Server<'_> {
             let since = *unreadable_since.entry(*id).or_insert(*health.unreadable_since.get(id).unwrap_or(&now));
             if now - since >= MISSING_TIMEOUT && !health.given_up_ids.contains(id) && !self.is_replaceable(*index) {
                 summary.missing_count += 1;
+                missing_indexes.push(*index);
                 add_peers(&mut summary.awaited_peers, copies.iter());
             }
         }
@@ -72,6 +73,7 @@ impl Server<'_> {
             let (shard, epoch) = (self.state.shard, self.log.get_assignment().epoch);
             self.environment.send_report(ShardReport::Segments { shard, epoch, summary: summary.into() });
         }
+        self.review_missing_segments(missing_indexes);
     }
 
     /// Returns the index up to which a segment must be added again, because an accepted loss may have taken its location

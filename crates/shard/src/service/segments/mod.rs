@@ -9,10 +9,12 @@ mod drafts;
 mod expiry;
 mod health;
 mod key_reads;
+mod missing;
 mod orders;
 mod orphans;
 mod placement;
 mod reads;
+mod removals;
 mod rewrites;
 mod row_scan;
 mod sealing;
@@ -55,6 +57,8 @@ pub(super) struct Segments {
     reads: reads::SealedReads,
     key_reads: key_reads::KeyReads,
     expiry: expiry::Expiry,
+    missing_scans: missing::MissingScans,
+    removals: removals::Removals,
     reader: RangeReader,
     /// The segment and the range of data of each running read of `reader`.
     range_reads: BTreeMap<RangeReadId, (ReadPurpose, SegmentId, Range<u32>)>,
@@ -143,6 +147,7 @@ impl Server<'_> {
 
     fn handle_copy_report(&mut self, from: Endpoint, mut states: Vec<(CopyId, CopyState)>) {
         let Some(holder) = placement::Holder::find_live(self.context.directory, from) else { return };
+        self.service.segments.removals.silent_holders.remove(&from);
         states.retain(|&(copy, state)| {
             let is_known = self.record_order_state(&holder, copy, state)
                 || self.record_new_copy_state(&holder, copy, state)
@@ -155,6 +160,7 @@ impl Server<'_> {
     /// Returns `result` unless it belongs to sealing, or lacks rows that segments may have.
     pub(super) fn handle_segment_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
         self.handle_scan_read(id, result)
+            .and_then(|result| self.handle_missing_read(id, result))
             .and_then(|result| self.handle_location_read(id, result))
             .and_then(|result| self.handle_fingerprint_read(id, result))
             .and_then(|result| self.complete_from_segments(id, result))
