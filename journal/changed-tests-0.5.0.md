@@ -33,6 +33,8 @@ That second model also reviewed the checker changes of 67a03603 and ef3b2350. It
 | sim: linearizability | In an old run with devices, a new group may start above a deleted group of devices | It already could above a deleted numbered group. Runs without devices are unchanged |
 | sim: the checker of skips | After a stop of a storage peer before the first response, a group may start above a skip | The manual allows that for a forming cluster. ce8060d3 had then accepted any skip for the whole run; after this review, b0530701 refuses a skip between two sends of a group |
 | sim: the devices' checker | The unanswered commands of a connection without any event count as possible | Its claim can follow that of a later connection |
+| sim: devices | A publication waits for its connection's first event, as in `Device` and MQTT. The edge refuses an earlier one | Seeds 485 and 910349: the claim of an abandoned connection followed that of its successor, and then sent its publication. No server can order those claims. The checker is unchanged, and the bursts are twice as long |
+| sim: `CallsEnd` | A deadline that passes while a process waits for a core moves to its next iteration | The same holds for a pause. Only processes with a CPU cost are affected |
 | sim: `large_group_that_is_behind…` | 500 members instead of 550, with the same limits | From 512 members on the primary multicasts, so a dead sender leaves no hole |
 | sim: `both_halves_of_a_split…` | It looks for the shared segments 2 s after the split, not 30 s after its cause | Each half later rewrites its part |
 | sim: `check_active_version` | It skips directories of over 32 peers | It now also covers the current version, at each step |

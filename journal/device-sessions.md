@@ -65,7 +65,6 @@ An edge keeps one cache per group, from which all its devices read, and one fetc
 A send to a group without devices has the same allocations (34.63) and datagram bytes (3,164) as before, measured with `measure_sends` in the development profile. It allocates 0.7% more bytes (19,838). The CPU time was too noisy to compare.
 For devices:
 
-- A connection has one publication in flight. A pipeline would need the member to cancel the later calls when one fails, or a retransmission could be saved after them.
 - Acks are calls, one per group and edge every 250 ms. Reports would share a log entry among groups, but have no answer, and the edge needs one before it confirms a disconnect.
 - A connect takes two commits: the claim, and the attach that returns the record.
 - A fetch for a device is not a backlog fetch, so it does not yield to live traffic.
@@ -90,4 +89,4 @@ All three come from treating a device as a peer that is never in the directory. 
 Seed 8002189 found a fourth. A device disconnected from an isolated edge, which confirmed that after it had lost the session and the will had been sent. The shard now refuses such a release.
 In seed 8005813, a filter in a group that had just been deleted started at the shard's upper bound for deleted names. That call now reads the name's row.
 
-`mutants.toml` has 16 mutants whose names start with `devices-`. The [MQTT adapter](mqtt-adapter.md) lists the work that remains.
+`mutants.toml` has 16 mutants whose names start with `devices-`. The [MQTT adapter](mqtt-adapter.md) adds pipelined publications and a state of the front end.

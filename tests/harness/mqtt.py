@@ -80,6 +80,7 @@ class MqttClient:
         self.version = version
         self.messages: queue.Queue[paho.MQTTMessage] = queue.Queue()
         self._answers: queue.Queue[Any] = queue.Queue()
+        self._connacks: queue.Queue[Any] = queue.Queue()
         self._disconnects: queue.Queue[int] = queue.Queue()
         self.paho = client = paho.Client(
             CallbackAPIVersion.VERSION2,
@@ -89,7 +90,7 @@ class MqttClient:
             transport="websockets" if is_websocket else "tcp",
             reconnect_on_failure=False,
         )
-        client.on_connect = lambda _client, _data, *answer: self._answers.put(answer)
+        client.on_connect = lambda _client, _data, *answer: self._connacks.put(answer)
         client.on_publish = lambda _client, _data, _id, code, _properties: self._answers.put(code.value)
         client.on_subscribe = lambda _client, _data, _id, codes, _properties: self._answers.put(codes[0].value)
         client.on_unsubscribe = lambda *_arguments: self._answers.put(0)
@@ -103,10 +104,22 @@ class MqttClient:
             client.will_set(*will, qos=1, retain=True)
         connect_properties = create_properties(PacketTypes.CONNECT, **{"SessionExpiryInterval": 600} | properties)
         options: dict[str, Any] = {"clean_start": is_clean, "properties": connect_properties} if version == 5 else {}
+        self._options = options
         client.connect(node.ip, WEBSOCKET_PORT if is_websocket else MQTT_PORT, **options)
         client.loop_start()
-        flags, code, self.properties = self.receive_answer()
+        flags, code, self.properties = self._connacks.get(timeout=TIMEOUT)
         self.code, self.is_session_present = code.value, flags.session_present
+
+    def resume_session(self, node: Node) -> bool:
+        """Continues the open exchanges of a lost connection at `node`. Returns Session Present."""
+        self.wait_for_disconnect()
+        self.paho.loop_stop()
+        self.paho.disconnect()
+        self.paho.connect_async(node.ip, self.paho.port, **self._options)
+        self.paho.reconnect()
+        self.paho.loop_start()
+        flags, code, _ = self._connacks.get(timeout=TIMEOUT)
+        return self.resume_session(node) if code.is_failure else bool(flags.session_present)
 
     def receive_answer(self) -> Any:
         return self._answers.get(timeout=TIMEOUT)

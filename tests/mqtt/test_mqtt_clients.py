@@ -84,6 +84,14 @@ def test_retained_messages_wills_and_takeover(edge):
     observer.assert_messages([("presence/", "last")])
 
 
+@pytest.mark.parametrize("version", [3, 5])
+def test_session_without_subscriptions_is_present(edge, version):
+    for is_clean, is_expected in [(False, False), (False, True), (True, False), (False, version == 5)]:
+        client = MqttClient(edge, "client", version=version, is_clean=is_clean)
+        assert client.is_session_present == is_expected
+        client.disconnect()
+
+
 def test_gap_is_published_or_ends_the_session(edge):
     edge.create_group("room", [])
     for client_id, filters in [("informed", ["room", "$listcast/gap"]), ("plain", ["room"])]:
@@ -150,3 +158,25 @@ def test_devices_resume_exactly_once_after_their_edge_is_killed(start_cluster):
             cluster.wait_until_settled()
     assert received == list(range(message_count))
     assert edges[0].get_json("/v1/groups/room")["last_sequence"] == message_count
+
+
+@pytest.mark.parametrize("version", [3, 5])
+def test_qos_2_is_exactly_once_through_killed_edges(start_cluster, version):
+    cluster = start_cluster()
+    edges = [add_edge(cluster, "--mqtt-anonymous") for _ in range(5)]
+    cluster.wait_until_settled()
+    receiver, sender = (MqttClient(edges[1], name, version=version) for name in ("receiver", "sender"))
+    assert receiver.subscribe("room", 2) == 2
+    messages = [("room", str(number)) for number in range(400)]
+    for topic, payload in messages:
+        sender.start_publish(topic, payload, 2)
+    for index in range(1, 4):
+        receiver.assert_messages(messages[100 * (index - 1) : 100 * index])
+        edges[index].kill_process()
+        for client in (receiver, sender):
+            assert client.resume_session(edges[index + 1])
+        edges[index].start()
+        cluster.wait_until_settled()
+    sender.start_publish("room", "last", 2)
+    receiver.assert_messages([*messages[300:], ("room", "last")])
+    assert edges[0].get_json("/v1/groups/room")["last_sequence"] == len(messages) + 1

@@ -2,13 +2,15 @@
 //! device, which does what is due in a session that has no owner.
 
 use crate::edge::Shared;
-use crate::outbox::{Caller, is_transient};
+use crate::outbox::Caller;
+use crate::publications::Publications;
 use crate::stream::{Change, Stream};
 use crate::subject::check_pattern;
 use crate::{ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
+use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_group::device::{
-    DeviceAction, DeviceCall, DeviceSend, Epoch, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, StoredWill,
+    DeviceAction, DeviceCall, DeviceSend, Epoch, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, StoredWill, is_transient,
 };
 use listcast_group::edge::Attachment;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
@@ -101,12 +103,11 @@ enum Phase {
     Established,
 }
 
-/// The call to the session's name or the send that the connection waits for.
+/// The call to the session's name that the connection waits for.
 #[derive(Clone, Copy)]
 enum ConnectionCall {
     Claim,
-    Send,
-    CreateGroup,
+    SaveState(u64),
     ClearDueWill,
     Release,
 }
@@ -115,14 +116,6 @@ struct Closing {
     discards_will: bool,
     expiry: Option<Duration>,
     is_released: bool,
-}
-
-struct QueuedSend {
-    /// `None` for a will.
-    token: Option<u64>,
-    group: GroupName,
-    /// An invalid publication waits for its turn too, so that the answers are in order.
-    send: Result<DeviceSend, OperationError>,
 }
 
 pub(crate) struct Connection {
@@ -138,8 +131,12 @@ pub(crate) struct Connection {
     /// The attach to the session's name, and the log index of its last answer. A later one shows a takeover.
     attach_id: Option<u64>,
     verified_index: u64,
-    sends: VecDeque<QueuedSend>,
-    /// The subscribes and unsubscribes from before [`DeviceEvent::Connected`]. Their checks need the session's filters.
+    publications: Publications,
+    /// The states that the device has asked to save, with their tokens.
+    unsaved_states: VecDeque<(u64, Bytes)>,
+    /// The state in the session's record, until the device has it.
+    loaded_state: Bytes,
+    /// The commands from before [`DeviceEvent::Connected`]. Their checks need the session's filters.
     deferred_commands: Vec<DeviceCommand>,
     streams: BTreeMap<GroupName, Stream>,
     window: Window,
@@ -167,7 +164,9 @@ impl Connection {
             call: Some(ConnectionCall::Claim),
             attach_id: None,
             verified_index: 0,
-            sends: VecDeque::new(),
+            publications: Publications::default(),
+            unsaved_states: VecDeque::new(),
+            loaded_state: Bytes::new(),
             deferred_commands: Vec::new(),
             streams: BTreeMap::new(),
             window: Window { size: window_size.unwrap_or(0), ..Window::default() },
@@ -221,7 +220,8 @@ impl Connection {
         // The will of a connection that was never established is void.
         let discards_will = self.window.size > 0 && self.phase != Phase::Established;
         self.dismiss_device(shared, Err(error));
-        self.sends.truncate(usize::from(matches!(self.call, Some(ConnectionCall::Send | ConnectionCall::CreateGroup))));
+        self.publications.cancel_sends();
+        self.unsaved_states.clear();
         self.begin_closing(context, shared, discards_will, None);
     }
 
@@ -237,20 +237,23 @@ impl Connection {
             _ if !self.is_open() => {}
             DeviceCommand::Ack(id) => self.handle_ack(context, shared, id),
             DeviceCommand::Disconnect { discards_will, expiry } => {
-                let is_established = self.phase == Phase::Established;
-                self.sends.retain(|send| is_established || send.token.is_none());
-                self.begin_closing(context, shared, discards_will || !is_established, expiry);
+                self.begin_closing(context, shared, discards_will || self.phase != Phase::Established, expiry);
             }
-            _ if self.sends.len() + self.count_changes() >= MAX_PENDING_COMMANDS => {
+            _ if self.publications.len() + self.unsaved_states.len() + self.count_changes() >= MAX_PENDING_COMMANDS => {
                 let message = format!("the connection has {MAX_PENDING_COMMANDS} unanswered commands");
                 self.fail(context, shared, OperationError::refused(ErrorCode::Overloaded, message));
+            }
+            DeviceCommand::Publish(..) if self.phase != Phase::Established => {
+                let message = "a publication must follow the event `Connected`";
+                self.fail(context, shared, OperationError::refused(ErrorCode::InvalidRequest, message));
             }
             DeviceCommand::Publish(token, publication) => {
                 let group = publication.group.clone();
                 let send = self.identity.check_group(&group).and(publication.encode(&self.identity.session));
-                self.sends.push_back(QueuedSend { token: Some(token), group, send: send.map(|(_, send)| send) });
+                self.publications.push_send(Some(token), group, send.map(|(_, send)| send));
             }
             _ if self.phase != Phase::Established => self.deferred_commands.push(command),
+            DeviceCommand::SaveState(token, state) => self.unsaved_states.push_back((token, state)),
             DeviceCommand::Subscribe(token, request) => {
                 let result = check_pattern(&request.pattern).and(self.identity.check_group(&request.group));
                 match result.and(self.check_filter_count(&request.group, &request.pattern)) {
@@ -327,17 +330,8 @@ impl Connection {
     }
 
     fn start_call(&mut self, shared: &mut Shared, call: ConnectionCall, action: DeviceAction) {
-        // A device repeats its own publications, but nobody else would repeat a will.
-        let (name, is_repeated) = match (call, self.sends.front()) {
-            (ConnectionCall::Send | ConnectionCall::CreateGroup, Some(send)) => (&send.group, send.token.is_none()),
-            _ => (&self.identity.session, true),
-        };
-        shared.outbox.start_call(
-            Caller::Connection(self.id),
-            name,
-            self.identity.create_operation(action),
-            is_repeated,
-        );
+        let operation = self.identity.create_operation(action);
+        shared.outbox.start_call(Caller::Connection(self.id), &self.identity.session, operation, true);
         self.call = Some(call);
     }
 
@@ -346,22 +340,34 @@ impl Connection {
         if self.phase == Phase::Established && self.window.size == 0 && self.streams.is_empty() {
             self.begin_closing(context, shared, false, None);
         }
-        self.verify_ownership(context, shared);
-        while self.call.is_none() && !self.is_superseded {
-            let may_send = |send: &&QueuedSend| send.token.is_none() || self.phase == Phase::Established;
-            match (self.sends.front().filter(may_send).map(|queued| queued.send.clone()), &self.closing) {
-                (Some(Ok(send)), _) => self.start_call(shared, ConnectionCall::Send, DeviceAction::Send(send)),
-                (Some(Err(error)), _) => self.finish_send(context, shared, Err(error)),
-                (None, &Some(Closing { discards_will, expiry, is_released: false })) => {
-                    let owner = Owner { edge: context.local, connection: self.id.0 };
-                    let action = DeviceAction::Release { owner, discards_will, expiry_millis: expiry.map(get_millis) };
-                    self.start_call(shared, ConnectionCall::Release, action);
-                }
-                (None, None) if self.phase == Phase::SendingWill => {
-                    self.start_call(shared, ConnectionCall::ClearDueWill, DeviceAction::ClearDueWill);
-                }
-                (None, _) => return,
+        while let Some((token, result)) = self.publications.poll_answer() {
+            let error = result.as_ref().err().cloned();
+            match (token, &error) {
+                (Some(token), _) => self.push_event(shared, DeviceEvent::Published(token, result)),
+                (None, Some(error)) => tracing::debug!(session = ?self.identity.session, %error, "a will was refused"),
+                (None, None) => {}
             }
+            error.filter(is_transient).into_iter().for_each(|error| self.fail(context, shared, error));
+        }
+        self.verify_ownership(context, shared);
+        self.publications.start_round(&mut shared.outbox, self.id, &self.identity);
+        if self.call.is_some() || self.is_superseded {
+            return;
+        }
+        match (self.unsaved_states.pop_front(), &self.closing) {
+            (Some((token, state)), _) => {
+                self.start_call(shared, ConnectionCall::SaveState(token), DeviceAction::SetState(state));
+            }
+            _ if !self.publications.is_idle() => {}
+            (None, &Some(Closing { discards_will, expiry, is_released: false })) => {
+                let owner = Owner { edge: context.local, connection: self.id.0 };
+                let action = DeviceAction::Release { owner, discards_will, expiry_millis: expiry.map(get_millis) };
+                self.start_call(shared, ConnectionCall::Release, action);
+            }
+            (None, None) if self.phase == Phase::SendingWill => {
+                self.start_call(shared, ConnectionCall::ClearDueWill, DeviceAction::ClearDueWill);
+            }
+            (None, _) => {}
         }
     }
 
@@ -399,14 +405,15 @@ impl Connection {
         &mut self,
         context: &Context,
         shared: &mut Shared,
-        SessionState { groups, due_will }: SessionState,
+        SessionState { groups, due_will, front_end_state }: SessionState,
     ) {
+        self.loaded_state = front_end_state;
         for (group, filters) in groups {
             self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group)).load_filters(filters);
         }
         let Some((epoch, StoredWill { group, send, .. })) = due_will else { return self.establish(context, shared) };
         let send = DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send };
-        self.sends.push_front(QueuedSend { token: None, group, send: Ok(send) });
+        self.publications.push_send(None, group, Ok(send));
         self.phase = Phase::SendingWill;
     }
 
@@ -416,37 +423,28 @@ impl Connection {
             .streams
             .iter()
             .flat_map(|(group, stream)| stream.get_filters().iter().map(move |filter| (group.clone(), filter.clone())));
-        self.push_event(shared, DeviceEvent::Connected { subscriptions: subscriptions.collect() });
+        let event = DeviceEvent::Connected {
+            subscriptions: subscriptions.collect(),
+            state: std::mem::take(&mut self.loaded_state),
+        };
+        self.push_event(shared, event);
         for command in std::mem::take(&mut self.deferred_commands) {
             self.handle_command(context, shared, command);
         }
         self.advance_all_streams(context, shared);
     }
 
-    fn finish_send(&mut self, context: &Context, shared: &mut Shared, result: Result<Sequence, OperationError>) {
-        let Some(QueuedSend { token, group, .. }) = self.sends.pop_front() else { return };
-        self.sends.shrink_to(2 * self.sends.len());
-        let error = result.as_ref().err().cloned();
-        shared.outbox.statistics.publication_count += u64::from(error.is_none());
-        match (token, &error) {
-            (Some(token), _) => self.push_event(shared, DeviceEvent::Published(token, result)),
-            (None, Some(error)) => tracing::debug!(?group, %error, "a will was refused"),
-            (None, None) => {}
-        }
-        error.filter(is_transient).into_iter().for_each(|error| self.fail(context, shared, error));
-    }
-
-    /// Handles the result of a call of the stream of `group`, or else of the connection's own.
+    /// Handles the result of a call of the connection, of one of its streams, or of one of its publications.
     pub fn handle_result(
         &mut self,
         (context, shared): (&Context, &mut Shared),
-        group: Option<&GroupName>,
+        caller: Caller,
         result: Result<Response, OperationError>,
     ) {
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::Superseded) {
             return self.handle_takeover(context, shared);
         }
-        if let Some(group) = group {
+        if let Caller::Stream(_, group) = &caller {
             let (mut link, streams) = self.open_link(context, shared);
             streams.get_mut(group).expect("a stream outlives its call").handle_result(&mut link, result);
             return self.advance_stream(context, shared, group);
@@ -455,16 +453,15 @@ impl Connection {
             Response::Sent { sequence } | Response::Acked { sequence } => sequence,
             _ => 0,
         });
-        let creates_group =
-            self.sends.front().is_some_and(|next| next.send.as_ref().is_ok_and(|send| send.creates_group));
+        if let Caller::Publication(_, send_number) = caller {
+            shared.outbox.statistics.publication_count +=
+                u64::from(self.publications.handle_result(send_number, number));
+            return;
+        }
         match (self.call.take().expect("only a connection with a call gets a result"), number) {
             (ConnectionCall::Claim, Ok(epoch)) => (self.identity.epoch, self.phase) = (epoch, Phase::Loading),
-            (ConnectionCall::Claim, Err(error)) => self.fail(context, shared, error),
-            (ConnectionCall::Send, Err(error)) if error.code == ErrorCode::GroupNotFound && creates_group => {
-                self.start_call(shared, ConnectionCall::CreateGroup, DeviceAction::Create);
-            }
-            (ConnectionCall::CreateGroup, Ok(_)) => {}
-            (ConnectionCall::Send | ConnectionCall::CreateGroup, result) => self.finish_send(context, shared, result),
+            (ConnectionCall::SaveState(token), Ok(_)) => self.push_event(shared, DeviceEvent::StateSaved(token)),
+            (ConnectionCall::Claim | ConnectionCall::SaveState(_), Err(error)) => self.fail(context, shared, error),
             (ConnectionCall::ClearDueWill, _) if self.closing.is_none() => self.establish(context, shared),
             (ConnectionCall::ClearDueWill, _) => {}
             (ConnectionCall::Release, _) => self.closing.iter_mut().for_each(|closing| closing.is_released = true),

@@ -154,10 +154,11 @@ impl Edge {
 
     /// Handles the result of an [`EdgeOutput::Call`].
     pub fn handle_completion(&mut self, context: &Context, token: u64, result: Result<Response, OperationError>) {
-        let (id, group) = match self.shared.outbox.finish_call(context.now, token, &result) {
+        let (id, caller) = match self.shared.outbox.finish_call(context.now, token, &result) {
             None => return,
-            Some(Caller::Connection(id)) => (id, None),
-            Some(Caller::Stream(id, group)) => (id, Some(group)),
+            Some(caller @ (Caller::Connection(id) | Caller::Stream(id, _) | Caller::Publication(id, _))) => {
+                (id, caller)
+            }
             Some(Caller::Acks(group, cursors)) => {
                 for (id, sequence) in cursors {
                     let stream = self.connections.get_mut(&id).and_then(|connection| connection.find_stream(&group));
@@ -167,7 +168,7 @@ impl Edge {
             }
         };
         self.update_connection(context, id, |connection, shared| {
-            connection.handle_result((context, shared), group.as_ref(), result);
+            connection.handle_result((context, shared), caller, result);
         });
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// The largest [`ConnectOptions::window`].
 pub const MAX_WINDOW: u32 = 1024;
-/// A connection with more unanswered publications, subscribes and unsubscribes is closed as `overloaded`.
+/// A connection with more unanswered commands is closed as `overloaded`.
 pub const MAX_PENDING_COMMANDS: usize = 512;
 
 /// Names a connection among those of one edge.
@@ -119,16 +119,19 @@ impl Subscribe {
     }
 }
 
-/// What a device does. A `u64` is a token, which its answer has. Publications take effect in order, and so do the
-/// subscribes and unsubscribes of one group.
+/// What a device does. A `u64` is a token, which its answer has. The publications to one group take effect in
+/// order, and so do its subscribes and unsubscribes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DeviceCommand {
     /// Answered by [`DeviceEvent::Subscribed`].
     Subscribe(u64, Subscribe),
     /// Removes the filter with this group and pattern. Answered by [`DeviceEvent::Unsubscribed`].
     Unsubscribe(u64, GroupName, String),
-    /// Answered by [`DeviceEvent::Published`].
+    /// Answered by [`DeviceEvent::Published`]. It must follow [`DeviceEvent::Connected`], because the claim of a connection
+    /// that the device has given up before then may follow that of its next one.
     Publish(u64, Publication),
+    /// Replaces the `state` that the session's next connection gets. Answered by [`DeviceEvent::StateSaved`].
+    SaveState(u64, Bytes),
     /// Acknowledges the deliveries up to this one.
     Ack(DeliveryId),
     /// Ends the connection after its publications.
@@ -199,14 +202,18 @@ pub enum DeviceEvent {
     Connected {
         /// The filters that the session has kept. A new or an expired session has none.
         subscriptions: Vec<(GroupName, Filter)>,
+        /// The bytes of the session's last [`DeviceCommand::SaveState`]. A new or an expired session has none.
+        state: Bytes,
     },
     /// The filter is saved, and gets every matching message from this sequence on.
     Subscribed(u64, Result<Sequence, OperationError>),
     /// The filter is removed, after all deliveries up to this sequence. It is `None` if there was no such filter.
     Unsubscribed(u64, Option<Sequence>),
     /// The message is saved with this sequence. After `unavailable`, `overloaded` or an unknown outcome, the connection
-    /// closes, and its later publications have no effect.
+    /// closes, and its later publications to that group have no effect unless this one has.
     Published(u64, Result<Sequence, OperationError>),
+    /// The state is saved.
+    StateSaved(u64),
     /// An item of a group.
     Delivery(DeliveryId, GroupName, Delivery),
     /// The last event. It is `Ok` after [`DeviceCommand::Disconnect`], once the acks are saved. The outcome of each

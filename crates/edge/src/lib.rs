@@ -5,7 +5,7 @@
 //! - A session's record lists every group in which its device may be a member, and a group without a filter is left.
 //! - A cursor passes a message only if the device has acknowledged it, or no filter of the present epoch matches it.
 //! - A message is delivered only under a status that is no older than the last removal before that message.
-//! - A connection has one publication in flight, and ends if its outcome is open, so a retransmission keeps the order.
+//! - A connection ends if the outcome of a publication is open, and no later one to that group is saved before it.
 //! - A connection's deliveries are bounded by its window. Beyond it, the device is served later from its cursor.
 //! - Every connection ends with exactly one [`DeviceEvent::Closed`].
 
@@ -14,6 +14,7 @@ mod connection;
 mod edge;
 mod interface;
 mod outbox;
+mod publications;
 mod routes;
 mod stream;
 mod subject;
@@ -23,7 +24,7 @@ pub use interface::{
     ConnectOptions, ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage,
     MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id,
 };
-pub use listcast_group::device::{Filter, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT};
+pub use listcast_group::device::{Filter, MAX_STATE_BYTES, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT, is_transient};
 pub use listcast_group::headers::Headers;
-pub use outbox::{EdgeOutput, is_transient};
+pub use outbox::EdgeOutput;
 pub use subject::matches_subject;

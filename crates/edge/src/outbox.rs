@@ -2,9 +2,10 @@
 
 use crate::{ConnectionId, DeviceEvent, EdgeStatistics};
 use listcast_directory::Context;
+use listcast_group::device::is_transient;
 use listcast_group::edge::{EDGE_ID_FLAG, FromEdge};
 use listcast_group::protocol::ToShard;
-use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Outcome, Request, Response, Sequence};
+use listcast_group::{GroupName, Operation, OperationError, Request, Response, Sequence, SubscriberId};
 use listcast_wire::{Backoff, Endpoint, Time, Timers};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -12,6 +13,9 @@ use std::time::Duration;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The range of [`Request::source`] for devices.
+const FIRST_SOURCE: u32 = 1 << 31;
+const SOURCE_COUNT: u64 = 1 << 30;
 
 /// What the driver must do for an edge.
 #[derive(Debug)]
@@ -35,6 +39,8 @@ pub(crate) enum Timer {
 pub(crate) enum Caller {
     Connection(ConnectionId),
     Stream(ConnectionId, GroupName),
+    /// Has the number of the send among those of its connection.
+    Publication(ConnectionId, u64),
     /// The cursors of the streams of one group.
     Acks(GroupName, Vec<(ConnectionId, Sequence)>),
 }
@@ -44,11 +50,6 @@ struct PendingCall {
     /// Present if the call is repeated until its shard has decided it.
     request: Option<Request>,
     backoff: Backoff,
-}
-
-/// Returns whether a repetition of the call may have another result.
-pub fn is_transient(error: &OperationError) -> bool {
-    error.outcome == Outcome::Unknown || matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded)
 }
 
 #[derive(Default)]
@@ -76,8 +77,13 @@ impl Outbox {
 
     /// Starts a call, and repeats it after a transient error if `is_repeated`.
     pub fn start_call(&mut self, caller: Caller, name: &GroupName, operation: Operation, is_repeated: bool) {
+        // Flow control then refuses only the sends of a device that overloads, and not those of its node's other callers.
+        let source = match caller {
+            Caller::Publication(id, _) => SubscriberId(FIRST_SOURCE + (id.0 % SOURCE_COUNT) as u32),
+            _ => SubscriberId::default(),
+        };
         let (token, request) =
-            (self.create_id(), Request { is_operator: true, ..Request::new(name.clone(), operation) });
+            (self.create_id(), Request { is_operator: true, source, ..Request::new(name.clone(), operation) });
         let call = PendingCall { caller, request: is_repeated.then(|| request.clone()), backoff: Backoff::default() };
         self.calls.insert(token, call);
         self.outputs.push_back(EdgeOutput::Call(token, request));

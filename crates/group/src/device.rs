@@ -20,6 +20,8 @@ pub const MAX_SUBSCRIPTION_COUNT: usize = 256;
 pub const MAX_SUBJECT_BYTES: usize = MAX_KEY_BYTES;
 /// The length limit of [`Operation::DeviceAcks`].
 pub const MAX_ACK_COUNT: usize = 4096;
+/// The size limit of [`SessionState::front_end_state`].
+pub const MAX_STATE_BYTES: usize = 128 << 10;
 /// The only admin of a group that a device has created. Such a group is deleted once it has no member and no value.
 pub const AUTOMATIC_ADMIN: PeerId = PeerId::from_device_hash([0; 11]);
 
@@ -59,6 +61,20 @@ pub struct DeviceSend {
     pub creates_group: bool,
 }
 
+/// Makes a send depend on an earlier one of its connection to the same group. The primary keeps the IDs in memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainLink {
+    /// The send is refused as a sequence conflict unless the primary has given the one with this ID a final verdict.
+    pub previous: Option<u64>,
+    /// Present if a later send depends on this one.
+    pub id: Option<u64>,
+}
+
+/// Returns whether a repetition of the call may have another result.
+pub fn is_transient(error: &OperationError) -> bool {
+    error.outcome == crate::Outcome::Unknown || matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded)
+}
+
 /// A message that is sent if its connection ends without discarding it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredWill {
@@ -77,6 +93,8 @@ pub struct SessionState {
     pub groups: BTreeMap<GroupName, Vec<Filter>>,
     /// The will that the owner must send before anything else, and the epoch of its connection.
     pub due_will: Option<(Epoch, StoredWill)>,
+    /// What the protocol of the device needs in order to resume. It is empty in a new session.
+    pub front_end_state: Bytes,
 }
 
 /// What a new connection asks of its session.
@@ -90,7 +108,7 @@ pub struct SessionTerms {
     pub will: Option<StoredWill>,
 }
 
-/// What a [`DeviceCall`] does. The first five are calls to the session's name, and the others to a group. A send is
+/// What a [`DeviceCall`] does. The first five and the last are calls to the session's name, and the others to a group. A send is
 /// answered by [`crate::Response::Sent`], and any other by [`crate::Response::Acked`] with the number named here, or 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceAction {
@@ -123,7 +141,9 @@ pub enum DeviceAction {
     /// Drops the membership with all that it is owed.
     Leave,
     /// Sends a message. The device need not be a member.
-    Send(DeviceSend),
+    Send(DeviceSend, ChainLink),
+    /// Replaces [`SessionState::front_end_state`].
+    SetState(Bytes),
 }
 
 /// An operation of an edge for one device. The edge has authorized it.
@@ -181,7 +201,8 @@ impl DeviceCall {
     pub(crate) fn check_limits(&self, max_payload_bytes: u32) -> Result<(), OperationError> {
         check_device(self.device)?;
         match &self.action {
-            DeviceAction::Send(send)
+            DeviceAction::SetState(state) => check_range("the state length", state.len(), 0..=MAX_STATE_BYTES),
+            DeviceAction::Send(send, _)
             | DeviceAction::Claim(_, SessionTerms { will: Some(StoredWill { send, .. }), .. }) => {
                 send.check_limits(max_payload_bytes)
             }
@@ -197,6 +218,7 @@ impl DeviceCall {
     pub(crate) fn get_heap_bytes(&self) -> usize {
         match &self.action {
             DeviceAction::Claim(_, terms) => terms.will.as_ref().map_or(0, |will| will.send.payload.len()),
+            DeviceAction::SetState(state) => state.len(),
             DeviceAction::SetFilters(_, filters) => {
                 filters.iter().flatten().map(|filter| size_of::<Filter>() + filter.pattern.len()).sum()
             }

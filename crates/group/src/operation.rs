@@ -156,7 +156,7 @@ impl Operation {
             Self::SendWithOptions { payload, options } | Self::SendLeased { payload, options } => {
                 (payload, &options.idempotency_key, options.key.as_deref(), options.expected_sequence)
             }
-            Self::Device(call) if let crate::device::DeviceAction::Send(send) = &call.action => {
+            Self::Device(call) if let crate::device::DeviceAction::Send(send, _) = &call.action => {
                 return Some(send.as_send());
             }
             _ => return None,

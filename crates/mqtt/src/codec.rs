@@ -104,6 +104,15 @@ fn upgrade_packet(packet: v3::Packet) -> Result<Packet, Refusal> {
         v3::Packet::Connect(connect) => Packet::Connect(upgrade_connect(*connect).into()),
         v3::Packet::Publish(publish) => Packet::Publish(publish),
         v3::Packet::PublishAck { packet_id } => Packet::PublishAck(v5::PublishAck { packet_id, ..<_>::default() }),
+        v3::Packet::PublishReceived { packet_id } => {
+            Packet::PublishReceived(v5::PublishAck { packet_id, ..<_>::default() })
+        }
+        v3::Packet::PublishRelease { packet_id } => {
+            Packet::PublishRelease(v5::PublishAck2 { packet_id, ..<_>::default() })
+        }
+        v3::Packet::PublishComplete { packet_id } => {
+            Packet::PublishComplete(v5::PublishAck2 { packet_id, ..<_>::default() })
+        }
         v3::Packet::Subscribe { packet_id, topic_filters } => {
             let add_options = |(filter, qos)| (filter, SubscriptionOptions { qos, ..<_>::default() });
             let topic_filters = topic_filters.into_iter().map(add_options).collect();
@@ -161,6 +170,9 @@ fn downgrade_packet(packet: Packet) -> Option<v3::Packet> {
         }
         Packet::Publish(publish) => v3::Packet::Publish(publish),
         Packet::PublishAck(answer) => v3::Packet::PublishAck { packet_id: answer.packet_id },
+        Packet::PublishReceived(answer) => v3::Packet::PublishReceived { packet_id: answer.packet_id },
+        Packet::PublishRelease(answer) => v3::Packet::PublishRelease { packet_id: answer.packet_id },
+        Packet::PublishComplete(answer) => v3::Packet::PublishComplete { packet_id: answer.packet_id },
         Packet::SubscribeAck(v5::SubscribeAck { packet_id, status, .. }) => {
             let convert_code = |code: v5::SubscribeAckReason| {
                 QoS::try_from(code as u8).map_or(v3::SubscribeReturnCode::Failure, v3::SubscribeReturnCode::Success)

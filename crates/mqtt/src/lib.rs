@@ -6,11 +6,12 @@
 //! Invariants:
 //! - No publication, will, filter or delivery passes unless the connection's token covers its topic.
 //! - A client's requests take effect and are answered in their order. PUBACK and SUBACK follow the commit.
-//! - A delivery is acknowledged only after its PUBACK, or at QoS 0 after its write. A gap is delivered, or ends the session.
+//! - A delivery is acknowledged only after its PUBACK or PUBCOMP, or at QoS 0 after its write. A gap is delivered, or ends the session.
 //! - The input, the output and the requests of a connection are bounded. Beyond that, its socket is not read.
 
 mod codec;
 mod connection;
+mod exchanges;
 mod message;
 mod refusal;
 mod server;

@@ -51,8 +51,9 @@ pub(crate) fn create_publication(target: Target, publish: Publish) -> Result<Pub
     })
 }
 
-/// Returns the QoS and the properties of `message`. That of a peer has QoS 1.
-pub(crate) fn read_properties(message: &DeviceMessage) -> (QoS, PublishProperties) {
+/// Returns the QoS and the properties of `message` at the Unix time `time_ms`, unless it has expired.
+pub(crate) fn read_properties(message: &DeviceMessage, time_ms: u64) -> Option<(QoS, PublishProperties)> {
+    // A peer's message has no properties.
     let (mut qos, mut properties) = (QoS::AtLeastOnce, PublishProperties::default());
     for (name, value) in &message.headers.properties {
         match name.as_str() {
@@ -67,5 +68,9 @@ pub(crate) fn read_properties(message: &DeviceMessage) -> (QoS, PublishPropertie
             _ => properties.user_properties.push((name.as_str().into(), value.as_str().into())),
         }
     }
-    (qos, properties)
+    if let Some(seconds) = &mut properties.message_expiry_interval {
+        let age_seconds = time_ms.saturating_sub(message.saved_at_ms.unwrap_or(time_ms)) / 1000;
+        *seconds = u32::try_from(age_seconds).ok().and_then(|age| seconds.get().checked_sub(age)?.try_into().ok())?;
+    }
+    Some((qos, properties))
 }

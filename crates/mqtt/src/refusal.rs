@@ -27,7 +27,6 @@ pub(crate) enum Reason {
     QuotaExceeded = 0x97,
     AdministrativeAction = 0x98,
     InvalidPayloadFormat = 0x99,
-    UnsupportedQos = 0x9B,
     UnsupportedSharing = 0x9E,
     ConnectionRateExceeded = 0x9F,
     MaximumConnectTime = 0xA0,

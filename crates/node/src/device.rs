@@ -19,6 +19,8 @@ pub struct Device {
     /// The window and `unanswered_count` bound it.
     events: UnboundedReceiver<DeviceEvent>,
     unanswered_count: usize,
+    /// The commands from before the caller has received [`DeviceEvent::Connected`], which publications must follow.
+    early_commands: Option<Vec<DeviceCommand>>,
     _node: Node,
 }
 
@@ -54,12 +56,14 @@ impl Node {
     pub async fn connect_device(&self, options: ConnectOptions) -> Result<Device, OperationError> {
         let (sender, events) = unbounded_channel();
         let link = self.call(|reply| Command::Device(DeviceRequest::Connect(options, sender, reply).into())).await?;
-        Ok(Device { link, events, unanswered_count: 0, _node: self.clone() })
+        Ok(Device { link, events, unanswered_count: 0, early_commands: Some(Vec::new()), _node: self.clone() })
     }
 }
 
 impl Device {
-    /// Enqueues `command`. Fails as `overloaded` if it has an answer, and [`Self::recv`] has yet to return those of
+    /// Enqueues `command`, which starts after [`Self::recv`] has returned the first event.
+    ///
+    /// Fails as `overloaded` if it has an answer, and [`Self::recv`] has yet to return those of
     /// [`MAX_PENDING_COMMANDS`] earlier ones.
     pub fn send(&mut self, command: DeviceCommand) -> Result<(), OperationError> {
         if !matches!(command, DeviceCommand::Ack(_) | DeviceCommand::Disconnect { .. }) {
@@ -69,7 +73,10 @@ impl Device {
             }
             self.unanswered_count += 1;
         }
-        self.link.push_command(command);
+        match &mut self.early_commands {
+            Some(commands) => commands.push(command),
+            None => self.link.push_command(command),
+        }
         Ok(())
     }
 
@@ -82,7 +89,8 @@ impl Device {
     pub fn poll_recv(&mut self, context: &mut Context) -> Poll<DeviceEvent> {
         let event =
             ready!(self.events.poll_recv(context)).unwrap_or_else(|| DeviceEvent::Closed(Err(create_stopped_error())));
-        if let DeviceEvent::Subscribed(..) | DeviceEvent::Unsubscribed(..) | DeviceEvent::Published(..) = event {
+        self.early_commands.take().into_iter().flatten().for_each(|command| self.link.push_command(command));
+        if !matches!(event, DeviceEvent::Connected { .. } | DeviceEvent::Delivery(..) | DeviceEvent::Closed(_)) {
             self.unanswered_count -= 1;
         }
         Poll::Ready(event)

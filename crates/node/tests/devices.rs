@@ -18,7 +18,7 @@ async fn connect(node: &Node, options: ConnectOptions, expected_filter_count: us
     let mut device = node.connect_device(options).await.unwrap();
     let event = receive_event(&mut device).await;
     assert!(
-        matches!(&event, DeviceEvent::Connected { subscriptions } if subscriptions.len() == expected_filter_count),
+        matches!(&event, DeviceEvent::Connected { subscriptions, .. } if subscriptions.len() == expected_filter_count),
         "{event:?}"
     );
     device

@@ -1,7 +1,7 @@
 //! The subscriptions of a session.
 
+use super::Connection;
 use super::requests::{Command, Request};
-use super::{Connection, MAX_QOS};
 use crate::refusal::{Reason, Refusal};
 use crate::topic::{GAP_TOPIC, Target, check_filter, find_target, join_topic};
 use listcast_edge::{Filter, MAX_SUBSCRIPTION_COUNT, Subscribe, get_device_id};
@@ -33,7 +33,7 @@ impl FilterOptions {
         ];
         let flags = flags.into_iter().map(|(is_set, flag)| u64::from(is_set) * flag).sum::<u64>();
         let id = u64::from(id.map_or(0, NonZeroU32::get));
-        Self(id << Self::ID_SHIFT | flags | u64::from(options.qos.min(MAX_QOS).value()))
+        Self(id << Self::ID_SHIFT | flags | u64::from(options.qos.value()))
     }
 
     pub fn has_flag(self, flag: u64) -> bool {
@@ -41,7 +41,7 @@ impl FilterOptions {
     }
 
     pub fn get_qos(self) -> QoS {
-        QoS::try_from((self.0 & Self::QOS_MASK) as u8).unwrap_or(MAX_QOS)
+        QoS::try_from((self.0 & Self::QOS_MASK) as u8).unwrap_or(QoS::AtLeastOnce)
     }
 
     pub fn get_id(self) -> Option<NonZeroU32> {
@@ -53,6 +53,11 @@ impl FilterOptions {
 pub(super) struct StoredFilter {
     pub text: Box<str>,
     pub target: Target,
+}
+
+/// Returns whether a group with the hash `group` has one of `filters`.
+pub(super) fn has_filter(filters: &[StoredFilter], group: u64) -> bool {
+    filters.iter().any(|filter| filter.target.group.get_hash() == group)
 }
 
 impl Connection {
@@ -129,11 +134,8 @@ impl Connection {
                 }))
             });
             let packet_id = (index + 1 == count).then_some(packet.packet_id);
-            let request = Request::Subscribe {
-                packet_id,
-                qos: options.qos.min(MAX_QOS),
-                new_filter: is_new.then(|| (*filter).into()),
-            };
+            let request =
+                Request::Subscribe { packet_id, qos: options.qos, new_filter: is_new.then(|| (*filter).into()) };
             self.requests.push_request(request, command);
         }
         self.write_answers(now);
@@ -151,7 +153,7 @@ impl Connection {
                     let Target { group, subject, .. } = self.filters.remove(index).target;
                     self.requests.push_request(request, Ok(Command::Unsubscribe(group, subject)));
                 }
-                None => self.requests.push_unmatched(request),
+                None => self.requests.push_answered(request, false),
             }
         }
         self.write_answers(now);

@@ -1,6 +1,6 @@
 //! Checks a CONNECT packet.
 
-use super::{MAX_QOS, Policy};
+use super::Policy;
 use crate::message::create_publication;
 use crate::refusal::{Reason, Refusal};
 use crate::token::{Authenticator, Grant};
@@ -59,7 +59,6 @@ impl Handshake {
         let answer = ConnectAck {
             session_expiry_interval_secs: options.expiry.is_none().then_some(retention_seconds),
             server_keepalive_sec: policy.max_keep_alive_seconds.filter(|&max| !(1..=max).contains(&connect.keep_alive)),
-            max_qos: MAX_QOS,
             assigned_client_id,
             shared_subscription_available: false,
             ..ConnectAck::default()

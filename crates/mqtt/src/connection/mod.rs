@@ -8,9 +8,11 @@ mod requests;
 mod tests;
 
 use crate::codec::Codec;
+use crate::exchanges::Exchanges;
 use crate::refusal::{Reason, Refusal};
 use crate::token::Grant;
 use crate::user::User;
+use bytes::BytesMut;
 use deliveries::Window;
 use filters::StoredFilter;
 pub use handshake::Handshake;
@@ -18,11 +20,10 @@ use listcast_directory::Tenancy;
 use listcast_edge::{DeviceCommand, DeviceEvent, Filter};
 use listcast_group::GroupName;
 use requests::{RECEIVE_MAXIMUM, RequestQueue};
-use rmqtt_codec::v5::{ConnectAck, Disconnect, DisconnectReasonCode, Packet, QoS};
+use rmqtt_codec::v5::{ConnectAck, Disconnect, DisconnectReasonCode, Packet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const MAX_QOS: QoS = QoS::AtLeastOnce;
 /// The time for the claim of the session.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 /// The time in which a closing connection saves its requests and acks. Its device continues without it afterwards.
@@ -84,11 +85,17 @@ pub struct Connection {
     grant: Grant,
     user: Arc<User>,
     session: GroupName,
-    has_session_expiry: bool,
+    exchanges: Exchanges<BytesMut>,
+    /// The size of the packets that `exchanges` holds.
+    held_bytes: usize,
+    /// Whether the session has a stored state, which shows that its client knows it.
+    has_state: bool,
     needs_metadata: bool,
     /// The longest time between two packets.
     idle_timeout: Option<Duration>,
     last_packet_time: Instant,
+    /// An instant, and its Unix time.
+    start_time: (Instant, u64),
     token_deadline: Option<Instant>,
     filters: Vec<StoredFilter>,
     /// Whether the session had filters that the token does not cover, whose deliveries may still arrive.
@@ -120,10 +127,13 @@ impl Connection {
             grant,
             user,
             session: options.session,
-            has_session_expiry: options.expiry != Some(Duration::ZERO),
+            exchanges: Exchanges::new(options.expiry != Some(Duration::ZERO)),
+            held_bytes: 0,
+            has_state: false,
             needs_metadata,
             idle_timeout: (keep_alive_seconds > 0).then(|| Duration::from_millis(1500) * keep_alive_seconds.into()),
             last_packet_time: now,
+            start_time: (now, time_ms),
             token_deadline: lifetime_ms.and_then(|millis| now.checked_add(Duration::from_millis(millis))),
             filters: Vec::new(),
             has_revoked_filters: false,
@@ -136,7 +146,9 @@ impl Connection {
     pub fn accepts_input(&self) -> bool {
         // One delivery may follow the limit of events. It must not keep the client's acks and pings from being read.
         let max_output_bytes = 2 * MAX_OUTPUT_BYTES + self.codec.get_max_packet_bytes() as usize;
-        matches!(self.phase, Phase::Open) && !self.requests.is_full() && self.codec.output.len() < max_output_bytes
+        matches!(self.phase, Phase::Open)
+            && !self.requests.is_full()
+            && self.codec.output.len() + self.held_bytes < max_output_bytes
     }
 
     /// Returns whether the connection takes further events from its device.
@@ -161,6 +173,31 @@ impl Connection {
             if let Err(refusal) = packet.and_then(|packet| self.handle_packet(now, packet)) {
                 self.close(now, Some(refusal));
             }
+            // Session Present needs a filter or a state. An empty session must not get one before its client has shown
+            // that it has read the CONNACK, or the next connection would hide the loss of the previous session.
+            if self.filters.is_empty() && !std::mem::replace(&mut self.has_state, true) {
+                self.exchanges.record_change();
+            }
+        }
+    }
+
+    /// Sends `packet` once the exchanges are saved. Returns false if the client cannot take it.
+    fn send_packet(&mut self, packet: Packet) -> bool {
+        let length = self.codec.output.len();
+        let is_encoded = self.codec.encode_packet(packet);
+        if is_encoded && self.exchanges.is_holding() {
+            self.held_bytes += self.codec.output.len() - length;
+            self.exchanges.hold_output(self.codec.output[length..].into());
+            self.codec.output.truncate(length);
+        }
+        is_encoded
+    }
+
+    fn release_output(&mut self, saved_version: u64) {
+        self.exchanges.handle_saved(saved_version);
+        while let Some(bytes) = self.exchanges.poll_output() {
+            self.held_bytes -= bytes.len();
+            self.codec.output.extend_from_slice(&bytes);
         }
     }
 
@@ -170,10 +207,13 @@ impl Connection {
             Packet::Subscribe(subscribe) => self.handle_subscribe(now, subscribe)?,
             Packet::Unsubscribe(unsubscribe) => self.handle_unsubscribe(now, unsubscribe)?,
             Packet::PublishAck(answer) => self.window.finish_packet(answer.packet_id),
+            Packet::PublishReceived(answer) => self.handle_received(answer),
+            Packet::PublishRelease(answer) => self.handle_release(answer.packet_id),
+            Packet::PublishComplete(answer) => self.complete_delivery(answer.packet_id),
             Packet::PingRequest => _ = self.codec.encode_packet(Packet::PingResponse),
             Packet::Disconnect(Disconnect { reason_code, session_expiry_interval_secs: seconds, .. }) => {
                 Reason::ProtocolError.require(
-                    self.has_session_expiry || seconds.unwrap_or(0) == 0,
+                    self.exchanges.is_durable() || seconds.unwrap_or(0) == 0,
                     format_args!("DISCONNECT must not extend a Session Expiry Interval of 0"),
                 )?;
                 let expiry = seconds.map(|seconds| handshake::convert_expiry(seconds).unwrap_or(self.policy.retention));
@@ -227,7 +267,8 @@ impl Connection {
             self.last_packet_time = now;
         }
         match event {
-            DeviceEvent::Connected { subscriptions } => self.accept_client(now, subscriptions),
+            DeviceEvent::Connected { subscriptions, state } => self.accept_client(now, subscriptions, &state),
+            DeviceEvent::StateSaved(version) => self.release_output(version),
             DeviceEvent::Delivery(id, group, delivery) if matches!(self.phase, Phase::Open) => {
                 self.handle_delivery(now, id, &group, delivery);
             }
@@ -239,13 +280,20 @@ impl Connection {
         }
     }
 
-    fn accept_client(&mut self, now: Instant, subscriptions: Vec<(GroupName, Filter)>) {
-        let session_present = !subscriptions.is_empty();
+    fn accept_client(&mut self, now: Instant, subscriptions: Vec<(GroupName, Filter)>, state: &[u8]) {
+        self.has_state = !state.is_empty();
+        let session_present = self.has_state || !subscriptions.is_empty();
         self.load_filters(subscriptions);
         self.verify_filters(now);
+        let has_filter = |group| filters::has_filter(&self.filters, group);
+        let released_ids = self.has_state.then(|| self.exchanges.load_state(state, has_filter)).transpose();
+        if let Err(error) = &released_ids {
+            self.end_session(now, format!("its state is not that of an MQTT client: {error}"));
+        }
         if let Phase::Claiming(answer) = &self.phase {
             self.codec.encode_packet(Packet::ConnectAck(ConnectAck { session_present, ..*answer.clone() }.into()));
             (self.phase, self.is_accepted, self.last_packet_time) = (Phase::Open, true, now);
+            self.send_releases(released_ids.unwrap_or_default().unwrap_or_default());
         }
     }
 
@@ -258,13 +306,18 @@ impl Connection {
     /// Returns the next command for the device.
     pub fn poll_command(&mut self) -> Option<DeviceCommand> {
         // A delivery at QoS 0 is finished by its write.
-        let ack = self.window.poll_ack(self.codec.output.is_empty()).map(DeviceCommand::Ack);
+        let ack = self.window.poll_ack(self.codec.output.is_empty() && self.held_bytes == 0).map(DeviceCommand::Ack);
         let is_flushing = match &self.phase {
             Phase::Closing(closing) => !closing.is_orderly,
             phase => matches!(phase, Phase::Finished),
         };
-        ack.or_else(|| self.requests.poll_command(is_flushing)).or_else(|| match &mut self.phase {
-            Phase::Closing(closing) if is_flushing || self.requests.is_settled() => closing.disconnect.take(),
+        let is_last_save = matches!(&self.phase, Phase::Closing(closing) if closing.disconnect.is_some());
+        ack.or_else(|| {
+            self.exchanges.poll_save(is_last_save).map(|(version, state)| DeviceCommand::SaveState(version, state))
+        })
+        .or_else(|| self.requests.poll_command(is_flushing, self.exchanges.get_saved_version()))
+        .or_else(|| match &mut self.phase {
+            Phase::Closing(closing) if self.requests.is_settled(is_flushing) => closing.disconnect.take(),
             _ => None,
         })
     }
@@ -288,7 +341,7 @@ impl Connection {
             return;
         }
         let refusal = match &mut self.phase {
-            Phase::Closing(closing) if closing.disconnect.is_some() => {
+            Phase::Closing(closing) if closing.is_orderly && closing.disconnect.is_some() => {
                 // A subscribe may wait for acks that the client no longer sends.
                 return (closing.is_orderly, closing.deadline) = (false, now + CLOSE_TIMEOUT);
             }

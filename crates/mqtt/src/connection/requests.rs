@@ -1,6 +1,7 @@
 //! The publications, subscribes and unsubscribes of a client, which take effect and are answered in their order.
 
-use super::{Connection, MAX_QOS};
+use super::Connection;
+use crate::exchanges::MAX_PUBLICATION_COUNT;
 use crate::message::create_publication;
 use crate::refusal::{Reason, Refusal};
 use crate::topic::{check_topic, find_target};
@@ -9,12 +10,14 @@ use listcast_edge::{
 };
 use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
 use rmqtt_codec::types::Publish;
-use rmqtt_codec::v5::{Packet, PublishAck, PublishAckReason, QoS, SubscribeAck, UnsubscribeAck, UnsubscribeAckReason};
+use rmqtt_codec::v5::{
+    Packet, PublishAck, PublishAck2, PublishAckReason, QoS, SubscribeAck, UnsubscribeAck, UnsubscribeAckReason,
+};
 use std::collections::VecDeque;
 use std::num::NonZeroU16;
 use std::time::Instant;
 
-/// The most unanswered publications at QoS 1 of a client of MQTT 5.
+/// The most unanswered publications above QoS 0 of a client of MQTT 5.
 pub(super) const RECEIVE_MAXIMUM: NonZeroU16 = NonZeroU16::new(128).unwrap();
 /// With this many requests or bytes, no packet is read. The last one may have added the filters of a whole session.
 const MAX_REQUEST_COUNT: usize = MAX_PENDING_COMMANDS - MAX_SUBSCRIPTION_COUNT;
@@ -31,7 +34,10 @@ pub(super) enum Command {
 pub(super) enum Request {
     Publish {
         packet_id: Option<NonZeroU16>,
+        qos: QoS,
         payload_bytes: usize,
+        /// The version of the exchanges that must be saved before it starts.
+        version: u64,
     },
     Subscribe {
         packet_id: Option<NonZeroU16>,
@@ -73,35 +79,43 @@ impl RequestQueue {
     }
 
     /// Returns whether a disconnect would cancel no request. A device finishes only its publications.
-    pub fn is_settled(&self) -> bool {
-        self.issued_change_count == 0 && self.next_token == self.first_token + self.entries.len() as u64
+    pub fn is_settled(&self, is_flushing: bool) -> bool {
+        (is_flushing || self.issued_change_count == 0)
+            && self.next_token == self.first_token + self.entries.len() as u64
     }
 
     pub fn push_request(&mut self, request: Request, command: Result<Command, Refusal>) {
-        if let Request::Publish { packet_id, payload_bytes } = request {
-            self.payload_bytes += payload_bytes;
-            self.unanswered_packet_count += u16::from(packet_id.is_some());
-        }
         let state =
             command.map_or_else(|refusal| State::Answered(Err(refusal)), |command| State::Waiting(command.into()));
+        self.push_entry(request, state);
+    }
+
+    fn push_entry(&mut self, request: Request, state: State) {
+        if let Request::Publish { packet_id, payload_bytes, .. } = request {
+            self.payload_bytes += payload_bytes;
+            self.unanswered_packet_count = self.unanswered_packet_count.saturating_add(packet_id.is_some().into());
+        }
         self.entries.push_back((request, state));
     }
 
-    pub fn push_unmatched(&mut self, request: Request) {
-        self.entries.push_back((request, State::Answered(Ok(false))));
+    /// Adds a request that needs no command.
+    pub fn push_answered(&mut self, request: Request, is_matched: bool) {
+        self.push_entry(request, State::Answered(Ok(is_matched)));
     }
 
     /// A device orders its publications, and the changes of a group's filters, but not one kind against the other. So each
     /// kind waits for the other, unless `is_flushing`.
-    pub fn poll_command(&mut self, is_flushing: bool) -> Option<DeviceCommand> {
+    pub fn poll_command(&mut self, is_flushing: bool, saved_version: u64) -> Option<DeviceCommand> {
         // A change may wait for acks, which are not read while the queue is full.
         let may_pass_changes = is_flushing || self.is_full() || self.issued_change_count == 0;
         loop {
             let (token, index) = (self.next_token, (self.next_token - self.first_token) as usize);
             let (request, state) = self.entries.get_mut(index)?;
             let is_publication = matches!(request, Request::Publish { .. });
-            let is_ready =
-                if is_publication { may_pass_changes } else { is_flushing || self.issued_publication_count == 0 };
+            let is_ready = match *request {
+                Request::Publish { version, .. } => may_pass_changes && version <= saved_version,
+                _ => is_flushing || self.issued_publication_count == 0,
+            };
             if !is_ready {
                 return None;
             }
@@ -145,11 +159,15 @@ impl RequestQueue {
         };
         self.first_token += 1;
         self.next_token = self.next_token.max(self.first_token);
-        if let Request::Publish { packet_id, payload_bytes } = request {
+        if let Request::Publish { payload_bytes, .. } = request {
             self.payload_bytes -= payload_bytes;
-            self.unanswered_packet_count -= u16::from(packet_id.is_some());
         }
         Some((request, result))
+    }
+
+    /// A PUBREL may belong to an earlier connection, so the count can only be too low.
+    fn finish_packet(&mut self) {
+        self.unanswered_packet_count = self.unanswered_packet_count.saturating_sub(1);
     }
 
     /// Adds the code of one filter. At the packet's last, returns the fields of its answer.
@@ -168,8 +186,6 @@ impl RequestQueue {
 
 impl Connection {
     pub(super) fn handle_publish(&mut self, now: Instant, publish: Publish) -> Result<(), Refusal> {
-        Reason::UnsupportedQos
-            .require(publish.qos <= MAX_QOS, format_args!("the maximum QoS is {}", MAX_QOS.value()))?;
         if let Some(properties) = &publish.properties {
             Reason::InvalidTopicAlias
                 .require(properties.topic_alias.is_none(), format_args!("the Topic Alias Maximum is 0"))?;
@@ -183,24 +199,58 @@ impl Connection {
             )?;
         }
         self.user.count_request(now, self.grant.max_rate)?;
-        let request = Request::Publish { packet_id: publish.packet_id, payload_bytes: publish.payload.len() };
+        let Publish { packet_id, qos, .. } = publish;
+        let (mut exchange_key, mut version, mut is_repeated) = (None, 0, false);
+        if let (QoS::ExactlyOnce, Some(packet_id)) = (qos, packet_id) {
+            let new_key = rand::random();
+            let key = self.exchanges.open_publication(packet_id, new_key);
+            if self.exchanges.is_durable() && self.exchanges.count_publications() > MAX_PUBLICATION_COUNT {
+                self.exchanges.close_publication(packet_id);
+                return Err(Reason::QuotaExceeded
+                    .with_message(format!("{MAX_PUBLICATION_COUNT} publications await their PUBREL")));
+            }
+            // Only a durable session can repeat a publication whose outcome the connection does not know.
+            exchange_key = self.exchanges.is_durable().then(|| format!("$qos2/{key:x}"));
+            (version, is_repeated) = (self.exchanges.get_version(), exchange_key.is_none() && key != new_key);
+        }
+        let request = Request::Publish { packet_id, qos, payload_bytes: publish.payload.len(), version };
         let publication = check_topic(&publish.topic)
             .and_then(|()| self.grant.check_publish(&publish.topic))
             .and_then(|()| find_target(&self.policy.tenancy, &self.policy.topic_prefix, &publish.topic))
             .and_then(|target| create_publication(target, publish));
-        self.requests.push_request(request, publication.map(Command::Publish));
+        match publication {
+            Ok(_) if is_repeated => self.requests.push_answered(request, true),
+            Ok(publication) => {
+                let idempotency_key = publication.idempotency_key.or(exchange_key);
+                self.requests
+                    .push_request(request, Ok(Command::Publish(Publication { idempotency_key, ..publication })));
+            }
+            Err(refusal) => self.requests.push_request(request, Err(refusal)),
+        }
         self.write_answers(now);
         Ok(())
     }
 
+    pub(super) fn handle_release(&mut self, packet_id: NonZeroU16) {
+        self.exchanges.close_publication(packet_id);
+        self.requests.finish_packet();
+        self.send_packet(Packet::PublishComplete(PublishAck2 { packet_id, ..<_>::default() }));
+    }
+
     pub(super) fn handle_published(&mut self, now: Instant, token: u64, result: Result<Sequence, OperationError>) {
+        let is_conflict = result.as_ref().is_err_and(|error| error.code == ErrorCode::IdempotencyConflict);
         let result = match result {
             Err(error) if error.code == ErrorCode::GroupNotFound => Ok(false),
             // The device closes, and the client repeats the publication on its next connection.
             Err(error) if is_transient(&error) => return,
             result => result.map(|_| true).map_err(Refusal::from),
         };
-        self.requests.record_answer(token, result);
+        // A client that has lost its state uses an open identifier for another message. Its next attempt gets a new key.
+        if let Request::Publish { packet_id: Some(packet_id), .. } = *self.requests.record_answer(token, result)
+            && is_conflict
+        {
+            self.exchanges.close_publication(packet_id);
+        }
         self.write_answers(now);
     }
 
@@ -221,7 +271,7 @@ impl Connection {
     pub(super) fn write_answers(&mut self, now: Instant) {
         while let Some((request, result)) = self.requests.pop_answered() {
             let answer = match request {
-                Request::Publish { packet_id, .. } => self.answer_publication(now, packet_id, result),
+                Request::Publish { packet_id, qos, .. } => self.answer_publication(now, packet_id, qos, result),
                 Request::Subscribe { packet_id, qos, .. } => {
                     let fields = self.requests.collect_code(packet_id, result.map(|_| qos.value()));
                     fields.map(|(packet_id, status, message)| {
@@ -243,7 +293,7 @@ impl Connection {
                 }
                 Request::Revocation => None,
             };
-            answer.into_iter().for_each(|answer| _ = self.codec.encode_packet(answer));
+            answer.into_iter().for_each(|answer| _ = self.send_packet(answer));
         }
     }
 
@@ -251,8 +301,10 @@ impl Connection {
         &mut self,
         now: Instant,
         packet_id: Option<NonZeroU16>,
+        qos: QoS,
         result: Result<bool, Refusal>,
     ) -> Option<Packet> {
+        let is_refused = result.is_err();
         let (reason_code, reason_string) = match result {
             Ok(true) => (PublishAckReason::Success, None),
             Ok(false) => (PublishAckReason::NoMatchingSubscribers, None),
@@ -265,11 +317,13 @@ impl Connection {
                 return None;
             }
         };
-        Some(Packet::PublishAck(PublishAck {
-            packet_id: packet_id?,
-            reason_code,
-            reason_string,
-            properties: Vec::new(),
-        }))
+        let answer = PublishAck { packet_id: packet_id?, reason_code, reason_string, properties: Vec::new() };
+        if qos == QoS::AtLeastOnce || is_refused {
+            self.requests.finish_packet();
+        }
+        if qos == QoS::ExactlyOnce && is_refused {
+            self.exchanges.close_publication(answer.packet_id);
+        }
+        Some(if qos == QoS::AtLeastOnce { Packet::PublishAck(answer) } else { Packet::PublishReceived(answer) })
     }
 }

@@ -1,10 +1,9 @@
 use super::*;
 use crate::token::Authenticator;
-use bytes::BytesMut;
 use listcast_edge::{Delivery, DeviceMessage, Headers};
 use listcast_group::{ErrorCode, GapReason, OperationError};
 use rmqtt_codec::types::Publish;
-use rmqtt_codec::v5::{self, PublishAck, SubscriptionOptions};
+use rmqtt_codec::v5::{self, PublishAck, QoS, SubscriptionOptions};
 use std::num::NonZeroU16;
 use tokio_util::codec::{Decoder, Encoder};
 
@@ -30,6 +29,19 @@ fn create_subscribe(filter: &str) -> Packet {
     })
 }
 
+fn create_message(sequence: u64) -> DeviceMessage {
+    let (sender, headers, saved_at_ms) = Default::default();
+    DeviceMessage {
+        sequence,
+        sender,
+        headers,
+        is_retained: false,
+        payload: vec![0; 100].into(),
+        saved_at_ms,
+        is_deleted: false,
+    }
+}
+
 impl Driver {
     /// Resumes a session with the filter `room/#`.
     fn connect() -> Self {
@@ -41,7 +53,10 @@ impl Driver {
         let handshake = Handshake::check_packet(packet, &Authenticator::Anonymous, &policy, 0).unwrap();
         let mut driver = Self { connection: Connection::new(codec, handshake, Arc::default(), policy, (now, 0)), now };
         let filter = Filter { pattern: "#".into(), options: 1, first_sequence: 1 };
-        driver.push_event(DeviceEvent::Connected { subscriptions: vec![("room".parse().unwrap(), filter)] });
+        driver.push_event(DeviceEvent::Connected {
+            subscriptions: vec![("room".parse().unwrap(), filter)],
+            state: <_>::default(),
+        });
         assert!(matches!(&driver.take_packets()[..], [Packet::ConnectAck(answer)] if answer.session_present));
         driver
     }
@@ -64,17 +79,7 @@ impl Driver {
     }
 
     fn push_message(&mut self, id: u64, qos: u64) {
-        let (sender, headers, payload) = (Default::default(), Headers::default(), vec![0; 100].into());
-        let message = DeviceMessage {
-            sequence: id,
-            sender,
-            headers,
-            is_retained: false,
-            payload,
-            saved_at_ms: None,
-            is_deleted: false,
-        };
-        self.push_delivery(id, Delivery::Message(message.into(), [qos].into_iter().collect()));
+        self.push_delivery(id, Delivery::Message(create_message(id).into(), [qos].into_iter().collect()));
     }
 
     fn take_packets(&mut self) -> Vec<Packet> {
@@ -103,6 +108,22 @@ fn ack_covers_only_the_finished_prefix() {
     assert_eq!(driver.take_commands(), [DeviceCommand::Ack(2)]);
     assert_eq!(driver.take_packets().len(), 3);
     assert_eq!(driver.take_commands(), [DeviceCommand::Ack(3)]);
+}
+
+#[test]
+fn expiry_interval_counts_from_the_save() {
+    let mut driver = Driver::connect();
+    let headers = Headers { properties: vec![("\0e".into(), "5".into())], ..Headers::default() };
+    for (id, age_ms, expected_seconds) in [(1, 0, Some(5)), (2, 4999, Some(1)), (3, 5000, None)] {
+        let message = DeviceMessage { headers: headers.clone(), saved_at_ms: Some(0), ..create_message(id) };
+        driver.now = driver.connection.start_time.0 + Duration::from_millis(age_ms);
+        driver.push_delivery(id, Delivery::Message(message.into(), [0].into_iter().collect()));
+        let seconds = driver.take_packets().pop().map(|packet| match packet {
+            Packet::Publish(publish) => publish.properties.unwrap().message_expiry_interval.unwrap().get(),
+            packet => panic!("{packet:?}"),
+        });
+        assert_eq!((seconds, driver.take_commands()), (expected_seconds, vec![DeviceCommand::Ack(id)]));
+    }
 }
 
 #[test]

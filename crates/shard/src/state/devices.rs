@@ -1,6 +1,7 @@
 //! The devices' fences and sessions, and the entries that change them. See `journal/device-sessions.md`.
 
 use super::entry::ClockMillis;
+use bytes::Bytes;
 use listcast_directory::ShardId;
 use listcast_group::device::{DeviceAck, Epoch, Filter, Owner, SessionState, SessionTerms, StoredWill};
 use listcast_group::{GroupName, Sequence};
@@ -49,6 +50,7 @@ pub(crate) enum DeviceEntry {
     Leave(GroupName, PeerId),
     /// Raises the fences and the cursors. The primary has removed the acks of earlier epochs.
     Acks(GroupName, Vec<DeviceAck>),
+    SetState(DeviceKey, Bytes),
 }
 
 /// What the end of a session's last connection has made due.
@@ -109,6 +111,7 @@ impl Session {
         }
         if lapse.is_expired {
             self.state.groups.values_mut().for_each(|filters| *filters = Vec::new());
+            self.state.front_end_state = Bytes::new();
         }
         self.owner = Some(owner);
         if let Some(SessionTerms { expiry_millis, will, .. }) = terms {

@@ -67,6 +67,8 @@ struct OpenConnection {
     id: ConnectionId,
     is_acknowledging: bool,
     unacknowledged: Option<DeliveryId>,
+    /// The publications that wait for the first event.
+    early_publications: Option<Vec<DeviceCommand>>,
 }
 
 pub(crate) struct Devices {
@@ -99,9 +101,17 @@ impl Simulation {
         tracing::debug!(number, peer, ?options, "device connects");
         let stamp = self.history.create_stamp(now);
         self.history.devices.connections.push((stamp, options));
-        self.devices
-            .open
-            .insert(number, OpenConnection { peer, run_count, id, is_acknowledging: true, unacknowledged: None });
+        self.devices.open.insert(
+            number,
+            OpenConnection {
+                peer,
+                run_count,
+                id,
+                is_acknowledging: true,
+                unacknowledged: None,
+                early_publications: Some(Vec::new()),
+            },
+        );
         self.devices.next_step_time.get_or_insert(now);
         self.cluster.request_flush(peer);
         Some(number)
@@ -115,7 +125,12 @@ impl Simulation {
 
     /// Writes `command` to the connection `number`. Returns false if that has ended, or its edge is paused.
     pub fn send_device_command(&mut self, number: ConnectionNumber, command: DeviceCommand) -> bool {
-        let Some(&OpenConnection { peer, run_count, id, .. }) = self.devices.open.get(&number) else { return false };
+        let Some(open) = self.devices.open.get_mut(&number) else { return false };
+        if let (Some(publications), DeviceCommand::Publish(..)) = (&mut open.early_publications, &command) {
+            publications.push(command);
+            return true;
+        }
+        let OpenConnection { peer, run_count, id, .. } = *open;
         let (now, is_same_run) = (self.cluster.now, self.cluster.machines[peer].run_count == run_count);
         let Some(process) = self.cluster.get_active_process(peer).filter(|_| is_same_run) else { return false };
         process.peer.handle_device_command(process.read_clock(now), id, command.clone());
@@ -178,12 +193,14 @@ impl Simulation {
             else {
                 continue;
             };
+            let publications = open.early_publications.take().unwrap_or_default();
             match event {
                 DeviceEvent::Delivery(delivery_id, ..) => open.unacknowledged = Some(delivery_id),
                 DeviceEvent::Closed(_) => self.abandon_device_connection(number),
                 _ => {}
             }
             self.record_device_item(number, Item::Event(event));
+            publications.into_iter().for_each(|command| _ = self.send_device_command(number, command));
         }
     }
 

@@ -212,8 +212,9 @@ impl Simulation {
                 let command = DeviceCommand::Disconnect { discards_will: random.random(), expiry: None };
                 return workload.devices[device].is_disconnecting = self.send_device_command(number, command);
             }
+            53..58 => DeviceCommand::SaveState(token, token.to_string().into()),
             _ => {
-                for _ in 0..self.devices.random.random_range(1..=3) {
+                for _ in 0..self.devices.random.random_range(1..=6) {
                     let (publication, token) = (self.draw_publication(workload, group), workload.last_token);
                     if self.send_device_command(number, DeviceCommand::Publish(token, publication.clone())) {
                         workload.devices[device].unanswered.push_back((token, publication));

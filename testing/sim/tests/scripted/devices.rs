@@ -60,8 +60,9 @@ fn connect(
     options: ConnectOptions,
 ) -> Result<(ConnectionNumber, usize), Violation> {
     let connection = simulation.connect_device(edge, options).unwrap();
-    let count_filters =
-        |event: &_| if let DeviceEvent::Connected { subscriptions } = event { Some(subscriptions.len()) } else { None };
+    let count_filters = |event: &_| {
+        if let DeviceEvent::Connected { subscriptions, .. } = event { Some(subscriptions.len()) } else { None }
+    };
     Ok((connection, wait_for_event(simulation, connection, count_filters)?))
 }
 
@@ -249,6 +250,31 @@ fn publication_that_times_out_cancels_the_later_ones() -> TestResult {
     let info = call_group(&mut simulation, get_group(), Operation::Describe)?;
     assert!(matches!(info, Ok(Response::Group(info)) if info.last_sequence <= 1));
     Ok(())
+}
+
+#[test]
+fn pipelined_publications_share_commits_and_wait_for_their_group() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let (connection, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    let condition = DiskCondition::Delayed(MILLISECOND * 100);
+    apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetDiskCondition(peer, condition)))?;
+    // The first is alone in its round. The second creates its group, and the third is too large.
+    for token in 0..100 {
+        let group = if token % 2 == 0 { get_group() } else { parse_name("device/1") };
+        let payload = if token == 2 { "x".repeat(5000) } else { token.to_string() };
+        let publication =
+            Publication { is_retained: token == 1, creates_group: true, ..Publication::new(group, "", payload) };
+        simulation.send_device_command(connection, DeviceCommand::Publish(token, publication));
+    }
+    simulation.advance_time(SECOND * 3)?;
+    let answers = simulation.get_history().devices.iter_events(connection).filter_map(|event| match event {
+        DeviceEvent::Published(token, result) => Some((*token, result.as_ref().ok().copied())),
+        _ => None,
+    });
+    let expected =
+        (0..100).map(|token| (token, (token != 2).then_some(token / 2 + u64::from(token == 0 || token % 2 == 1))));
+    assert_eq!(Vec::from_iter(answers), Vec::from_iter(expected));
+    simulation.check_convergence()
 }
 
 #[test]

@@ -6,13 +6,20 @@ use super::waiting::StoredRow;
 use crate::service::Server;
 use crate::state::archive::Locator;
 use crate::state::devices::{DeviceEntry, DeviceKey};
-use crate::state::entry::Entry;
+use crate::state::entry::{Entry, Verdict};
 use crate::state::{ShardState, rows};
-use listcast_group::RefusalReason::{GroupNotFound, OutsideLimits, PredecessorKey, Superseded, TooManyMembers};
-use listcast_group::device::{DeviceAck, DeviceAction, DeviceCall, MAX_SUBSCRIPTION_COUNT, Owner, SessionTerms};
+use listcast_group::RefusalReason::{
+    GroupNotFound, OutsideLimits, PredecessorKey, SequenceConflict, Superseded, TooManyMembers,
+};
+use listcast_group::device::{
+    DeviceAck, DeviceAction, DeviceCall, MAX_SUBSCRIPTION_COUNT, Owner, SessionTerms, is_transient,
+};
 use listcast_group::protocol::Call;
 use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Refusal};
 use listcast_wire::PeerId;
+
+/// The most chains of sends that a primary follows. The rest of a forgotten one is refused, and its edge repeats that.
+const MAX_LINK_COUNT: usize = 1 << 16;
 
 /// Returns whether a device's `operation` needs the last sequence of its name, which a deleted name has in a row.
 pub(super) fn needs_last_sequence(operation: &Operation) -> bool {
@@ -81,6 +88,12 @@ impl Server<'_> {
                 self.append_device_entry(DeviceEntry::ClearDueWill(key));
                 0
             }
+            DeviceAction::SetState(ref state) => {
+                self.require_session(key, epoch)?;
+                // A slice would keep its whole datagram in memory.
+                self.append_device_entry(DeviceEntry::SetState(key, state.to_vec().into()));
+                0
+            }
             DeviceAction::Create => {
                 self.pass_fence(key, epoch).and_then(|()| self.create_group(name, &row)).map(|()| 0)?
             }
@@ -99,8 +112,10 @@ impl Server<'_> {
                 self.review_after_device_change(name);
                 0
             }
-            DeviceAction::Send(ref send) => {
+            DeviceAction::Send(ref send, link) => {
                 self.pass_fence(key, epoch)?;
+                let decided_links = &self.service.calls.decided_links;
+                require(link.previous.is_none_or(|id| decided_links.contains(&(device, epoch, id))), SequenceConflict)?;
                 return match self.decide_send(device, call, send.as_send(), row) {
                     // A device's group comes and goes with its members, so its deletion says nothing about the key.
                     Err(Refusal { reason: PredecessorKey, value }) => Ok((value, None)),
@@ -109,6 +124,22 @@ impl Server<'_> {
             }
         };
         Ok((number, None))
+    }
+
+    /// Lets the next send of the chain pass, unless the edge or the device will repeat `call`.
+    pub(super) fn advance_chain(&mut self, call: &Call, verdict: Verdict) {
+        let Operation::Device(device_call) = &call.operation else { return };
+        let DeviceCall { device, epoch, action: DeviceAction::Send(ref send, link) } = **device_call else { return };
+        let links = &mut self.service.calls.decided_links;
+        let is_in_turn = link.previous.is_none_or(|id| links.remove(&(device, epoch, id)));
+        let is_repeated = |refusal: Refusal| match refusal.reason {
+            GroupNotFound => send.creates_group,
+            _ => is_transient(&refusal.into_error(&call.group)),
+        };
+        if links.len() >= MAX_LINK_COUNT {
+            links.clear();
+        }
+        links.extend(link.id.filter(|_| is_in_turn && !verdict.is_err_and(is_repeated)).map(|id| (device, epoch, id)));
     }
 
     /// Refuses an earlier epoch than that of `key`, and records a later one.

@@ -30,6 +30,8 @@ pub(super) struct Calls {
     pages: Vec<pages::PageRead>,
     rate_samples: listing::RateSamples,
     pub paced: pacing::PacedSends,
+    /// The device, the epoch and the link ID of each decided send whose successor has yet to arrive.
+    decided_links: rustc_hash::FxHashSet<(PeerId, u64, u64)>,
     /// When the last scan for expired idempotency keys started.
     key_scan_clock: Option<ClockMillis>,
 }
@@ -225,6 +227,7 @@ impl Server<'_> {
             self.remove_leased_keys(name);
         }
         let verdict = if is_effective { verdict } else { self.get_repeated_verdict(call, verdict) };
+        self.advance_chain(call, verdict);
         self.answer_call(received, verdict, fan_out, Lane::Recoverable);
     }
 

@@ -67,6 +67,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
             };
             return Some(Entry::DeviceSend(device, call));
         }
+        21 => DeviceEntry::SetState(key, send.payload),
         _ => return None,
     })))
 }

@@ -55,6 +55,9 @@ pub struct Session<'a> {
     complete_sequences: BTreeMap<(FilterKey<'a>, Sequence), Sequence>,
     /// The acks of the connections that have closed in order, and when that was.
     saved_acks: BTreeMap<&'a GroupName, (Stamp, Sequence)>,
+    /// The last state that the device knows to be saved, and the later ones that it has tried to save, by their tokens.
+    saved_state: &'a [u8],
+    attempted_states: BTreeMap<u64, &'a [u8]>,
 }
 
 fn require(condition: bool, promise: Promise, details: impl FnOnce() -> String) -> Result<(), Violation> {
@@ -75,6 +78,8 @@ impl<'a> Session<'a> {
             received,
             complete_sequences,
             saved_acks,
+            saved_state: Default::default(),
+            attempted_states: BTreeMap::new(),
         }
     }
 
@@ -274,6 +279,13 @@ impl<'a> Session<'a> {
         }
     }
 
+    fn check_state(&self, (stamp, number): (Stamp, ConnectionNumber), state: &[u8]) -> Result<(), Violation> {
+        let is_kept = state == self.saved_state || self.attempted_states.values().any(|attempt| *attempt == state);
+        let is_clean = self.history.devices.connections[number].1.is_clean;
+        let is_valid = (is_kept && !is_clean) || (state.is_empty() && self.may_have_ended(stamp));
+        require(is_valid, Promise::SessionsHold, || format!("the session has saved the state {:?}", self.saved_state))
+    }
+
     fn check_connected(
         &mut self,
         (stamp, number): (Stamp, ConnectionNumber),
@@ -357,6 +369,15 @@ impl<'a> Session<'a> {
                 }
                 Ok(())
             }
+            (Some((_, DeviceCommand::SaveState(_, state))), DeviceEvent::StateSaved(_)) => {
+                self.saved_state = state;
+                // The claim of a connection without an event may follow this one's, and its commands with it.
+                let is_early = |token: &u64| {
+                    self.connections.values().any(|next| !next.has_event && next.commands.contains_key(token))
+                };
+                self.attempted_states.retain(|other, _| *other > token || is_early(other));
+                Ok(())
+            }
             (Some((_, DeviceCommand::Subscribe(..))), DeviceEvent::Subscribed(..))
             | (Some((_, DeviceCommand::Publish(..))), DeviceEvent::Published(..)) => Ok(()),
             (command, _) => Promise::CallsEnd.fail(format!("it answers {command:?}")),
@@ -381,7 +402,12 @@ impl<'a> Session<'a> {
                 connection.commands.insert(*token, (stamp, command));
                 self.required_filters.remove(&(group, pattern.as_str()));
             }
-            Item::Event(DeviceEvent::Connected { subscriptions }) => {
+            Item::Command(command @ DeviceCommand::SaveState(token, state)) => {
+                connection.commands.insert(*token, (stamp, command));
+                self.attempted_states.insert(*token, state);
+            }
+            Item::Event(DeviceEvent::Connected { subscriptions, state }) => {
+                self.check_state((stamp, number), state)?;
                 return self.check_connected((stamp, number), subscriptions);
             }
             Item::Event(DeviceEvent::Delivery(id, group, delivery)) => {
@@ -390,6 +416,7 @@ impl<'a> Session<'a> {
             Item::Event(
                 event @ (DeviceEvent::Subscribed(token, _)
                 | DeviceEvent::Unsubscribed(token, _)
+                | DeviceEvent::StateSaved(token)
                 | DeviceEvent::Published(token, _)),
             ) => return self.check_answer((stamp, number), *token, event),
             Item::Event(DeviceEvent::Closed(Ok(()))) => {

@@ -1,0 +1,127 @@
+//! The unanswered publications of one connection, which it sends in rounds. See `journal/mqtt-adapter.md`.
+//!
+//! The sends of a round to one group form a [`ChainLink`] chain. So none is saved unless those before it are decided, and
+//! the device's retransmission of a failed one cannot follow a later one.
+
+use crate::ConnectionId;
+use crate::connection::Identity;
+use crate::outbox::{Caller, Outbox};
+use listcast_group::device::{ChainLink, DeviceAction, DeviceSend, is_transient};
+use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
+use std::collections::VecDeque;
+
+const MAX_ROUND_LENGTH: usize = 128;
+
+type SendResult = Result<Sequence, OperationError>;
+
+enum Progress {
+    /// Waits for the next round, or is in this one.
+    Sending(DeviceSend),
+    /// The same, for the creation of its group.
+    Creating(DeviceSend),
+    Decided(SendResult),
+}
+
+struct QueuedSend {
+    /// `None` for a will.
+    token: Option<u64>,
+    group: GroupName,
+    progress: Progress,
+}
+
+#[derive(Default)]
+pub(crate) struct Publications {
+    sends: VecDeque<QueuedSend>,
+    /// The number of the first send.
+    first_number: u64,
+    /// Each round has its own range of link IDs.
+    round_count: u64,
+    in_flight_count: usize,
+    is_cancelled: bool,
+}
+
+impl Publications {
+    pub fn len(&self) -> usize {
+        self.sends.len()
+    }
+
+    /// Returns whether no call is in flight, and none will start.
+    pub fn is_idle(&self) -> bool {
+        self.in_flight_count == 0 && (self.is_cancelled || self.sends.is_empty())
+    }
+
+    /// An invalid publication waits for its turn too, so that the answers are in order.
+    pub fn push_send(&mut self, token: Option<u64>, group: GroupName, send: Result<DeviceSend, OperationError>) {
+        let progress = send.map_or_else(|error| Progress::Decided(Err(error)), Progress::Sending);
+        self.sends.push_back(QueuedSend { token, group, progress });
+    }
+
+    /// Ensures that no further call starts.
+    pub fn cancel_sends(&mut self) {
+        self.is_cancelled = true;
+    }
+
+    /// Starts the calls of the waiting sends, unless a round is in flight.
+    pub fn start_round(&mut self, outbox: &mut Outbox, id: ConnectionId, identity: &Identity) {
+        if self.in_flight_count > 0 || self.is_idle() {
+            return;
+        }
+        let has_failed =
+            |send: &QueuedSend| matches!(&send.progress, Progress::Decided(Err(error)) if is_transient(error));
+        let sends = self.sends.iter().take(MAX_ROUND_LENGTH).take_while(|send| !has_failed(send)).enumerate();
+        let round = sends.filter(|(_, send)| !matches!(send.progress, Progress::Decided(_)));
+        let round = smallvec::SmallVec::<[_; 4]>::from_iter(round);
+        self.round_count += 1;
+        let get_link_id = |index: usize| self.round_count * MAX_ROUND_LENGTH as u64 + index as u64;
+        let mut absent_groups = Vec::new();
+        for (position, &(index, QueuedSend { token, group, progress })) in round.iter().enumerate() {
+            let is_in_group = |(_, other): &&(usize, &QueuedSend)| other.group == *group;
+            let action = match progress {
+                _ if absent_groups.contains(&group) => continue,
+                Progress::Sending(send) => {
+                    let previous = round[..position].iter().rfind(is_in_group).map(|&(index, _)| get_link_id(index));
+                    let id = round[position + 1..].iter().find(is_in_group).map(|_| get_link_id(index));
+                    DeviceAction::Send(send.clone(), ChainLink { previous, id })
+                }
+                _ => {
+                    absent_groups.push(group);
+                    DeviceAction::Create
+                }
+            };
+            // A device repeats its own publications, but nobody else would repeat a will.
+            let caller = Caller::Publication(id, self.first_number + index as u64);
+            outbox.start_call(caller, group, identity.create_operation(action), token.is_none());
+            self.in_flight_count += 1;
+        }
+    }
+
+    /// Handles the result of the call for the send `number`. Returns whether that has saved it.
+    pub fn handle_result(&mut self, number: u64, result: SendResult) -> bool {
+        self.in_flight_count -= 1;
+        let progress = &mut self.sends[(number - self.first_number) as usize].progress;
+        let code = result.as_ref().err().map(|error| error.code);
+        *progress = match (std::mem::replace(progress, Progress::Decided(Ok(0))), code) {
+            // The chain was broken, perhaps only by a failover. The result of an earlier send tells.
+            (Progress::Sending(send), Some(ErrorCode::SequenceConflict)) | (Progress::Creating(send), None) => {
+                Progress::Sending(send)
+            }
+            (Progress::Sending(send), Some(ErrorCode::GroupNotFound)) if send.creates_group => Progress::Creating(send),
+            _ => Progress::Decided(result),
+        };
+        matches!(progress, Progress::Decided(Ok(_)))
+    }
+
+    /// Removes the first send if it is decided, and returns its token and its result.
+    pub fn poll_answer(&mut self) -> Option<(Option<u64>, SendResult)> {
+        let QueuedSend { token, progress: Progress::Decided(result), .. } =
+            self.sends.pop_front_if(|send| matches!(send.progress, Progress::Decided(_)))?
+        else {
+            unreachable!("the send is decided")
+        };
+        self.first_number += 1;
+        if self.sends.is_empty() {
+            self.sends = VecDeque::new();
+        }
+        Some((token, result))
+    }
+}

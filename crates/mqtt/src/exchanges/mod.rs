@@ -1,0 +1,258 @@
+//! The open exchanges of QoS 2, which a session stores so that any node can continue them. See `journal/mqtt-adapter.md`.
+//!
+//! One rule makes them exactly once: no packet leaves and no publication starts before the earlier changes are saved.
+
+#[cfg(test)]
+mod model;
+
+use bytes::Bytes;
+use listcast_group::Sequence;
+use minicbor::{Decode, Encode};
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU16;
+
+/// The packet identifiers of deliveries at QoS 2 start here, and those at QoS 1 are lower.
+pub(crate) const FIRST_PACKET_ID: NonZeroU16 = NonZeroU16::new(1 << 15).unwrap();
+/// With these limits, the state fits into [`listcast_edge::MAX_STATE_BYTES`].
+pub(crate) const MAX_PUBLICATION_COUNT: usize = 4096;
+pub(crate) const MAX_DELIVERY_COUNT: usize = 2 * listcast_edge::MAX_WINDOW as usize;
+pub(crate) const MAX_GROUP_COUNT: usize = 2 * listcast_edge::MAX_SUBSCRIPTION_COUNT;
+
+/// The hash of a group's name.
+type GroupHash = u64;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Encode, Decode)]
+struct OpenDelivery {
+    #[n(0)]
+    group: GroupHash,
+    /// It is 0 for a retained value, which is not repeated.
+    #[n(1)]
+    sequence: Sequence,
+    /// Whether the next packet is PUBREL.
+    #[n(2)]
+    is_received: bool,
+}
+
+/// The stored part. It is tagged, so it can gain fields.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Encode, Decode)]
+struct State {
+    /// The idempotency key of each publication that has had no PUBREL.
+    #[n(0)]
+    publications: BTreeMap<NonZeroU16, u64>,
+    #[n(1)]
+    deliveries: BTreeMap<NonZeroU16, OpenDelivery>,
+    /// The last message of each group that has had a PUBREC. The group's saved cursor may be lower.
+    #[n(2)]
+    received_sequences: BTreeMap<GroupHash, Sequence>,
+}
+
+/// The exchanges of one connection, and its outputs that wait for a save.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Exchanges<Output> {
+    state: State,
+    /// A session that ends with its connection saves nothing.
+    is_durable: bool,
+    /// Counts the changes. A save has the version of its state as its token.
+    version: u64,
+    requested_version: u64,
+    saved_version: u64,
+    /// Whether a delivery has ended since the last save. Nothing waits for that: a lost one only repeats a PUBREL.
+    has_completion: bool,
+    /// The deliveries of earlier connections that wait for the repetition of their messages.
+    inherited_ids: Vec<NonZeroU16>,
+    held_outputs: VecDeque<(u64, Output)>,
+}
+
+impl<Output> Exchanges<Output> {
+    pub fn new(is_durable: bool) -> Self {
+        let (state, inherited_ids, held_outputs) = Default::default();
+        let (version, requested_version, saved_version, has_completion) = Default::default();
+        Self {
+            state,
+            is_durable,
+            version,
+            requested_version,
+            saved_version,
+            has_completion,
+            inherited_ids,
+            held_outputs,
+        }
+    }
+
+    /// Continues the `stored` exchanges, and returns the deliveries that need a PUBREL. The session still has a filter in
+    /// the groups for which `has_filter` holds.
+    pub fn load_state(
+        &mut self,
+        stored: &[u8],
+        has_filter: impl Fn(GroupHash) -> bool,
+    ) -> Result<Vec<NonZeroU16>, minicbor::decode::Error> {
+        self.state = minicbor::decode(stored)?;
+        let (received, inherited): (Vec<_>, _) =
+            self.state.deliveries.keys().partition(|id| self.state.deliveries[id].is_received);
+        self.inherited_ids = inherited;
+        let abandoned = self.abandon_deliveries(|delivery| delivery.sequence == 0 || !has_filter(delivery.group));
+        self.forget_groups(has_filter);
+        Ok([received, abandoned].concat())
+    }
+
+    /// Makes every later output wait until the present state is saved.
+    pub fn record_change(&mut self) {
+        self.version += u64::from(self.is_durable);
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.is_durable
+    }
+
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn get_saved_version(&self) -> u64 {
+        self.saved_version
+    }
+
+    /// Returns the next state to save, with its version. One save is in flight, and has all changes before its start.
+    pub fn poll_save(&mut self, is_closing: bool) -> Option<(u64, Bytes)> {
+        if is_closing && std::mem::take(&mut self.has_completion) {
+            self.record_change();
+        }
+        if self.requested_version == self.version || (self.saved_version < self.requested_version && !is_closing) {
+            return None;
+        }
+        (self.requested_version, self.has_completion) = (self.version, false);
+        Some((self.version, minicbor::to_vec(&self.state).expect("a vector takes any bytes").into()))
+    }
+
+    pub fn handle_saved(&mut self, version: u64) {
+        self.saved_version = version;
+    }
+
+    /// Returns whether an output must be given to [`Self::hold_output`].
+    pub fn is_holding(&self) -> bool {
+        self.saved_version < self.version || !self.held_outputs.is_empty()
+    }
+
+    pub fn hold_output(&mut self, output: Output) {
+        self.held_outputs.push_back((self.version, output));
+    }
+
+    /// Returns the next held output whose state is saved.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        if self.held_outputs.is_empty() {
+            self.held_outputs = VecDeque::new();
+        }
+        self.held_outputs.pop_front_if(|(version, _)| *version <= self.saved_version).map(|(_, output)| output)
+    }
+
+    pub fn count_publications(&self) -> usize {
+        self.state.publications.len()
+    }
+
+    /// Handles a PUBLISH. Returns its idempotency key, which is `new_key` unless it is a repetition.
+    pub fn open_publication(&mut self, id: NonZeroU16, new_key: u64) -> u64 {
+        let key = *self.state.publications.entry(id).or_insert(new_key);
+        if key == new_key {
+            self.record_change();
+        }
+        key
+    }
+
+    /// Handles a PUBREL or a refusal, after which the client may use `id` for another message.
+    pub fn close_publication(&mut self, id: NonZeroU16) {
+        if self.state.publications.remove(&id).is_some() {
+            self.record_change();
+        }
+    }
+
+    pub fn count_deliveries(&self) -> usize {
+        self.state.deliveries.len()
+    }
+
+    pub fn count_groups(&self) -> usize {
+        self.state.received_sequences.len()
+    }
+
+    pub fn forget_groups(&mut self, has_filter: impl Fn(GroupHash) -> bool) {
+        self.state.received_sequences.retain(|&group, _| has_filter(group));
+    }
+
+    /// Returns whether an earlier connection has got a PUBREC for the message, or for a later one.
+    pub fn is_received(&self, group: GroupHash, sequence: Sequence) -> bool {
+        self.state.received_sequences.get(&group).is_some_and(|&last_sequence| sequence <= last_sequence)
+    }
+
+    /// Returns the identifier with which an earlier connection may have sent the message.
+    pub fn resume_delivery(&mut self, group: GroupHash, sequence: Sequence) -> Option<NonZeroU16> {
+        let expected = OpenDelivery { group, sequence, is_received: false };
+        let index = self.inherited_ids.iter().position(|id| self.state.deliveries.get(id) == Some(&expected))?;
+        Some(self.inherited_ids.remove(index))
+    }
+
+    /// Returns the identifier for a new PUBLISH.
+    pub fn open_delivery(&mut self, group: GroupHash, sequence: Sequence) -> NonZeroU16 {
+        let deliveries = &mut self.state.deliveries;
+        let next_id = deliveries.last_key_value().map_or(Some(FIRST_PACKET_ID), |(id, _)| id.checked_add(1));
+        let find_free_id =
+            || (FIRST_PACKET_ID.get()..=u16::MAX).filter_map(NonZeroU16::new).find(|id| !deliveries.contains_key(id));
+        let id = next_id.or_else(find_free_id).expect("the open deliveries are fewer than the identifiers");
+        deliveries.insert(id, OpenDelivery { group, sequence, is_received: false });
+        self.record_change();
+        id
+    }
+
+    /// Handles a PUBREC. Returns false if `id` is not open.
+    pub fn receive_delivery(&mut self, id: NonZeroU16) -> bool {
+        let Some(delivery) = self.state.deliveries.get_mut(&id) else { return false };
+        if !std::mem::replace(&mut delivery.is_received, true) {
+            let last_sequence = self.state.received_sequences.entry(delivery.group).or_default();
+            *last_sequence = delivery.sequence.max(*last_sequence);
+            self.record_change();
+        }
+        true
+    }
+
+    /// Handles a PUBCOMP, and frees `id`.
+    pub fn complete_delivery(&mut self, id: NonZeroU16) {
+        self.has_completion |= self.state.deliveries.remove(&id).is_some();
+    }
+
+    /// Gives up the inherited deliveries of `group` up to `sequence`, which will not be repeated, and returns them. Each
+    /// needs a PUBREL, because a client that still has its identifier would drop the next message with that.
+    pub fn pass_deliveries(&mut self, group: GroupHash, sequence: Sequence) -> Vec<NonZeroU16> {
+        self.abandon_deliveries(|delivery| delivery.group == group && delivery.sequence <= sequence)
+    }
+
+    fn abandon_deliveries(&mut self, is_abandoned: impl Fn(&OpenDelivery) -> bool) -> Vec<NonZeroU16> {
+        let is_selected = |id: &mut NonZeroU16| self.state.deliveries.get(id).is_some_and(&is_abandoned);
+        let ids = Vec::from_iter(self.inherited_ids.extract_if(.., is_selected));
+        ids.iter().for_each(|&id| _ = self.receive_delivery(id));
+        ids
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn largest_state_is_within_the_limit() {
+        let mut exchanges = Exchanges::<()>::new(true);
+        let ids = (0..MAX_PUBLICATION_COUNT as u16).map(|index| FIRST_PACKET_ID.saturating_add(index));
+        ids.for_each(|id| _ = exchanges.open_publication(id, u64::MAX));
+        for index in 0..MAX_DELIVERY_COUNT {
+            let id = exchanges.open_delivery(u64::MAX - (index % (MAX_GROUP_COUNT + 1)) as u64, u64::MAX);
+            exchanges.receive_delivery(id);
+        }
+        assert!(exchanges.poll_save(false).unwrap().1.len() <= listcast_edge::MAX_STATE_BYTES);
+    }
+
+    #[test]
+    fn stored_state_keeps_its_encoding() {
+        let stored = hex::decode("83a10107a219800083050af519800183050bf4a1050a").unwrap();
+        let mut exchanges = Exchanges::<()>::new(true);
+        assert_eq!(exchanges.load_state(&stored, |_| true).unwrap(), [FIRST_PACKET_ID]);
+        assert_eq!((exchanges.open_publication(NonZeroU16::MIN, 8), exchanges.is_received(5, 10)), (7, true));
+        assert_eq!(exchanges.resume_delivery(5, 11), FIRST_PACKET_ID.checked_add(1));
+    }
+}
