@@ -64,7 +64,7 @@ impl ControllerImage {
             }));
         }
         // These describe the predecessor's machines.
-        (state.tables.full_peers, state.tables.site_distances) = Default::default();
+        (state.tables.full_peers, state.tables.site_distances, state.tables.recently_slow_hosts) = Default::default();
         state.apply_batch(&Batch {
             deltas: vec![state.directory.create_delta(changes)],
             assignments,

@@ -5,7 +5,7 @@ use crate::lifecycle::{LifecycleUpdate, Lifecycles};
 use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{CommandError, HostNames, MAX_HOST_QUERY_PEERS, OperatorCommand};
-use listcast_directory::{AcceptedLoss, Assignment, Change, Delta, Directory, PeerRecord, ShardId, SiteId};
+use listcast_directory::{AcceptedLoss, Assignment, Change, Delta, Directory, HostId, PeerRecord, ShardId, SiteId};
 use listcast_wire::{
     DirectoryVersion, PeerId, PeerIndex, as_positional, decode, decode_stored, decode_tagged, encode_into,
     encode_tagged_into, is_tagged, take_decoded, take_tagged,
@@ -46,6 +46,9 @@ pub(crate) struct Batch {
     pub refused_commands: RefusedCommands,
     #[n(6)]
     pub lifecycle: Option<LifecycleUpdate>,
+    /// Replaces [`Tables::recently_slow_hosts`].
+    #[cbor(n(7), with = "as_positional", default)]
+    pub recently_slow_hosts: Option<Vec<HostId>>,
 }
 
 impl Batch {
@@ -83,6 +86,9 @@ pub(crate) struct Tables {
     /// Absent until protocol version 5 is active.
     #[n(6)]
     pub lifecycles: Option<Lifecycles>,
+    /// The earliest first. Empty until protocol version 5 is active.
+    #[cbor(n(7), with = "as_positional", default)]
+    pub recently_slow_hosts: Vec<HostId>,
 }
 
 /// Everything that the controllers replicate.
@@ -163,6 +169,7 @@ impl State {
         tables.refused_commands.extend(&batch.refused_commands);
         tables.refused_commands.drain(..tables.refused_commands.len().saturating_sub(MAX_REFUSED_COMMAND_COUNT));
         tables.site_distances.extend(&batch.site_distances);
+        batch.recently_slow_hosts.iter().for_each(|hosts| tables.recently_slow_hosts.clone_from(hosts));
         tables.host_names.resize(self.directory.index_limit() as usize, CompactString::default());
         for (index, host_name) in &batch.host_names {
             if let Some(slot) = tables.host_names.get_mut(index.0 as usize) {

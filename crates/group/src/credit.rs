@@ -22,6 +22,13 @@ const SATURATION_DELAY: Duration = Duration::from_millis(50);
 const SHED_PAUSE_PER_PEER: Duration = Duration::from_micros(500);
 const MAX_PAUSE_PER_SENDER: Duration = Duration::from_millis(8);
 const MAX_PAUSE: Duration = Duration::from_secs(4);
+/// With a pause of this length, a shard cannot take one call of each of its senders. They then refuse what would wait too long.
+pub const MIN_REFUSING_PAUSE: Duration = Duration::from_millis(200);
+/// The queue that a stall leaves looks like an overload, but ends. So the pauses refuse nothing until it is this old or this long.
+/// See `journal/slowed-tenth.md`.
+const ONSET_DURATION: Duration = Duration::from_millis(1500);
+const MAX_ONSET_PAUSE: Duration = Duration::from_millis(150);
+const _: () = assert!(MAX_ONSET_PAUSE.as_millis() < MIN_REFUSING_PAUSE.as_millis());
 /// The commit latency of a call behind at most this many others is distance or disk time, not queueing.
 const SHORT_QUEUE_CALL_COUNT: usize = 8;
 
@@ -68,6 +75,8 @@ pub struct CreditController {
     idle_latency: Duration,
     latest_latency: Duration,
     late_since: Option<Time>,
+    /// When the window was last at least the initial one.
+    normal_time: Time,
     /// Proportional to the senders in the queue, so that a few are never paused beyond the end of their overload.
     max_pause: Duration,
     update_time: Time,
@@ -82,6 +91,7 @@ impl Default for CreditController {
             idle_latency: Duration::MAX,
             latest_latency: Duration::ZERO,
             late_since: None,
+            normal_time: Time::default(),
             max_pause: Duration::ZERO,
             update_time: Time::default(),
             usage_sample_time: Time::default(),
@@ -127,6 +137,9 @@ impl CreditController {
         }
         self.window_bytes = self.window_bytes.clamp(min_bytes, MAX_WINDOW_BYTES);
         self.latest_latency = latency;
+        if !self.is_overloaded() {
+            self.normal_time = now;
+        }
         self.uncommitted.drain(..committed_count);
     }
 
@@ -151,7 +164,8 @@ impl CreditController {
             let queueing_delay = self.latest_latency.saturating_sub(self.idle_latency);
             // The second term lets the excess of the queue drain, also if its senders have one call each.
             let pause = self.get_window_pause() + 2 * queueing_delay.saturating_sub(2 * OVERLOAD_DELAY);
-            pause.min(self.max_pause).as_millis() as u16
+            let is_onset = queueing_delay.max(self.update_time - self.normal_time) < ONSET_DURATION;
+            pause.min(self.max_pause).min(if is_onset { MAX_ONSET_PAUSE } else { MAX_PAUSE }).as_millis() as u16
         });
         Credit { window_bytes: self.window_bytes as u32, overload_pause_millis, is_shared: false }
     }

@@ -454,6 +454,8 @@ impl Leader {
         draft.batch.host_names.retain(|(index, name)| state.tables.host_names.get(index.0 as usize) != Some(name));
         draft.apply_changes()?;
         shards.finish_batch(draft);
+        draft.batch.recently_slow_hosts = Some(shards.recently_slow_hosts.list_hosts())
+            .filter(|hosts| *hosts != state.tables.recently_slow_hosts && draft.directory.is_version_5_active());
         self.expiries.finish_batch(draft, state);
         Ok(std::mem::take(&mut draft.batch))
     }

@@ -28,6 +28,8 @@ pub(super) struct Placement<'a> {
     pub silent_hosts: Vec<HostId>,
     /// These are not preferred as a primary.
     pub slow_primary_hosts: Vec<HostId>,
+    /// These are the last choice in their site.
+    pub recently_slow_hosts: Vec<HostId>,
 }
 
 impl Placement<'_> {
@@ -92,6 +94,13 @@ impl Placement<'_> {
             && !self.slow_primary_hosts.contains(&location.host)
     }
 
+    /// Returns the placement for moves that only even out the load. None of them is to a recently slow host.
+    pub fn exclude_recently_slow_hosts(mut self) -> Self {
+        self.silent_hosts.extend(&self.recently_slow_hosts);
+        self.slow_primary_hosts.append(&mut self.recently_slow_hosts);
+        self
+    }
+
     /// Returns the hosts that `target` uses, and the slow and silent ones.
     pub fn list_excluded_hosts(&self, target: &[Location]) -> Vec<HostId> {
         target
@@ -104,7 +113,8 @@ impl Placement<'_> {
     /// Like [`Self::choose_addition`], but a slow or silent host is better than none.
     pub fn choose_required_addition(&self, target: &[Location]) -> Option<Location> {
         let choose_on_any_host = || {
-            Placement { slow_hosts: Vec::new(), silent_hosts: Vec::new(), slow_primary_hosts: Vec::new(), ..*self }
+            let (slow_hosts, silent_hosts, slow_primary_hosts, recently_slow_hosts) = Default::default();
+            Placement { slow_hosts, silent_hosts, slow_primary_hosts, recently_slow_hosts, ..*self }
                 .choose_addition(target, |_| true)
         };
         self.choose_addition(target, |_| true).or_else(choose_on_any_host)
@@ -113,8 +123,11 @@ impl Placement<'_> {
     /// Returns the best peer to add to `target`, on a host that is not excluded.
     pub fn choose_addition(&self, target: &[Location], is_acceptable: impl Fn(&Location) -> bool) -> Option<Location> {
         let excluded_hosts = self.list_excluded_hosts(target);
-        let sites = self.loads.iter_sites();
-        let candidates = sites.filter_map(|site| self.loads.find_least_loaded(site, &excluded_hosts, &is_acceptable));
+        let avoided_hosts = [&excluded_hosts[..], &self.recently_slow_hosts].concat();
+        let candidates = self.loads.iter_sites().filter_map(|site| {
+            let find_candidate = |hosts| self.loads.find_least_loaded(site, hosts, &is_acceptable);
+            find_candidate(&avoided_hosts).or_else(|| find_candidate(&excluded_hosts))
+        });
         candidates.min_by_key(|candidate| {
             let cost = self.get_cost(target.iter().chain([candidate]));
             (self.is_overloaded(candidate), cost, self.loads.replicas.get_addition_cost(candidate))

@@ -180,7 +180,7 @@ impl ShardTable {
                 return;
             }
             let Some((assignment, target)) = self.get_movable_shard(shard) else { continue };
-            match find_move(&self.get_placement(&draft.directory), donor, &target) {
+            match find_move(&self.get_placement(&draft.directory).exclude_recently_slow_hosts(), donor, &target) {
                 Some(new_target) => self.start_move(draft, assignment, &new_target),
                 None => failure_count += 1,
             }

@@ -217,6 +217,7 @@ impl ShardTable {
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,
                 !is_member,
+                placement.recently_slow_hosts.contains(&host),
                 Some(site) != home_site,
                 primary_cost,
             )

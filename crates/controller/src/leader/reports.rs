@@ -136,7 +136,7 @@ impl ShardTable {
         {
             let peer_id = draft.directory.get_peer(primary.index).map(|record| record.peer_id);
             tracing::warn!(?peer_id, ?latency, "moving the primary roles of a slow host");
-            self.review_host_shards(draft, primary.index);
+            self.relieve_slow_host(draft, primary.index);
         }
     }
 

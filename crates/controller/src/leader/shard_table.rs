@@ -8,7 +8,7 @@ use super::placement::Placement;
 use super::rebalance::RebalanceSchedule;
 use super::repair::find_eligible_peer;
 use super::segments::SegmentSummaries;
-use super::slowness::SlownessReports;
+use super::slowness::{RecentlySlowHosts, SlownessReports};
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
 use listcast_directory::{Assignment, Directory, Epoch, HostId, ShardDirective, ShardId};
@@ -51,6 +51,7 @@ pub(super) struct ShardTable {
     /// The hosts of these keep their replicas, but lead only the shards that no other member can.
     pub slow_primaries: Penalties,
     pub slowness_reports: SlownessReports,
+    pub recently_slow_hosts: RecentlySlowHosts,
     /// These may have failed as a whole. Having lost their replicas, they would be the first to receive the substitutes.
     silent_hosts: BTreeMap<HostId, Time>,
     /// The epoch and the expiry of each recent `NoProgress` report.
@@ -85,6 +86,7 @@ impl ShardTable {
             assignments: state.tables.assignments.clone(),
             distances: state.tables.site_distances.clone(),
             full_peers: state.tables.full_peers.clone(),
+            recently_slow_hosts: RecentlySlowHosts::new(now, &state.tables.recently_slow_hosts),
             dirty_shards: state.directory.iter_shards().map(|(shard, _)| shard).collect(),
             ..Self::default()
         };
@@ -111,6 +113,7 @@ impl ShardTable {
             settings: directory.settings(),
             slow_hosts: list_hosts(&self.slow_peers),
             slow_primary_hosts: list_hosts(&self.slow_primaries),
+            recently_slow_hosts: self.recently_slow_hosts.list_hosts(),
             silent_hosts,
         }
     }
@@ -191,13 +194,14 @@ impl ShardTable {
         if draft.directory.get_live_location(index).is_some() && self.slow_peers.start_penalty(draft.now, index) {
             let peer_id = draft.directory.get_peer(index).map(|record| record.peer_id);
             tracing::warn!(?peer_id, "moving the roles of a slow host");
-            self.review_host_shards(draft, index);
+            self.relieve_slow_host(draft, index);
         }
     }
 
-    /// Has the targets chosen again that name a peer on the host of `index`.
-    pub fn review_host_shards(&mut self, draft: &Draft, index: PeerIndex) {
+    /// Remembers the host of `index` as slow, and has the targets chosen again that name one of its peers.
+    pub fn relieve_slow_host(&mut self, draft: &Draft, index: PeerIndex) {
         let Some(location) = draft.directory.get_live_location(index) else { return };
+        self.recently_slow_hosts.insert_host(draft.now, location.host, self.loads.count_hosts());
         let indexes = self.loads.replicas.iter_host_peers(&location).map(|peer| peer.index).chain([index]);
         self.dirty_shards.extend(indexes.flat_map(|index| self.loads.iter_shards(index)));
     }
@@ -221,6 +225,7 @@ impl ShardTable {
         self.stuck_shards.retain(|_, (_, expiry)| draft.now < *expiry);
         self.schedule.has_new_candidate |=
             self.silent_hosts.extract_if(.., |_, deadline| *deadline <= draft.now).count() > 0;
+        self.schedule.is_due |= self.recently_slow_hosts.pop_expired(draft.now).is_some();
         while let Some(index) = (self.stalled_peers.pop_expired(draft.now))
             .or_else(|| self.slow_peers.pop_expired(draft.now))
             .or_else(|| self.slow_primaries.pop_expired(draft.now))
@@ -369,6 +374,7 @@ impl ShardTable {
             self.get_watch_deadline(),
             self.schedule.poll_timeout(),
             self.silent_hosts.values().copied().min(),
+            self.recently_slow_hosts.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }

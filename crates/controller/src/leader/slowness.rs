@@ -4,7 +4,7 @@
 
 use listcast_directory::{HostId, ShardId};
 use listcast_wire::Time;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -18,6 +18,43 @@ const HOSTS_PER_SLOW_PRIMARY: usize = 8;
 const MAX_MOVE_COUNT: usize = 2;
 /// A primary must repeat its report within these times. If the load is the cause, the others have reported by then.
 const CONFIRMATION_DELAYS: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(2);
+
+/// The cause of a host's slowness, such as a busy neighbor, usually lasts. Balancing can wait, and each test of that host with a
+/// primary would stall a shard for seconds. See `journal/slowed-tenth.md`.
+const SLOW_HOST_LIFETIME: Duration = Duration::from_secs(600);
+/// At most one host in this many is avoided, beyond the first as many, so that the others can carry the roles.
+const HOSTS_PER_AVOIDED_HOST: usize = 4;
+
+/// The hosts that have lost roles for their slowness, the earliest first. They get a role only if no other host is as suitable.
+#[derive(Default)]
+pub(super) struct RecentlySlowHosts(VecDeque<(HostId, Time)>);
+
+impl RecentlySlowHosts {
+    /// Continues with the `hosts` of an earlier leader.
+    pub fn new(now: Time, hosts: &[HostId]) -> Self {
+        Self(hosts.iter().map(|&host| (host, now + SLOW_HOST_LIFETIME)).collect())
+    }
+
+    /// Adds `host`, which is one of `host_count`.
+    pub fn insert_host(&mut self, now: Time, host: HostId, host_count: usize) {
+        self.0.retain(|(other, _)| *other != host);
+        self.0.push_back((host, now + SLOW_HOST_LIFETIME));
+        let max_count = (host_count / HOSTS_PER_AVOIDED_HOST).saturating_sub(1);
+        self.0.drain(..self.0.len().saturating_sub(max_count));
+    }
+
+    pub fn list_hosts(&self) -> Vec<HostId> {
+        self.0.iter().map(|(host, _)| *host).collect()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.0.front().map(|(_, deadline)| *deadline)
+    }
+
+    pub fn pop_expired(&mut self, now: Time) -> Option<HostId> {
+        self.0.pop_front_if(|(_, deadline)| *deadline <= now).map(|(host, _)| host)
+    }
+}
 
 /// The time and the latency of the latest report about each key.
 struct RecentReports<K>(BTreeMap<K, (Time, Duration)>);

@@ -403,6 +403,24 @@ fn a_slow_host_loses_its_roles_unless_another_was_about_as_slow() {
 }
 
 #[test]
+fn slow_host_regains_its_roles_only_ten_minutes_after_the_next_leader_has_started() {
+    let mut cluster = Cluster::new(3, 1, ClusterSettings { initial_shard_count: 16, ..Default::default() });
+    (0..24).for_each(|node| cluster.add_node(node % 12));
+    cluster.wait_until_settled();
+    let (Assignment { shard, epoch, primary: replica, .. }, primary) = get_first_shard(&cluster);
+    let report = ShardReport::Slow { shard, epoch, replica, latency: Duration::from_millis(200) };
+    cluster.send_request(primary, ToController::Shards(vec![report]));
+    let slow_host = cluster.nodes[primary].host;
+    cluster.run_for(Duration::from_secs(60));
+    cluster.kill_node(cluster.find_leader().unwrap());
+    cluster.run_for(Duration::from_secs(590));
+    assert_eq!(count_host_roles(&cluster)[&slow_host], (0, 0));
+    cluster.run_for(Duration::from_secs(20));
+    let (primary_count, backup_count) = count_host_roles(&cluster)[&slow_host];
+    assert!(primary_count > 0 && backup_count > 0, "{primary_count} primaries and {backup_count} backups");
+}
+
+#[test]
 fn resignation_for_an_earlier_target_marks_no_host_as_slow() {
     let mut cluster = Cluster::start_settled(6, 7, 1);
     let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);

@@ -10,6 +10,10 @@ use std::time::Duration;
 /// A send that has waited this long for a saturated shard is late. Its caller's backlog may then grow by a half, which at
 /// a constant rate takes half this time again.
 pub(super) const LATE_WAIT: Duration = Duration::from_millis(280);
+/// A smaller backlog drains within a few round trips once a slow primary has handed over, so it is an overload only if one of its
+/// sends has waited for [`SMALL_BACKLOG_WAIT`]. See `journal/slowed-tenth.md`.
+const MAX_SMALL_BACKLOG_BYTES: usize = 256 << 10;
+const SMALL_BACKLOG_WAIT: Duration = Duration::from_secs(2);
 /// No bounded backlog is larger. A peer takes little more for one group, so it could not see further growth.
 const MAX_BOUNDED_BYTES: usize = 30 << 20;
 /// A caller counts as overloading for this long after its last refusal.
@@ -49,7 +53,8 @@ impl Backlogs {
         if backlog.late_time.replace(now) < Some(submission_time) {
             backlog.max_bytes = MAX_BOUNDED_BYTES.min(backlog.byte_count * 3 / 2);
         }
-        if backlog.byte_count > backlog.max_bytes {
+        let is_small = backlog.byte_count <= MAX_SMALL_BACKLOG_BYTES && now - submission_time < SMALL_BACKLOG_WAIT;
+        if backlog.byte_count > backlog.max_bytes && !is_small {
             backlog.overloaded_until = now + OVERLOAD_LIFETIME;
         }
     }

@@ -72,6 +72,10 @@ struct Model {
     calls_per_second: u64,
     round_trip_ms: u64,
     stall_ms: Range<u64>,
+    /// The shard has a tenth of its rate during this time.
+    slow_ms: Range<u64>,
+    /// The shard does no work during this time, so it takes its queue at its usual rate afterwards.
+    pause_ms: Range<u64>,
     timeout: Duration,
 }
 
@@ -80,6 +84,8 @@ const MODEL: Model = Model {
     calls_per_second: 1000,
     round_trip_ms: 2,
     stall_ms: 0..0,
+    slow_ms: 0..0,
+    pause_ms: 0..0,
     timeout: Duration::from_secs(10),
 };
 
@@ -118,7 +124,12 @@ impl Model {
                 for call in sender.take_calls(time_ms) {
                     log_index += 1;
                     controller.record_call(now, PeerIndex(index as u32), log_index);
-                    busy_until_us = busy_until_us.max(now.0) + 1_000_000 / self.calls_per_second;
+                    busy_until_us = busy_until_us.max(now.0);
+                    if self.pause_ms.contains(&(busy_until_us / 1000)) {
+                        busy_until_us = self.pause_ms.end * 1000;
+                    }
+                    let slowdown = if self.slow_ms.contains(&(busy_until_us / 1000)) { 10 } else { 1 };
+                    busy_until_us += slowdown * 1_000_000 / self.calls_per_second;
                     let ready_us = if time_ms >= self.stall_ms.start { self.stall_ms.end * 1000 } else { 0 };
                     queue.push_back((
                         Time(busy_until_us.max(ready_us) + self.round_trip_ms * 1000),
@@ -175,6 +186,24 @@ fn failover_and_distance_are_not_overload() {
             let results = model.run_load(|time_ms, _| usize::from(time_ms < 20_000));
             assert_eq!(results.count_calls(0..20_000, None), 20_000, "{sender_count} senders, {round_trip_ms} ms");
         }
+    }
+}
+
+#[test]
+fn primary_that_is_slow_until_its_handover_causes_no_refusal() {
+    let model = Model { sender_count: 6, calls_per_second: 2000, slow_ms: 3000..4800, ..MODEL };
+    let results = model.run_load(|time_ms, _| usize::from(time_ms < 20_000 && time_ms % 2 == 0));
+    assert_eq!(results.count_calls(0..20_000, None), 10_000);
+    assert!(results.get_max_latency(0..20_000) < 2000 && results.get_max_latency(6000..20_000) < 100);
+}
+
+#[test]
+fn paused_primary_causes_no_refusal() {
+    for (sender_count, calls_per_second) in [(30, 1500), (300, 2000)] {
+        let model = Model { sender_count, calls_per_second, round_trip_ms: 20, pause_ms: 3000..4000, ..MODEL };
+        let results = model.run_load(|time_ms, _| usize::from(time_ms < 20_000));
+        assert_eq!(results.count_calls(0..20_000, None), 20_000, "{sender_count} senders");
+        assert!(results.get_max_latency(8000..20_000) < 100, "{} ms", results.get_max_latency(8000..20_000));
     }
 }
 

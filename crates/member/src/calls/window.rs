@@ -6,14 +6,12 @@ use super::base_latency::BaseLatency;
 use super::latency_window::LatencyWindow;
 use super::silence::Silence;
 use listcast_group::GroupName;
-use listcast_group::credit::Credit;
+use listcast_group::credit::{Credit, MIN_REFUSING_PAUSE};
 use listcast_wire::{Endpoint, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// With a pause of this length, a shard cannot take one call of each of its senders. Any caller's new load is then refused
-/// if it would wait too long.
-const MIN_REFUSING_PAUSE: Duration = Duration::from_millis(200);
+/// The longest that any caller's new load waits during a pause of [`MIN_REFUSING_PAUSE`] or more.
 const MAX_PAUSE_WAIT: Duration = Duration::from_millis(500);
 /// The longest that a send of an overloading caller waits.
 pub(super) const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(250);
