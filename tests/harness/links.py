@@ -4,11 +4,12 @@ import asyncio
 import collections
 import contextlib
 import fcntl
+import itertools
 import json
 import os
 import socket
 import struct
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from .namespaces import require_private_network, run_shell
 from .node import Node
@@ -59,9 +60,30 @@ def limit_routed_downlink(node: Node, rate_kbit: int) -> None:
     run_shell(f"tc qdisc add dev port{node.index} root {format_queue(rate_kbit)}")
 
 
+def delay_nodes(delays_s: Mapping[Node, float]) -> contextlib.AbstractContextManager[None]:
+    """Delays the datagrams from and to each node of `delays_s` on a `Router`."""
+    delays_by_ip = {socket.inet_aton(node.ip): delay_s for node, delay_s in delays_s.items()}
+    selectors = [f"{direction} {node.ip}" for node in delays_s for direction in ("from", "to")]
+    return delay_packets(selectors, lambda *ips: sum(delays_by_ip.get(ip, 0) for ip in ips))
+
+
+def delay_sites(
+    sites: Mapping[Node, str], round_trips_s: Mapping[tuple[str, str], float]
+) -> contextlib.AbstractContextManager[None]:
+    """Gives each pair of sites on a `Router` its round trip. `sites` has the site of each node."""
+    delays_s: dict[tuple[bytes, ...], float] = {
+        (socket.inet_aton(source.ip), socket.inet_aton(destination.ip)): round_trip_s / 2
+        for site_pair, round_trip_s in round_trips_s.items()
+        for source, destination in itertools.permutations(sites, 2)
+        if {sites[source], sites[destination]} == set(site_pair)
+    }
+    selectors = ["from {} to {}".format(*map(socket.inet_ntoa, ips)) for ips in delays_s]
+    return delay_packets(selectors, lambda *ips: delays_s.get(ips, 0))
+
+
 @contextlib.contextmanager
-def delay_nodes(delays_s: Mapping[Node, float]) -> Iterator[None]:
-    """Delays the datagrams from and to each node of `delays_s` on a `Router`, and keeps their order.
+def delay_packets(selectors: Sequence[str], get_delay_s: Callable[[bytes, bytes], float]) -> Iterator[None]:
+    """Delays the packets that match one of the `ip rule` selectors by their addresses, and keeps their order.
 
     The running event loop forwards them through a TUN device, because not every kernel has `netem`.
     """
@@ -71,9 +93,7 @@ def delay_nodes(delays_s: Mapping[Node, float]) -> Iterator[None]:
     run_shell("""ip link set delay txqueuelen 10000 up
         for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done
         ip route add default dev delay table 9; ip rule add pref 1 iif delay table main""")
-    for node in delays_s:
-        run_shell(f"ip rule add pref 2 from {node.ip} table 9; ip rule add pref 2 to {node.ip} table 9")
-    delays_by_ip = {socket.inet_aton(node.ip): delay_s for node, delay_s in delays_s.items()}
+    run_shell("\n".join(f"ip rule add pref 2 {selector} table 9" for selector in selectors))
     loop, last_due_times, is_open = asyncio.get_running_loop(), collections.defaultdict[bytes, float](float), True
 
     def write_packet(packet: bytes) -> None:
@@ -85,7 +105,7 @@ def delay_nodes(delays_s: Mapping[Node, float]) -> Iterator[None]:
             for _ in range(200):
                 packet = os.read(descriptor, 65536)
                 source, destination = packet[12:16], packet[16:20]
-                due_time = loop.time() + delays_by_ip.get(source, 0) + delays_by_ip.get(destination, 0)
+                due_time = loop.time() + get_delay_s(source, destination)
                 due_time = max(due_time, last_due_times[source + destination] + 1e-6)
                 last_due_times[source + destination] = due_time
                 loop.call_at(due_time, write_packet, packet)

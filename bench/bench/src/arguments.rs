@@ -56,9 +56,12 @@ pub struct CommonArguments {
     /// Number of --site names, which the hosts take in turn. They steer forwarding and placement, and add no delay
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub sites: Option<u16>,
-    /// Give each group members of one site. The groups take the sites in turn
+    /// Give each group members of one site, and a namespace with that home site. The groups take the sites in turn
     #[arg(long, requires = "sites")]
     pub site_local_groups: bool,
+    /// Create no namespaces for --site-local-groups, so that a hash picks each group's primary
+    #[arg(long, requires = "site_local_groups")]
+    pub no_home_sites: bool,
     /// Give every group one more member that is absent during the load, so that every message is retained. It returns at
     /// the end, and must receive them all
     #[arg(long)]
@@ -155,6 +158,11 @@ fn parse_preload_size(text: &str) -> Result<u64, String> {
 impl CommonArguments {
     pub fn has_absent_members(&self) -> bool {
         self.absent_member || self.preload_backlog.is_some()
+    }
+
+    /// Returns the number of sites that get a namespace.
+    pub fn get_home_site_count(&self) -> u32 {
+        self.sites.filter(|&count| count > 1 && self.site_local_groups && !self.no_home_sites).map_or(0, u32::from)
     }
 
     pub fn create_workload(&self, machine_count: u32) -> Result<Workload> {

@@ -87,6 +87,14 @@ impl Workload {
         self.site_layout.site_count
     }
 
+    /// Returns the name of `group`, which starts with the prefix of its site if the groups are site-local.
+    pub fn format_group_name(&self, group: u32) -> String {
+        match self.site_count() {
+            1 => format_group_name(group),
+            site_count => format_site_prefix(group % site_count) + &format_group_name(group),
+        }
+    }
+
     /// Returns the seed.
     pub fn seed(&self) -> u64 {
         self.seed
@@ -188,9 +196,14 @@ pub fn format_group_name(group: u32) -> String {
     format!("g{group}")
 }
 
-/// Returns the number in a name from [`format_group_name`].
+/// Returns the start of the names of the site-local groups of `site`.
+pub fn format_site_prefix(site: u32) -> String {
+    format!("{site}/")
+}
+
+/// Returns the number in a name from [`format_group_name`] or [`Workload::format_group_name`].
 pub fn parse_group_name(name: &str) -> Option<u32> {
-    name.strip_prefix('g')?.parse().ok()
+    name.split_once('g')?.1.parse().ok()
 }
 
 #[cfg(test)]

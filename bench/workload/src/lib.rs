@@ -11,6 +11,6 @@ mod permutation;
 mod sites;
 mod traffic;
 
-pub use groups::{Roster, Workload, WorkloadError, format_group_name, parse_group_name};
+pub use groups::{Roster, Workload, WorkloadError, format_group_name, format_site_prefix, parse_group_name};
 pub use payload::{MAX_PAYLOAD_BYTES, MIN_PAYLOAD_BYTES, PayloadHeader};
 pub use traffic::{HOT_GROUP, Load, PlannedSend, Senders, Traffic};

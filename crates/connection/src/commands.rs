@@ -248,9 +248,8 @@ impl<S: Stream> Dispatcher<S> {
             _ if shown_hash.is_some_and(|hash| self.requests.show_counts.contains_key(&hash)) => REPEATED_SHOW_BYTES,
             _ => byte_count,
         };
-        let target = request
-            .zip(peer.get_directory())
-            .map(|(request, directory)| directory.find_shard(request.group.get_hash()));
+        let target =
+            request.zip(peer.get_directory()).map(|(request, directory)| directory.find_group_shard(&request.group));
         if let Some(&time) = self.requests.success_times.get(&target) {
             connection.window.record_progress(target, time);
         }

@@ -7,8 +7,8 @@ use listcast_consensus::StateMachine;
 use listcast_directory::control::{CommandError, OperatorCommand};
 use listcast_directory::testing::create_admission;
 use listcast_directory::{
-    Assignment, Change, ClusterSettings, ClusterToken, Configuration, Delta, Directory, LogPosition, Namespace,
-    PeerState, ProtocolRange, Release, Right, Rights, ShardId, SiteId, TenancyChange,
+    Assignment, Change, ClusterSettings, ClusterToken, Configuration, Delta, Directory, LogPosition, NameFloor,
+    Namespace, PeerState, ProposalOutcome, ProtocolRange, Release, Right, Rights, ShardId, SiteId, TenancyChange,
 };
 use listcast_golden::{Line, assert_all_variants, read_files};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, decode_stored, encode, encode_tagged};
@@ -53,18 +53,31 @@ fn list_changes() -> Vec<Change> {
     changes
 }
 
-fn list_tenancy_changes() -> [TenancyChange; 6] {
+fn list_tenancy_changes() -> [TenancyChange; 12] {
     let [prefix, other_prefix] = ["team-a/", "team-b/"].map(|prefix| prefix.parse().unwrap());
     let rights = Rights::from_slice(&[Right::Send, Right::Join]);
     let token =
         ClusterToken { prefix, rights, stored_key: [6; 32], created_at_ms: 1 << 40, expires_at_ms: Some(1 << 41) };
+    let home_namespace = Namespace { prefix: other_prefix, site: Some(SiteId(0)), ..Namespace::default() };
     [
         TenancyChange::CreateToken(token),
         TenancyChange::CreateToken(ClusterToken { rights: Rights::from_slice(&[Right::Read, Right::Admin]), ..token }),
         TenancyChange::RevokeToken(1),
-        TenancyChange::SetNamespace(Namespace { id: 4, prefix, max_bytes: Some(1 << 30), group_levels: Some(2) }),
+        TenancyChange::SetNamespace(Namespace {
+            id: 4,
+            prefix,
+            max_bytes: Some(1 << 30),
+            group_levels: Some(2),
+            site: None,
+        }),
         TenancyChange::SetNamespace(Namespace { id: 5, prefix: other_prefix, ..Namespace::default() }),
         TenancyChange::DeleteNamespace(other_prefix),
+        TenancyChange::SetNamespace(Namespace { id: 7, ..home_namespace }),
+        TenancyChange::EndProposal(ProposalOutcome::PrefixInUse),
+        TenancyChange::SetNamespace(Namespace { id: 9, ..home_namespace }),
+        TenancyChange::EndProposal(ProposalOutcome::Unanswered(ShardId::ROOT)),
+        TenancyChange::SetNamespace(Namespace { id: 11, ..home_namespace }),
+        TenancyChange::EndProposal(ProposalOutcome::Created(NameFloor { sequence: 12, log_index: 13 })),
     ]
 }
 

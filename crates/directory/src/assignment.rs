@@ -404,6 +404,22 @@ pub enum ShardReport {
     /// The answer to [`ShardDirective::holder_check`].
     #[n(19)]
     NeededHolders(#[n(0)] crate::HolderCheck),
+    /// What the sender's shard has found of the prefix of [`crate::Tenancy::proposal`]. Repeated while that lasts.
+    #[n(20)]
+    PrefixChecked {
+        /// The shard.
+        #[cbor(n(0), with = "as_positional")]
+        shard: ShardId,
+        /// The sender's epoch.
+        #[n(1)]
+        epoch: Epoch,
+        /// The proposed namespace.
+        #[n(2)]
+        id: crate::NamespaceId,
+        /// `None` if a name with the prefix is in use. Otherwise what such names have had in the shard.
+        #[n(3)]
+        floor: Option<crate::NameFloor>,
+    },
 }
 
 /// A message from the controllers to a shard replica.

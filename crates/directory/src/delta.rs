@@ -204,6 +204,8 @@ pub struct DirectoryUpdate {
     pub draining: Vec<PeerIndex>,
     /// Shards whose primary was set, and the results of splits.
     pub shards: Vec<ShardId>,
+    /// Some unused names may have another home.
+    pub may_change_homes: bool,
     /// A snapshot replaced the directory, so anything may have changed.
     pub is_reset: bool,
 }
@@ -240,9 +242,11 @@ impl DirectoryUpdate {
                 }
                 Change::SetPrimary { shard, .. } => self.shards.push(shard),
                 Change::Split { shard } => self.shards.extend(shard.get_children().into_iter().flatten()),
+                Change::Tenancy(ref change) => {
+                    self.may_change_homes |= matches!(**change, crate::TenancyChange::EndProposal(_))
+                }
                 Change::Restore => self.is_reset = true,
                 Change::SetControllers { .. }
-                | Change::Tenancy(_)
                 | Change::StartGeneration { .. }
                 | Change::SetFinalId { .. }
                 | Change::TrustLogs { .. }

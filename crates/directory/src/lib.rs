@@ -15,6 +15,7 @@ pub mod control;
 mod delta;
 mod directory;
 mod epoch;
+mod homes;
 mod import;
 mod legacy;
 mod lineage;
@@ -44,6 +45,7 @@ pub use context::{Context, NetworkConditions};
 pub use delta::{Change, Delta, DeltaError, DirectoryUpdate};
 pub use directory::Directory;
 pub use epoch::{Epoch, create_epoch_after, is_loss_between, is_same_era};
+pub use homes::{Home, Homes, NameFloor};
 pub use import::ImportedDirectory;
 pub use lineage::{DirectoryPosition, FinalId};
 pub use loss::AcceptedLoss;
@@ -56,6 +58,6 @@ pub use shard_id::ShardId;
 pub use snapshot::{SnapshotDecoder, SnapshotError};
 pub use succession::create_successor_id;
 pub use tenancy::{
-    ClusterToken, Namespace, NamespaceId, NamespaceUsage, Prefix, Right, Rights, Tenancy, TenancyChange, TenancyError,
-    TokenId,
+    ClusterToken, Namespace, NamespaceId, NamespaceUsage, Prefix, ProposalOutcome, Right, Rights, Tenancy,
+    TenancyChange, TenancyError, TokenId,
 };

@@ -91,7 +91,7 @@ struct Header {
     #[n(11)]
     active_version: Option<ProtocolVersion>,
     #[n(12)]
-    tenancy: Option<Tenancy>,
+    tenancy: Option<Box<Tenancy>>,
 }
 
 impl_serde_as_tagged!(Header);
@@ -149,7 +149,7 @@ impl Directory {
             revoked_peers: contents.revoked_peers.clone(),
             decommissions: contents.decommissions.clone(),
             lineage: contents.lineage.clone(),
-            tenancy: (contents.tenancy.revision() > 0).then(|| Tenancy::clone(&contents.tenancy)),
+            tenancy: (contents.tenancy.revision() > 0).then(|| Tenancy::clone(&contents.tenancy).into()),
             active_version: Some(contents.active_version),
         });
         let chunk = Chunk {

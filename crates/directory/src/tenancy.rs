@@ -4,9 +4,10 @@
 //! - Each change raises the revision by 1, and the controllers apply it only at the revision that its author has seen. So
 //!   a delayed copy has no effect, and no ID is used twice in one history.
 //! - No prefix of a namespace starts with that of another, so a name is in at most one.
+//! - A namespace that gives names another [home](Homes) is only proposed, until every shard has found its prefix unused.
 
-use crate::{Directory, ShardId};
-use listcast_wire::{as_positional, impl_serde_as_tagged};
+use crate::{Directory, Homes, NameFloor, ShardId, SiteId};
+use listcast_wire::{HomeIndex, as_positional, impl_serde_as_tagged};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -110,6 +111,9 @@ pub struct Namespace {
     /// How many levels of an MQTT topic name its group.
     #[n(3)]
     pub group_levels: Option<u8>,
+    /// The site of its groups' primaries. It never changes.
+    #[cbor(n(4), with = "as_positional", default)]
+    pub site: Option<SiteId>,
 }
 
 impl_serde_as_tagged!(ClusterToken);
@@ -122,10 +126,23 @@ pub enum TenancyChange {
     CreateToken(ClusterToken),
     /// Removes a token.
     RevokeToken(TokenId),
-    /// Adds a namespace whose ID is the new revision, or replaces the one with the same ID and prefix.
+    /// Adds or proposes a namespace whose ID is the new revision, or replaces the one with the same ID and prefix.
     SetNamespace(Namespace),
-    /// Removes a namespace. Its groups stay.
+    /// Removes a namespace. Its groups stay, and so does their home.
     DeleteNamespace(Prefix),
+    /// Ends the proposal. Only the controllers make this change.
+    EndProposal(ProposalOutcome),
+}
+
+/// What has become of a proposed namespace. The variants are stored, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProposalOutcome {
+    /// It is created.
+    Created(NameFloor),
+    /// A name with its prefix is in use.
+    PrefixInUse,
+    /// This shard has not answered in time.
+    Unanswered(ShardId),
 }
 
 /// Why a [`TenancyChange`] does not apply.
@@ -142,6 +159,18 @@ pub enum TenancyError {
     NamespaceExists(String),
     #[error("the namespace {0:?} does not exist")]
     NamespaceNotFound(String),
+    #[error("the site of the namespace {0:?} is fixed at its creation")]
+    SiteIsFixed(String),
+    #[error("the namespace {0:?} is being created")]
+    ProposalPending(String),
+    #[error("the cluster has had {} home sites, which is the limit", HomeIndex::LIMIT)]
+    TooManyHomeSites,
+    #[error("{} prefixes have had a site, which is the limit", Homes::MAX_PREFIX_COUNT)]
+    TooManyHomePrefixes,
+    #[error("the prefix of a namespace with a site must not be empty or start with {:?}", Homes::ROUTING_NAME_START)]
+    ReservedPrefix,
+    #[error("only the controllers end a proposal")]
+    ReservedChange,
 }
 
 /// The tokens and the namespaces of a cluster.
@@ -153,6 +182,12 @@ pub struct Tenancy {
     tokens: BTreeMap<TokenId, ClusterToken>,
     #[cbor(n(2), with = "as_positional")]
     namespaces: BTreeMap<Prefix, Namespace>,
+    #[cbor(n(3), default)]
+    homes: Homes,
+    #[n(4)]
+    proposal: Option<Namespace>,
+    #[cbor(n(5), with = "as_positional", default)]
+    last_outcome: Option<(NamespaceId, ProposalOutcome)>,
 }
 
 impl Tenancy {
@@ -178,6 +213,47 @@ impl Tenancy {
         &self.namespaces
     }
 
+    /// The home sites, and the prefixes that have one.
+    #[inline]
+    pub fn homes(&self) -> &Homes {
+        &self.homes
+    }
+
+    /// The namespace for which the shards are checking that its prefix is unused.
+    #[inline]
+    pub fn proposal(&self) -> Option<&Namespace> {
+        self.proposal.as_ref()
+    }
+
+    /// Returns what has become of the namespace `id`, if it is the last one whose proposal has ended.
+    pub fn find_outcome(&self, id: NamespaceId) -> Option<ProposalOutcome> {
+        self.last_outcome.filter(|&(other_id, _)| other_id == id).map(|(_, outcome)| outcome)
+    }
+
+    /// Returns the site of `namespace`, if creating it changes the home of a name.
+    fn find_new_site(&self, namespace: &Namespace) -> Option<SiteId> {
+        namespace.site.filter(|&site| !self.homes.is_at_site(&namespace.prefix, site))
+    }
+
+    fn check_creation(&self, namespace @ Namespace { prefix, .. }: &Namespace) -> Result<(), TenancyError> {
+        let overlaps = |other: &&Prefix| other.starts_with(prefix.as_str()) || prefix.starts_with(other.as_str());
+        if let Some(other) = self.namespaces.keys().find(overlaps) {
+            return Err(TenancyError::NamespaceExists(other.to_string()));
+        }
+        if let Some(proposal) = self.proposal {
+            return Err(TenancyError::ProposalPending(proposal.prefix.to_string()));
+        }
+        if self.namespaces.len() >= Self::MAX_NAMESPACE_COUNT {
+            return Err(TenancyError::TooManyNamespaces);
+        }
+        let Some(site) = self.find_new_site(namespace) else { return Ok(()) };
+        if prefix.chars().next().is_none_or(|first| first == Homes::ROUTING_NAME_START) {
+            return Err(TenancyError::ReservedPrefix);
+        }
+        self.homes.find_index(site).ok_or(TenancyError::TooManyHomeSites)?;
+        self.homes.has_capacity_for(prefix).then_some(()).ok_or(TenancyError::TooManyHomePrefixes)
+    }
+
     /// Returns the namespace that has the group or the topic `name`.
     #[inline]
     pub fn find_namespace(&self, name: &str) -> Option<&Namespace> {
@@ -194,19 +270,15 @@ impl Tenancy {
                 has_room.then_some(()).ok_or(TenancyError::TooManyTokens)
             }
             TenancyChange::RevokeToken(id) => self.tokens.get(id).map(drop).ok_or(TenancyError::TokenNotFound(*id)),
-            TenancyChange::SetNamespace(Namespace { id, prefix, .. }) if *id == self.revision + 1 => {
-                let overlaps =
-                    |other: &&Prefix| other.starts_with(prefix.as_str()) || prefix.starts_with(other.as_str());
-                match self.namespaces.keys().find(overlaps) {
-                    Some(other) => Err(TenancyError::NamespaceExists(other.to_string())),
-                    None if self.namespaces.len() >= Self::MAX_NAMESPACE_COUNT => Err(TenancyError::TooManyNamespaces),
-                    None => Ok(()),
-                }
+            TenancyChange::SetNamespace(namespace) if namespace.id == self.revision + 1 => {
+                self.check_creation(namespace)
             }
-            TenancyChange::SetNamespace(Namespace { id, prefix, .. }) => {
+            TenancyChange::SetNamespace(Namespace { id, prefix, site, .. }) => {
                 let namespace = self.namespaces.get(prefix).filter(|namespace| namespace.id == *id);
-                namespace.map(drop).ok_or_else(|| TenancyError::NamespaceNotFound(prefix.to_string()))
+                let namespace = namespace.ok_or_else(|| TenancyError::NamespaceNotFound(prefix.to_string()))?;
+                (namespace.site == *site).then_some(()).ok_or_else(|| TenancyError::SiteIsFixed(prefix.to_string()))
             }
+            TenancyChange::EndProposal(_) => Err(TenancyError::ReservedChange),
             TenancyChange::DeleteNamespace(prefix) => {
                 self.namespaces.get(prefix).map(drop).ok_or_else(|| TenancyError::NamespaceNotFound(prefix.to_string()))
             }
@@ -218,7 +290,10 @@ impl Tenancy {
         match change {
             TenancyChange::CreateToken(token) => self.tokens.get(&(revision + 1)) == Some(token),
             TenancyChange::RevokeToken(id) => !self.tokens.contains_key(id),
-            TenancyChange::SetNamespace(namespace) => self.namespaces.get(&namespace.prefix) == Some(namespace),
+            TenancyChange::SetNamespace(namespace) => {
+                self.namespaces.get(&namespace.prefix).into_iter().chain(&self.proposal).any(|other| other == namespace)
+            }
+            TenancyChange::EndProposal(_) => self.proposal.is_none(),
             TenancyChange::DeleteNamespace(prefix) => !self.namespaces.contains_key(prefix),
         }
     }
@@ -234,6 +309,17 @@ impl Tenancy {
                 self.tokens.insert(self.revision, token);
             }
             TenancyChange::RevokeToken(id) => drop(self.tokens.remove(&id)),
+            TenancyChange::SetNamespace(namespace) if self.find_new_site(&namespace).is_some() => {
+                self.proposal = Some(namespace)
+            }
+            TenancyChange::EndProposal(outcome) => {
+                let Some(namespace) = self.proposal.take() else { return };
+                self.last_outcome = Some((namespace.id, outcome));
+                if let (ProposalOutcome::Created(floor), Some(site)) = (outcome, namespace.site) {
+                    self.homes.move_prefix(namespace.prefix, site, floor);
+                    self.namespaces.insert(namespace.prefix, namespace);
+                }
+            }
             TenancyChange::SetNamespace(namespace) => drop(self.namespaces.insert(namespace.prefix, namespace)),
             TenancyChange::DeleteNamespace(prefix) => drop(self.namespaces.remove(&prefix)),
         }
@@ -319,8 +405,13 @@ mod tests {
     #[test]
     fn snapshot_keeps_the_tenancy() {
         let mut directory = Directory::new([0; 16], ClusterSettings::default());
-        let namespace =
-            Namespace { id: 2, prefix: "team/".parse().unwrap(), max_bytes: Some(5), group_levels: Some(2) };
+        let namespace = Namespace {
+            id: 2,
+            prefix: "team/".parse().unwrap(),
+            max_bytes: Some(5),
+            group_levels: Some(2),
+            site: None,
+        };
         let changes = [create_token(1, Some(2)), TenancyChange::SetNamespace(namespace)];
         directory.apply_changes(changes.map(|change| Change::Tenancy(change.into())).into()).unwrap();
         let decoded: Directory = decode(&encode(&directory)).unwrap();

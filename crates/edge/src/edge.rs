@@ -254,6 +254,9 @@ impl Edge {
 
     /// Follows the shards whose primaries have changed.
     pub fn handle_directory_update(&mut self, context: &Context, update: &DirectoryUpdate) {
+        if update.may_change_homes || update.is_reset {
+            self.shared.routes.follow_homes(context);
+        }
         if !update.shards.is_empty() {
             self.shared.routes.reroute_requests(context, &mut self.shared.outbox, &update.shards);
         }

@@ -26,6 +26,8 @@ const MAX_CACHED_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 3
 
 pub(crate) struct Route {
     pub head: Head,
+    /// The hash of its name, by the directory.
+    hash: u64,
     /// The table in which the primary has the route, once an attach is answered.
     table_id: Option<RouteTableId>,
     /// The connections that have this name as a group or as their session.
@@ -101,9 +103,10 @@ impl Routes {
         needs_session: bool,
     ) -> u64 {
         let route = self.routes.entry(name.clone()).or_insert_with(|| {
-            self.names.insert((name.get_hash(), name.clone()));
+            let hash = context.directory.get_group_hash(name);
+            self.names.insert((hash, name.clone()));
             let (head, connections, cache, fetched_sequences, fetch_backoff) = Default::default();
-            Route { head, table_id: None, connections, cache, fetched_sequences, fetch_backoff }
+            Route { head, hash, table_id: None, connections, cache, fetched_sequences, fetch_backoff }
         });
         route.connections.insert(connection);
         let id = outbox.create_id();
@@ -124,8 +127,8 @@ impl Routes {
             && route.connections.remove(&connection)
             && route.connections.is_empty()
         {
+            self.names.remove(&(route.hash, name.clone()));
             self.routes.remove(name);
-            self.names.remove(&(name.get_hash(), name.clone()));
             self.unsent_detaches.insert(name.clone());
         }
     }
@@ -134,9 +137,22 @@ impl Routes {
         self.unsent_attaches.push(id);
     }
 
+    /// Follows the names that have got another home. The next poll of their new shards finds their routes lost.
+    pub fn follow_homes(&mut self, context: &Context) {
+        for (name, route) in &mut self.routes {
+            let hash = context.directory.get_group_hash(name);
+            if hash != route.hash {
+                self.names.remove(&(route.hash, name.clone()));
+                self.names.insert((hash, name.clone()));
+                self.shards.remove(&context.directory.find_shard(hash));
+                (route.hash, route.head) = (hash, Head::default());
+            }
+        }
+    }
+
     /// Repeats the attaches and ends the fetches to `shards`, whose primaries have changed.
     pub fn reroute_requests(&mut self, context: &Context, outbox: &mut Outbox, shards: &[ShardId]) {
-        let is_moved = |name: &GroupName| shards.contains(&context.directory.find_shard(name.get_hash()));
+        let is_moved = |name: &GroupName| shards.contains(&context.directory.find_group_shard(&name));
         let attaches = self.attaches.iter().filter(|(_, attach)| is_moved(&attach.request.name));
         self.unsent_attaches.extend(attaches.map(|(id, _)| id));
         let fetches = self.fetches.iter().filter(|(_, (_, name, _))| is_moved(name));
@@ -148,8 +164,7 @@ impl Routes {
 
     /// Sends the attaches and the detaches, in one message per shard and kind.
     pub fn send_requests(&mut self, context: &Context, outbox: &mut Outbox) {
-        let find_first_hash =
-            |name: &GroupName| *context.directory.find_shard(name.get_hash()).get_hash_range().start();
+        let find_first_hash = |name: &GroupName| *context.directory.find_group_shard(&name).get_hash_range().start();
         let mut detaches = BTreeMap::<u64, Vec<GroupName>>::new();
         for name in std::mem::take(&mut self.unsent_detaches).into_iter().filter(|name| !self.routes.contains_key(name))
         {
@@ -183,10 +198,13 @@ impl Routes {
         (context, outbox): (&Context, &mut Outbox),
         attachment: &Attachment,
     ) -> Option<(ConnectionId, bool)> {
+        // An answer from another home of the name has the indexes of another log.
+        let name = &attachment.status.group;
+        self.routes.get(name).filter(|route| route.hash == name.get_hash())?;
         let PendingAttach { connection, request, .. } = self.attaches.remove(&attachment.id)?;
         outbox.timers.cancel(&Timer::RepeatAttach(attachment.id));
         self.routes.get_mut(&request.name)?.table_id = Some(attachment.table_id);
-        if let Some(shard) = self.shards.get_mut(&context.directory.find_shard(request.name.get_hash())) {
+        if let Some(shard) = self.shards.get_mut(&context.directory.find_group_shard(&request.name)) {
             shard.is_verified &= shard.confirmed.0 == attachment.table_id;
         }
         Some((connection, self.raise_head(&request.name, attachment.head)))
@@ -266,7 +284,7 @@ impl Routes {
         outbox.timers.set(Timer::RepeatFetch(fetch.id), context.now + timeout);
         outbox.statistics.fetch_count += 1;
         self.fetches.insert(fetch.id, (connection, name.clone(), after));
-        outbox.send_to_shard(context, name.get_hash(), FromEdge::Fetch(device, fetch.into()));
+        outbox.send_to_shard(context, route.hash, FromEdge::Fetch(device, fetch.into()));
     }
 
     /// Returns the connection and the `after` of a fetch in flight.

@@ -2,9 +2,10 @@
 
 use crate::credit::Credit;
 use crate::delivery::{FanOut, Fetch, FetchAnswer, GroupStatus, Report};
+use crate::edge::FromEdge;
 use crate::{GroupName, Operation, Refusal, Response, Sequence, SessionTag};
 use bytes::Bytes;
-use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, PeerId, implement_extended_serde};
+use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, HomeIndex, PeerId, implement_extended_serde};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -50,9 +51,39 @@ pub enum ToShard {
     /// Says that the application has read `long_absence` since the drop. Answered by [`ToMember::AbsenceAckSaved`].
     AckAbsence(NoticeId),
     /// A message of an edge to the shard that has this hash.
-    Edge(u64, crate::edge::FromEdge),
+    Edge(u64, FromEdge),
     /// Answered by [`ToMember::Members`].
     QueryMembers(crate::transient::MemberQuery),
+}
+
+impl ToShard {
+    /// Passes each name by which the message is routed to `keeps_name`, and removes the parts for which that returns
+    /// false. Returns false if that is the whole message.
+    pub fn retain_names(&mut self, mut keeps_name: impl FnMut(&mut GroupName) -> bool) -> bool {
+        match self {
+            Self::Call(Call { group, .. })
+            | Self::ConfirmFanOut(group, _)
+            | Self::GetDestinations { group, .. }
+            | Self::QueryMembers(crate::transient::MemberQuery { group, .. })
+            | Self::Probe(group) => return keeps_name(group),
+            Self::Edge(_, FromEdge::Fetch(_, fetch)) => return keeps_name(&mut fetch.report.group),
+            Self::Reports(reports) => reports.retain_mut(|report| keeps_name(&mut report.group)),
+            Self::Fetches(fetches) => fetches.retain_mut(|fetch| keeps_name(&mut fetch.report.group)),
+            Self::Edge(_, FromEdge::Attach(attaches)) => attaches.retain_mut(|attach| keeps_name(&mut attach.name)),
+            Self::Edge(_, FromEdge::Detach { names, .. }) => names.retain_mut(keeps_name),
+            Self::AckAbsence(_) | Self::Edge(_, FromEdge::Poll { .. }) => {}
+        }
+        true
+    }
+
+    /// Gives each name by which the message is routed the home that `find_home` returns for it.
+    #[inline]
+    pub fn set_homes(&mut self, find_home: impl Fn(&GroupName) -> Option<HomeIndex>) {
+        self.retain_names(|name| {
+            name.set_home(find_home(name));
+            true
+        });
+    }
 }
 
 /// Names the `long_absence` that a shard owes a peer.

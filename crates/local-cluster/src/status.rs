@@ -2,8 +2,10 @@
 
 use crate::LocalCluster;
 use anyhow::{Context, Result, bail, ensure};
+use listcast_auth::Role;
 use listcast_wire::PeerId;
-use serde_json::Value;
+use reqwest::{RequestBuilder, Url};
+use serde_json::{Value, json};
 use std::{fs, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -47,6 +49,22 @@ impl LocalCluster {
     /// Returns the JSON body of a successful `GET` of `path` from a node's API.
     pub async fn get_json(&self, index: usize, path: &str) -> Result<Value> {
         serde_json::from_str(&self.get_text(index, path).await?).with_context(|| format!("GET {path} is not JSON"))
+    }
+
+    /// Creates the namespace `prefix` in the site `site_name` through the first node, unless it exists.
+    pub async fn create_home_namespace(&self, prefix: &str, site_name: &str) -> Result<()> {
+        let token = fs::read_to_string(self.get_data_directory(0).join(Role::Operator.token_file_name()))?;
+        let mut url = Url::parse(&format!("http://{}/v1/namespaces", self.get_node(0)?.api_address))?;
+        let send_request =
+            |request: RequestBuilder| request.bearer_auth(token.trim()).timeout(self.options.timeout).send();
+        let list: Value = send_request(self.http_client.get(url.clone())).await?.json().await?;
+        if list["namespaces"].as_array().into_iter().flatten().any(|namespace| namespace["prefix"] == prefix) {
+            return Ok(());
+        }
+        url.path_segments_mut().ok().context("the URL has no path")?.push(prefix);
+        let response = send_request(self.http_client.put(url).json(&json!({ "site": site_name }))).await?;
+        ensure!(response.status().is_success(), "the node answered {}", response.text().await?.trim());
+        Ok(())
     }
 
     /// Returns the peer ID of a running node.

@@ -57,7 +57,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn find_primary(&self, context: &Context, group: &GroupName) -> Option<Endpoint> {
-        let shard = context.directory.find_shard(group.get_hash());
+        let shard = context.directory.find_group_shard(&group);
         match self.hints.get(&shard) {
             Some(&(hint, expiry)) if context.now < expiry && context.directory.is_live(hint) => Some(hint),
             _ => context.directory.get_primary(shard),
@@ -65,7 +65,7 @@ impl Outbox {
     }
 
     pub fn set_hint(&mut self, context: &Context, group: &GroupName, primary: Option<Endpoint>) {
-        let shard = context.directory.find_shard(group.get_hash());
+        let shard = context.directory.find_group_shard(&group);
         match primary {
             Some(primary) => self.hints.insert(shard, (primary, context.now + HINT_LIFETIME)),
             None => self.hints.remove(&shard),

@@ -2,12 +2,12 @@
 
 use crate::calls::Calls;
 use crate::outbox::Outbox;
-use listcast_directory::{Context, Directory, ShardId};
+use listcast_directory::{Context, Directory, Homes, ShardId};
 use listcast_group::{
     ErrorCode, GroupName, GroupOrder, GroupPage, GroupQuery, GroupSummary, MAX_PAGE_LENGTH, Operation, OperationError,
     Request, Response,
 };
-use listcast_wire::{Backoff, Time, Timers};
+use listcast_wire::{Backoff, HomeIndex, Time, Timers};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -60,20 +60,23 @@ pub(crate) struct Queries {
 
 /// Returns a name in each shard, because calls are routed by name.
 fn find_routing_names(directory: &Directory) -> BTreeMap<ShardId, GroupName> {
+    const ROUTING_NAME_START: char = Homes::ROUTING_NAME_START;
     let mut names = BTreeMap::new();
-    let mut candidates = (0u64..).filter_map(|number| format!("*{number}").parse::<GroupName>().ok());
+    let mut candidates =
+        (0u64..).filter_map(|number| format!("{ROUTING_NAME_START}{number}").parse::<GroupName>().ok());
     while names.len() < directory.shard_count()
         && let Some(name) = candidates.next()
     {
-        names.entry(directory.find_shard(name.get_hash())).or_insert(name);
+        names.entry(directory.find_group_shard(&name)).or_insert(name);
     }
     names
 }
 
 /// Returns how many groups to ask a shard for: twice its share of the page, because names hash uniformly. If it has more
-/// of them, the merged page is only shorter.
-fn get_shard_limit(limit: u32, shard: ShardId) -> u32 {
-    limit.min(2 * limit.unbounded_shr(shard.depth()) + 32)
+/// of them, the merged page is only shorter. The range of a home site may have the whole page.
+fn get_shard_limit(directory: &Directory, limit: u32, shard: ShardId) -> u32 {
+    let range_depth = directory.homes().find_site(shard).map_or(0, |_| HomeIndex::BIT_COUNT);
+    limit.min(2 * limit.unbounded_shr(shard.depth() - range_depth) + 32)
 }
 
 /// The result ends with the first page that has a successor, because the groups beyond its end are incomplete.
@@ -257,7 +260,8 @@ impl Queries {
             if let Operation::ListGroups(list) = &mut request.operation
                 && list.limit <= MAX_PAGE_LENGTH
             {
-                list.limit = get_shard_limit(list.limit, context.directory.find_shard(request.group.get_hash()));
+                let shard = context.directory.find_group_shard(&request.group);
+                list.limit = get_shard_limit(context.directory, list.limit, shard);
             }
             calls.submit_request(context, outbox, token, request);
         }

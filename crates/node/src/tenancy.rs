@@ -2,9 +2,13 @@
 
 use crate::Node;
 use listcast_directory::control::OperatorCommand;
-use listcast_directory::{ClusterToken, Namespace, Prefix, Rights, Tenancy, TenancyChange, TenancyError, TokenId};
+use listcast_directory::{
+    ClusterToken, Directory, Namespace, Prefix, ProposalOutcome, Rights, SiteId, Tenancy, TenancyChange, TenancyError,
+    TokenId,
+};
 use listcast_frames::refuse_invalid;
 use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, OperationError};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep};
@@ -12,6 +16,9 @@ use tokio::time::{Instant, sleep};
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The time for which the local directory is expected to lag behind the controllers'.
 const DIRECTORY_LAG_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time for which a creation waits for the shards to reach their home site. They also move afterwards.
+const HOME_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns the Unix time by which tokens expire.
 pub fn read_unix_time_ms() -> u64 {
@@ -22,7 +29,45 @@ fn convert_error(error: TenancyError) -> OperationError {
     refuse_invalid(error.to_string())
 }
 
+/// Returns whether the range of `site` has only shards of its own, whose primaries are there.
+fn are_primaries_at_home(directory: &Directory, site: SiteId) -> bool {
+    let Some((_, range)) = directory.homes().iter_ranges().find(|&(other, _)| other == site) else { return false };
+    directory.iter_shards().all(|(shard, primary)| match range.contains_shard(shard) {
+        true => primary.and_then(|index| directory.get_live_location(index)).is_some_and(|next| next.site == site),
+        false => !shard.contains_shard(range),
+    })
+}
+
 impl Node {
+    /// Returns the first local directory that satisfies `condition`, or `None` after `deadline`.
+    async fn wait_for_directory(
+        &self,
+        deadline: Instant,
+        condition: impl Fn(&Directory) -> bool,
+    ) -> Result<Option<Directory>, OperationError> {
+        loop {
+            let directory = Some(self.get_directory().await?).filter(&condition);
+            if directory.is_some() || Instant::now() >= deadline {
+                return Ok(directory);
+            }
+            sleep(DIRECTORY_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the site called `site_name`, if it has a storage peer, which may be down.
+    pub async fn find_storage_site(&self, site_name: &str) -> Result<SiteId, OperationError> {
+        self.get_current_tenancy().await?;
+        let directory = self.get_directory().await?;
+        let sites =
+            BTreeSet::from_iter(directory.iter_peers().filter(|(_, peer)| peer.is_storage).map(|(_, peer)| peer.site));
+        directory.find_site(site_name).filter(|site| sites.contains(site)).ok_or_else(|| {
+            let names = Vec::from_iter(sites.iter().filter_map(|&site| directory.get_site_name(site)).take(16));
+            refuse_invalid(format!(
+                "the site {site_name:.255?} has no storage node; those that have one include {names:?}"
+            ))
+        })
+    }
+
     /// Returns the tokens and the namespaces of the local directory. It waits briefly for one with `min_revision`.
     pub async fn get_tenancy(&self, min_revision: u64) -> Result<Arc<Tenancy>, OperationError> {
         let deadline = Instant::now() + DIRECTORY_LAG_TIMEOUT;
@@ -41,17 +86,11 @@ impl Node {
     pub async fn get_current_tenancy(&self) -> Result<Arc<Tenancy>, OperationError> {
         let (version, deadline) =
             (self.get_cluster_status().await?.directory_version, Instant::now() + DEFAULT_TIMEOUT);
-        loop {
-            let directory = self.get_directory().await?;
-            if directory.version() >= version {
-                return Ok(directory.tenancy().clone());
-            }
-            if Instant::now() >= deadline {
-                let message = format!("this node's directory has not reached the version {version}");
-                return Err(OperationError::refused(ErrorCode::Unavailable, message));
-            }
-            sleep(POLL_INTERVAL).await;
-        }
+        let directory = self.wait_for_directory(deadline, |directory| directory.version() >= version).await?;
+        directory.map(|directory| directory.tenancy().clone()).ok_or_else(|| {
+            let message = format!("this node's directory has not reached the version {version}");
+            OperationError::refused(ErrorCode::Unavailable, message)
+        })
     }
 
     /// Creates a token that every node accepts. Returns its ID, its record, and its text, which is stored nowhere.
@@ -80,17 +119,54 @@ impl Node {
         self.change_tenancy(|_| Ok((TenancyChange::RevokeToken(id), ()))).await
     }
 
-    /// Creates `namespace`, and returns it with its ID. The groups that have its prefix already belong to it.
+    /// Creates `namespace`, and returns it with its ID. The groups that have its prefix already belong to it, but with
+    /// a site, there must be none.
     pub async fn create_namespace(&self, namespace: Namespace) -> Result<Namespace, OperationError> {
         if namespace.prefix.is_empty() {
             return Err(refuse_invalid("the prefix of a namespace must not be empty"));
         }
-        self.change_tenancy(move |tenancy| {
+        let plan_creation = move |tenancy: &Tenancy| {
             let mut namespace = namespace;
             namespace.id = tenancy.revision() + 1;
             Ok((TenancyChange::SetNamespace(namespace), namespace))
-        })
-        .await
+        };
+        let namespace = self.change_tenancy(plan_creation).await?;
+        if let Some(site) = namespace.site {
+            let deadline = Instant::now() + HOME_MOVE_TIMEOUT;
+            self.wait_for_proposal(&namespace).await?;
+            self.wait_for_directory(deadline, |directory| are_primaries_at_home(directory, site)).await?;
+        }
+        Ok(namespace)
+    }
+
+    /// Fails unless the proposal of `namespace`, if there is one, ends with its creation.
+    async fn wait_for_proposal(&self, &Namespace { id, prefix, .. }: &Namespace) -> Result<(), OperationError> {
+        let has_ended = |directory: &Directory| {
+            directory.tenancy().revision() >= id && directory.tenancy().proposal().is_none_or(|other| other.id != id)
+        };
+        let directory = self.wait_for_directory(Instant::now() + DEFAULT_TIMEOUT, has_ended).await?;
+        let tenancy = directory.as_ref().map(Directory::tenancy);
+        let is_created =
+            tenancy.and_then(|tenancy| tenancy.namespaces().get(&prefix)).is_some_and(|next| next.id == id);
+        match tenancy.and_then(|tenancy| tenancy.find_outcome(id)) {
+            _ if is_created => Ok(()),
+            Some(ProposalOutcome::Created(_)) => Ok(()),
+            Some(ProposalOutcome::PrefixInUse) => Err(OperationError::refused(
+                ErrorCode::GroupExists,
+                format!(
+                    "the prefix {prefix:?} cannot get a site, because a group has it; a deleted group counts until its \
+                     members have acknowledged its last events, and its idempotency keys have expired or are purged"
+                ),
+            )),
+            Some(ProposalOutcome::Unanswered(shard)) => Err(OperationError::refused(
+                ErrorCode::Unavailable,
+                format!("shard {shard} has not confirmed in time that no group has the prefix {prefix:?}"),
+            )),
+            None => Err(OperationError::unknown(
+                ErrorCode::Unavailable,
+                format!("this node has not learned whether the namespace {prefix:?} was created"),
+            )),
+        }
     }
 
     /// Changes the settings of the namespace with `prefix`, and returns it.
@@ -125,6 +201,10 @@ impl Node {
         }
         while Instant::now() < deadline {
             let (revision, (change, result)) = (tenancy.revision(), plan_change(&tenancy).map_err(convert_error)?);
+            if let Err(TenancyError::ProposalPending(_)) = tenancy.check_change(&change) {
+                tenancy = self.get_tenancy(revision + 1).await?;
+                continue;
+            }
             tenancy.check_change(&change).map_err(convert_error)?;
             let answer = self.submit_command(OperatorCommand::ChangeTenancy { revision, change }).await;
             // A refusal may be that of a repeated copy, so only the next revision shows the outcome.

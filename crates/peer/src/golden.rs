@@ -27,7 +27,13 @@ fn create_lines() -> Vec<Line> {
     let assignment = Assignment { epoch: 8, active: Some(configuration.clone()), ..Assignment::new(ShardId::ROOT) };
     let (prefix, rights) = ("team/".parse().unwrap(), Rights::from_slice(&[Right::Read]));
     let token = ClusterToken { prefix, rights, stored_key: [7; 32], created_at_ms: 6, expires_at_ms: Some(7) };
-    let namespace = Namespace { id: 5, prefix, max_bytes: Some(4), group_levels: Some(3) };
+    let namespace = Namespace {
+        id: 5,
+        prefix,
+        max_bytes: Some(4),
+        group_levels: Some(3),
+        site: Some(listcast_directory::SiteId(2)),
+    };
     let tagged_values = [encode(&assignment), encode(&configuration), encode(&token), encode(&namespace)]
         .map(|bytes| decode::<Bytes>(&bytes).unwrap());
     let mut byte_strings = vec![&b"bytes"[..], b""];

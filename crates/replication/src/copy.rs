@@ -278,8 +278,21 @@ impl BatchWriter<'_> {
             Batch { previous: self.log.get_last_position(), epoch: *epoch, entries: Bytes::copy_from_slice(bytes) };
         bytes.clear();
         bytes.shrink_to(MAX_BATCH_BYTES);
+        let entry_count = std::mem::take(entry_count);
+        self.push_batch(storage, batch, entry_count);
+    }
+
+    /// Appends a skip to `index`, which must be above the last one. It does not change the state.
+    pub fn skip_to_index(&mut self, storage: &mut dyn Storage, index: u64) {
+        self.seal_batch(storage);
+        let previous = self.log.get_last_position();
+        let skip = Batch::new_skip(previous, self.open_batch.epoch, index, crate::SkipCause::MovedNames);
+        self.push_batch(storage, skip, index - previous.index);
+    }
+
+    fn push_batch(&mut self, storage: &mut dyn Storage, batch: Batch, entry_count: u64) {
         let record_count = append_log_record(storage, self.shard, self.commit_index, &batch);
-        self.log.push_batch(batch, std::mem::take(entry_count));
+        self.log.push_batch(batch, entry_count);
         self.durability.unsynced_batches.push_back((record_count, self.log.get_last_index()));
         *self.is_header_dirty = true;
     }

@@ -16,6 +16,8 @@ const MAX_INDEX: u64 = 1 << 62;
 const SKIP_PREFIX: [u8; 6] = [0, 0xff, 0xff, 0xff, 0xff, 0x0f];
 /// Follows the index of a skip for [`SkipCause::PossibleRollback`].
 const ROLLBACK_SUFFIX: u8 = 1;
+/// The same for [`SkipCause::MovedNames`].
+const MOVE_SUFFIX: u8 = 2;
 
 /// Why a log skips to a higher index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +26,8 @@ pub enum SkipCause {
     AcceptedLoss,
     /// The replicas could not prove that they have lost none.
     PossibleRollback,
+    /// The shard gets names that have had indexes of other shards. It needs protocol version 5.
+    MovedNames,
 }
 
 /// Consecutive entries. The primary encodes a batch once, and every replica stores and forwards the same bytes.
@@ -42,6 +46,7 @@ impl Batch {
         let entries = match cause {
             SkipCause::AcceptedLoss => encode(&(SKIP_PREFIX, index)),
             SkipCause::PossibleRollback => encode(&(SKIP_PREFIX, index, ROLLBACK_SUFFIX)),
+            SkipCause::MovedNames => encode(&(SKIP_PREFIX, index, MOVE_SUFFIX)),
         };
         Self { previous, epoch, entries }
     }
@@ -54,6 +59,7 @@ impl Batch {
         match remaining {
             [] => Some((index, SkipCause::AcceptedLoss)),
             [ROLLBACK_SUFFIX] => Some((index, SkipCause::PossibleRollback)),
+            [MOVE_SUFFIX] => Some((index, SkipCause::MovedNames)),
             _ => None,
         }
     }

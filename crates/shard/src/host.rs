@@ -208,6 +208,7 @@ impl ShardHost {
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
         self.primary_active_until = context.now + ACTIVITY_DURATION;
+        message.set_homes(|name| context.directory.find_home_index(name));
         while let Some(hash) = get_routing_hash(&message) {
             let server = self.open_server(context, hash);
             let shard = server.as_ref().map(|server| server.log.get_assignment().shard);

@@ -6,6 +6,7 @@ mod codec;
 mod destination_set;
 mod extended;
 mod identifiers;
+mod name_hash;
 mod prefetch;
 mod rate_budget;
 mod rice_code;
@@ -21,6 +22,7 @@ pub use codec::{DecodeError, decode, encode, encode_into, get_encoded_length, ta
 pub use destination_set::{DestinationSet, RelaySeed};
 pub use extended::{Carrier, Extended};
 pub use identifiers::{DirectoryVersion, Endpoint, Incarnation, Lane, PairMac, ParsePeerIdError, PeerId, PeerIndex};
+pub use name_hash::{HomeIndex, hash_name};
 pub use prefetch::{prefetch_successor, prefetch_value};
 pub use rate_budget::RateBudget;
 pub use round_trip::RoundTripEstimator;

@@ -34,6 +34,10 @@ pub enum FaultKind {
     RollingUpgrade,
     /// A peer without storage restarts with a lease, and is killed for good.
     LeaseExpiry,
+    /// The operator creates namespaces with a home site before the workload, and creates or deletes others during it.
+    HomeSiteChange,
+    /// All peers of one site lose power for 5 to 40 s.
+    SiteLoss,
     /// A symmetric, one-way, partial or site partition.
     Partition,
     /// Heavy loss, duplication and reordering on all links.
@@ -308,6 +312,10 @@ impl RunConfiguration {
         configuration.fault_kinds.extend((seed % 5 == 3).then_some(FaultKind::RollingUpgrade));
         configuration.starts_with_previous_version = seed % 5 == 3 && seed % 15 != 13;
         configuration.fault_kinds.extend((seed % 7 == 4).then_some(FaultKind::LeaseExpiry));
+        if matches!(seed % 11, 2 | 4 | 5) {
+            configuration.fault_kinds.extend([FaultKind::HomeSiteChange; 2].into_iter().chain([FaultKind::SiteLoss]));
+            configuration.topology.site_count = configuration.topology.site_count.max(seed as usize % 11 - 2);
+        }
         // A destructive fault waits for every replica, for which a small disk may have no room.
         if !configuration.fault_kinds.iter().any(|kind| kind.is_destructive()) && random.random_bool(0.5) {
             configuration.fault_kinds.push(FaultKind::UnequalDisks);

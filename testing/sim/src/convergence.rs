@@ -125,6 +125,7 @@ impl Simulation {
         self.probe_new_group(groups.last().map_or(0, |group| group + 1).max(self.cluster.configuration.group_count))?;
         self.wait_for_deliveries(&groups)?;
         self.check_device_service()?;
+        self.wait_until_primaries_are_home()?;
         self.wait_until_segments_settle()
     }
 

@@ -243,6 +243,8 @@ pub struct History {
     pub disk_shortages: Vec<(Time, Time)>,
     /// The prefixes of the namespaces whose quotas may refuse a send.
     pub quota_prefixes: Vec<String>,
+    /// The prefixes that may have got a home site, whose names then continue after every group that was deleted before.
+    pub home_prefixes: Vec<String>,
     /// The sequence after which every group starts, which is 0 unless an operator accepted a loss before the first call.
     pub sequence_floor: Sequence,
     /// Whether a storage peer has stopped before any call was acknowledged. The first groups may then start above a skip.

@@ -21,6 +21,7 @@ pub mod features;
 pub mod fleet;
 mod heap;
 pub mod history;
+mod homes;
 mod injector;
 mod journal;
 mod leases;

@@ -82,6 +82,9 @@ fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
     {
         simulation.wait_until_healthy()?;
     }
+    if simulation.cluster.configuration.fault_kinds.contains(&FaultKind::HomeSiteChange) {
+        simulation.create_random_homes()?;
+    }
     simulation.start_workload();
     simulation.start_random_backups();
     let result = Injector::inject_faults(simulation, images).and_then(|is_recoverable| {

@@ -70,6 +70,7 @@ impl Simulation {
 
     /// Like [`Self::lose_rows`], for any group.
     pub fn lose_named_rows(&mut self, peer: PeerNumber, name: &listcast_group::GroupName, kind: u8) {
+        let hash = self.find_newest_directory().map_or(name.get_hash(), |directory| directory.get_group_hash(name));
         self.drive_machine(peer, |driver| driver.stop_process(Some(CrashOutcome::KEEP_ALL)));
         self.segment_checker.has_lost_rows = true;
         let image = &mut self.cluster.machines[peer].volumes[SHARD_VOLUME].image;
@@ -84,7 +85,7 @@ impl Simulation {
             .load_state(&mut |_| {})
             .and(storage.replay_log(&mut collect_record))
             .expect("memory has no read errors");
-        let prefix = [&name.get_hash().to_be_bytes()[..], &[kind]].concat();
+        let prefix = [&hash.to_be_bytes()[..], &[kind]].concat();
         storage.discard_rows(KeyRange::from_prefix(&prefix).into());
         storage.add_hole(KeyRange::from_prefix(&prefix).into());
         // The checkpoint discards the log.

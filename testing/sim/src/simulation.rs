@@ -141,7 +141,7 @@ impl Simulation {
     /// Returns the primary of the shard of `group`, according to the newest directory.
     pub fn find_primary(&self, group: GroupNumber) -> Option<PeerNumber> {
         let directory = self.find_newest_directory()?;
-        let index = directory.get_primary_index(directory.find_shard(format_group_name(group).get_hash()))?;
+        let index = directory.get_primary_index(directory.find_group_shard(&format_group_name(group)))?;
         let peer_id = directory.get_peer(index)?.peer_id;
         self.cluster.machines.iter().position(|machine| machine.peer_id == peer_id)
     }

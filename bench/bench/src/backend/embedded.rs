@@ -5,7 +5,9 @@ use anyhow::{Context, Result};
 use futures_util::{FutureExt, future::BoxFuture};
 use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response, Sequence, SubscribeOptions};
 use listcast_local_cluster::{LocalClusterOptions, check_cluster_settled};
-use listcast_node::{ClusterSettings, DirectoryCache, InitOptions, Node, NodeOptions, Subscription, init_cluster};
+use listcast_node::{
+    ClusterSettings, DirectoryCache, InitOptions, Namespace, Node, NodeOptions, Subscription, init_cluster,
+};
 use listcast_wire::PeerId;
 use parking_lot::Mutex;
 use serde_json::Value;
@@ -111,6 +113,17 @@ impl Backend for EmbeddedBackend {
 
     fn get_data_directory(&self, index: usize) -> Option<PathBuf> {
         Some(self.join_data_directory(index))
+    }
+
+    fn create_namespace<'a>(&'a self, prefix: &'a str, site_name: &'a str) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let node = self.nodes.lock().first().cloned().context("no node is running")?;
+            let (site, prefix) = (Some(node.find_storage_site(site_name).await?), prefix.parse()?);
+            if !node.get_current_tenancy().await?.namespaces().contains_key(&prefix) {
+                node.create_namespace(Namespace { prefix, site, ..Namespace::default() }).await?;
+            }
+            Ok(())
+        })
     }
 
     fn get_process_id(&self, _index: usize) -> Option<u32> {

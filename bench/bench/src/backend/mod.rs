@@ -35,6 +35,11 @@ pub trait Backend: Send + Sync {
     /// Waits until every node can serve, in a cluster of `peer_count` peers.
     fn wait_until_settled(&self, peer_count: usize) -> BoxFuture<'_, Result<()>>;
 
+    /// Creates the namespace `prefix` in the site `site_name`, unless it exists or the system has no namespaces.
+    fn create_namespace<'a>(&'a self, _prefix: &'a str, _site_name: &'a str) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Returns the data directory of the peer at `index`, if the system is listcast.
     fn get_data_directory(&self, index: usize) -> Option<PathBuf> {
         Some(self.get_cluster()?.get_data_directory(index))

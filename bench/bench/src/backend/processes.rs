@@ -30,6 +30,10 @@ impl Backend for LocalCluster {
         self.wait_until_settled_at(peer_count).boxed()
     }
 
+    fn create_namespace<'a>(&'a self, prefix: &'a str, site_name: &'a str) -> BoxFuture<'a, Result<()>> {
+        self.create_home_namespace(prefix, site_name).boxed()
+    }
+
     fn get_cluster(&self) -> Option<&LocalCluster> {
         Some(self)
     }

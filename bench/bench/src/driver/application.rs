@@ -10,7 +10,7 @@ use crate::{
 use anyhow::Result;
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use listcast_group::{ErrorCode, Event, GroupName, Operation, OperationError, Outcome, Response};
-use listcast_workload::{HOT_GROUP, PlannedSend, format_group_name};
+use listcast_workload::{HOT_GROUP, PlannedSend, Workload};
 use parking_lot::Mutex;
 use std::sync::{
     Arc,
@@ -58,7 +58,7 @@ pub struct Application {
     pub peer: u32,
     pub connection: Arc<dyn Connection>,
     pub ledger: Mutex<Ledger>,
-    shared: Arc<Shared>,
+    pub shared: Arc<Shared>,
     recorder: Arc<Mutex<Recorder>>,
     calls: mpsc::Sender<Call>,
     /// Taken by [`Self::start_calls`].
@@ -191,7 +191,7 @@ impl Application {
             }
         };
         drop(ledger);
-        let result = connection.submit_operation(create_group_name(group), operation);
+        let result = connection.submit_operation(create_group_name(&self.shared.workload, group), operation);
         result.map(move |result| FinishedCall { call, counter, result })
     }
 
@@ -316,6 +316,6 @@ impl Application {
     }
 }
 
-pub fn create_group_name(group: u32) -> GroupName {
-    format_group_name(group).parse().expect("a group's number has 1 to 10 digits")
+pub fn create_group_name(workload: &Workload, group: u32) -> GroupName {
+    workload.format_group_name(group).parse().expect("the name has at most 22 bytes")
 }

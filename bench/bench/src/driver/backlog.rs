@@ -148,7 +148,11 @@ impl Driver {
 /// Returns what `group` retains, and its last sequence.
 async fn describe_group(application: &Application, group: u32, deadline: Instant) -> Result<(MessageTotal, Sequence)> {
     loop {
-        let error = match application.connection.submit_operation(create_group_name(group), Operation::Describe).await {
+        let error = match application
+            .connection
+            .submit_operation(create_group_name(&application.shared.workload, group), Operation::Describe)
+            .await
+        {
             Ok(Response::Group(info)) => {
                 let retained = MessageTotal { message_count: info.retained_message_count, bytes: info.retained_bytes };
                 return Ok((retained, info.last_sequence));

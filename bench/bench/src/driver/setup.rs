@@ -4,11 +4,12 @@ use super::{
     Driver,
     application::{Application, create_group_name},
 };
-use crate::arguments::CommonArguments;
+use crate::arguments::{CommonArguments, format_site_name};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use listcast_group::{ErrorCode, Operation};
 use listcast_wire::PeerId;
+use listcast_workload::format_site_prefix;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -41,6 +42,23 @@ impl Driver {
     /// Returns the IDs of the local peers.
     pub fn list_peer_ids(&self) -> Vec<PeerId> {
         self.applications.iter().map(|application| application.read().connection.peer_id()).collect()
+    }
+
+    /// Creates the namespace of each home site. A site must have started its nodes within the timeout of the set-up.
+    pub async fn create_namespaces(&self, arguments: &CommonArguments) -> Result<()> {
+        let deadline = Instant::now() + arguments.setup_timeout;
+        for site in 0..arguments.get_home_site_count() {
+            let (prefix, site_name) = (format_site_prefix(site), format_site_name(site));
+            while let Err(error) = self.backend.create_namespace(&prefix, &site_name).await {
+                let error = error.context(format!("cannot create the namespace of {site_name}"));
+                if Instant::now() >= deadline {
+                    return Err(error);
+                }
+                eprintln!("{error:#}");
+                sleep(4 * RETRY_INTERVAL).await;
+            }
+        }
+        Ok(())
     }
 
     /// Creates the groups for which `find_creator` returns a local member, and returns their number. `peer_ids` has
@@ -133,7 +151,9 @@ impl Driver {
 async fn create_group(creator: Arc<Application>, group: u32, members: Vec<PeerId>, deadline: Instant) -> Result<()> {
     loop {
         let operation = Operation::Create { members: members.clone(), is_open: true };
-        let Err(error) = creator.connection.submit_operation(create_group_name(group), operation).await else {
+        let Err(error) =
+            creator.connection.submit_operation(create_group_name(&creator.shared.workload, group), operation).await
+        else {
             return Ok(());
         };
         match error.code {

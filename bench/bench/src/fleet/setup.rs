@@ -60,6 +60,9 @@ impl MachineSetup<'_> {
             self.run_baseline(command, &present.machines).await?;
         }
         let (driver, decision) = self.start_cluster(backend, senders).await?;
+        if self.arguments.common.get_home_site_count() > 0 {
+            self.create_namespaces(&driver, &decision).await?;
+        }
         let ready_us = self.create_groups(&driver, &decision.announced_machines).await?;
         Ok((driver, ready_us))
     }
@@ -119,6 +122,20 @@ impl MachineSetup<'_> {
             eprintln!("the cluster has {} after {:.1} s", if outcome.0 { "not settled" } else { "settled" }, outcome.1);
         }
         Ok((driver, self.barriers.wait_for_machines(*settle_timeout + *exchange_timeout / 4).await?))
+    }
+
+    /// Has the first machine of `ready` create the namespaces, which no group may precede.
+    async fn create_namespaces(&mut self, driver: &Driver, ready: &Decision) -> Result<()> {
+        let FleetRunArguments { common, settle_timeout, .. } = self.arguments;
+        self.result_file.record_step("creating the namespaces".into());
+        if ready.machines.first() == Some(&self.machine.index) {
+            driver.create_namespaces(common).await?;
+            let peer_count = ready.machines.len() * self.machine.node_count as usize;
+            let is_settled =
+                matches!(timeout(*settle_timeout, driver.backend.wait_until_settled(peer_count)).await, Ok(Ok(())));
+            self.result_file.update_result(|result| result.setup.is_unsettled |= !is_settled);
+        }
+        self.barriers.wait_for_machines(common.setup_timeout + *settle_timeout).await.map(drop)
     }
 
     /// Creates the groups with the peers of `machines`. Returns the time at which the fleet had finished.

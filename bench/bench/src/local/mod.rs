@@ -177,6 +177,10 @@ impl LocalBench {
         .await?;
         driver.backend.wait_until_settled(common.nodes as usize).await?;
         let start_seconds = start.elapsed().as_secs_f64();
+        if common.get_home_site_count() > 0 {
+            driver.create_namespaces(common).await?;
+            driver.backend.wait_until_settled(common.nodes as usize).await?;
+        }
 
         eprintln!("creating {} groups", driver.shared.workload.group_count());
         let start = Instant::now();

@@ -4,10 +4,11 @@ use super::extract::{read_json_body, validate_percent_encoding};
 use super::{ApiError, SharedState};
 use axum::extract::{FromRequestParts, Path};
 use axum::{Json, body::Body, http::request::Parts};
-use listcast_directory::{ClusterToken, Namespace, Prefix, Right, Rights, Tenancy, TokenId};
+use listcast_directory::{ClusterToken, Directory, Namespace, Prefix, Right, Rights, Tenancy, TokenId};
 use listcast_frames::json::{EmptyBody, ErrorBody, NamespaceBody, NamespaceListBody, TokenBody, TokenListBody};
 use listcast_frames::{json::deserialize_nullable, refuse_invalid};
 use listcast_group::OperationError;
+use listcast_node::Node;
 use serde::Deserialize;
 use std::time::Duration;
 use utoipa::ToSchema;
@@ -35,6 +36,8 @@ struct NamespaceRequest {
     /// How many levels of an MQTT topic name its group, at most 255.
     #[serde(deserialize_with = "deserialize_nullable")]
     group_levels: Option<Option<u64>>,
+    /// The site of its groups' primaries. Only a creation may name one.
+    site: Option<String>,
 }
 
 /// The only parameter of a route's path.
@@ -56,13 +59,18 @@ fn parse_prefix(text: &str) -> Result<Prefix, OperationError> {
 }
 
 /// Returns the function that applies the settings in `body`.
-async fn read_update(body: Body) -> Result<impl Fn(&mut Namespace), OperationError> {
-    let NamespaceRequest { max_bytes, group_levels } = read_json_body(body).await?;
+async fn read_update(node: &Node, body: Body) -> Result<impl Fn(&mut Namespace) + use<>, OperationError> {
+    let NamespaceRequest { max_bytes, group_levels, site } = read_json_body(body).await?;
+    let site = match site {
+        Some(site_name) => Some(node.find_storage_site(&site_name).await?),
+        None => None,
+    };
     let group_levels = group_levels.map(|levels| levels.map(u8::try_from).transpose()).transpose();
     let group_levels = group_levels.map_err(|_| refuse_invalid("group_levels must be at most 255"))?;
     Ok(move |namespace: &mut Namespace| {
         namespace.max_bytes = max_bytes.unwrap_or(namespace.max_bytes);
         namespace.group_levels = group_levels.unwrap_or(namespace.group_levels);
+        namespace.site = site.or(namespace.site);
     })
 }
 
@@ -72,8 +80,10 @@ fn describe_token(id: TokenId, token: &ClusterToken) -> TokenBody {
     TokenBody { id, token: None, prefix: prefix.to_string(), rights, created_at_ms, expires_at_ms }
 }
 
-fn describe_namespace(&Namespace { prefix, max_bytes, group_levels, id: _ }: &Namespace) -> NamespaceBody {
-    NamespaceBody { prefix: prefix.to_string(), max_bytes, group_levels }
+fn describe_namespace(directory: &Directory, namespace: &Namespace) -> NamespaceBody {
+    let &Namespace { prefix, max_bytes, group_levels, site, id: _ } = namespace;
+    let site = site.and_then(|site| directory.get_site_name(site)).map(str::to_owned);
+    NamespaceBody { prefix: prefix.to_string(), max_bytes, group_levels, site }
 }
 
 /// Creates a token that every node accepts. Only this answer has its text.
@@ -113,10 +123,13 @@ pub(super) async fn revoke_token(
     responses((status = OK, body = NamespaceListBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn list_namespaces(state: SharedState) -> Result<Json<NamespaceListBody>, ApiError> {
     let tenancy = state.node.get_current_tenancy().await?;
-    Ok(Json(NamespaceListBody { namespaces: tenancy.namespaces().values().map(describe_namespace).collect() }))
+    let directory = state.node.get_directory().await?;
+    let namespaces = tenancy.namespaces().values().map(|namespace| describe_namespace(&directory, namespace));
+    Ok(Json(NamespaceListBody { namespaces: namespaces.collect() }))
 }
 
-/// Creates a namespace. It is refused if its prefix starts with that of another, or the reverse.
+/// Creates a namespace. It is refused if its prefix starts with that of another, or the reverse. With a site, it is
+/// also refused if a group has the prefix.
 #[utoipa::path(put, path = "/v1/namespaces/{prefix}", request_body = NamespaceRequest,
     params(("prefix" = String, Path, description = "1 to 128 bytes of UTF-8, percent-encoded.")),
     responses((status = OK, body = NamespaceBody), (status = "default", body = ErrorBody)))]
@@ -126,8 +139,9 @@ pub(super) async fn create_namespace(
     body: Body,
 ) -> Result<Json<NamespaceBody>, ApiError> {
     let mut namespace = Namespace { prefix: parse_prefix(&prefix)?, ..Namespace::default() };
-    read_update(body).await?(&mut namespace);
-    Ok(Json(describe_namespace(&state.node.create_namespace(namespace).await?)))
+    read_update(&state.node, body).await?(&mut namespace);
+    let namespace = state.node.create_namespace(namespace).await?;
+    Ok(Json(describe_namespace(&state.node.get_directory().await?, &namespace)))
 }
 
 /// Changes the settings of a namespace.
@@ -139,8 +153,8 @@ pub(super) async fn update_namespace(
     PathParameter(prefix): PathParameter,
     body: Body,
 ) -> Result<Json<NamespaceBody>, ApiError> {
-    let namespace = state.node.update_namespace(parse_prefix(&prefix)?, read_update(body).await?).await?;
-    Ok(Json(describe_namespace(&namespace)))
+    let namespace = state.node.update_namespace(parse_prefix(&prefix)?, read_update(&state.node, body).await?).await?;
+    Ok(Json(describe_namespace(&state.node.get_directory().await?, &namespace)))
 }
 
 /// Deletes a namespace. Its groups stay.

@@ -13,7 +13,7 @@ use std::str::FromStr;
 #[derive(clap::Subcommand)]
 pub enum NamespaceCommand {
     /// Create a namespace, which has all groups whose names start with its prefix
-    Create(SettingsArguments),
+    Create(CreateArguments),
     /// List the namespaces
     List(ConnectionArguments),
     /// Change the settings of a namespace
@@ -46,6 +46,17 @@ pub struct SettingsArguments {
     target: Target,
 }
 
+#[derive(clap::Args, Serialize)]
+pub struct CreateArguments {
+    /// The site of its groups' primaries. It cannot be changed, and no group may have the prefix yet
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    site: Option<String>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    settings: SettingsArguments,
+}
+
 /// A value, or `None` for the default.
 type Setting<T> = Option<T>;
 
@@ -58,19 +69,19 @@ fn parse_size(text: &str) -> Result<Setting<u64>, String> {
 }
 
 impl Target {
+    async fn send_body(&self, method: Method, body: &impl Serialize) -> anyhow::Result<NamespaceBody> {
+        self.connection.call_route_with_body(method, &self.format_path(), body).await
+    }
+
     fn format_path(&self) -> String {
         format!("/v1/namespaces/{}", utf8_percent_encode(&self.prefix, NON_ALPHANUMERIC))
     }
 }
 
 pub async fn run_namespace(command: NamespaceCommand, output: Output) -> anyhow::Result<()> {
-    let send_settings = async |method, settings: SettingsArguments| {
-        let target = &settings.target;
-        target.connection.call_route_with_body(method, &target.format_path(), &settings).await
-    };
     let namespaces = match command {
-        NamespaceCommand::Create(settings) => vec![send_settings(Method::PUT, settings).await?],
-        NamespaceCommand::Update(settings) => vec![send_settings(Method::PATCH, settings).await?],
+        NamespaceCommand::Create(body) => vec![body.settings.target.send_body(Method::PUT, &body).await?],
+        NamespaceCommand::Update(body) => vec![body.target.send_body(Method::PATCH, &body).await?],
         NamespaceCommand::List(connection) => {
             connection.call_route::<NamespaceListBody>(Method::GET, "/v1/namespaces").await?.namespaces
         }
@@ -79,11 +90,12 @@ pub async fn run_namespace(command: NamespaceCommand, output: Output) -> anyhow:
             return Ok(output.print_result(&result, format!("deleted namespace {:?}", target.prefix))?);
         }
     };
-    output.print_progress("MAX BYTES   GROUP LEVELS  PREFIX")?;
-    for namespace @ NamespaceBody { prefix, max_bytes, group_levels } in &namespaces {
+    output.print_progress("MAX BYTES   GROUP LEVELS  SITE          PREFIX")?;
+    for namespace @ NamespaceBody { prefix, max_bytes, group_levels, site } in &namespaces {
         let max_bytes = max_bytes.map_or("-".to_owned(), |byte_count| ByteSize(byte_count).to_string());
         let group_levels = group_levels.map_or("-".to_owned(), |count| count.to_string());
-        output.print_result(namespace, format!("{max_bytes:<10}  {group_levels:<12}  {prefix:?}"))?;
+        let site = site.as_ref().map_or("-".to_owned(), |name| format!("{name:?}"));
+        output.print_result(namespace, format!("{max_bytes:<10}  {group_levels:<12}  {site:<12}  {prefix:?}"))?;
     }
     Ok(())
 }

@@ -254,7 +254,7 @@ async fn namespaces_are_created_listed_updated_and_deleted() {
     let read_json = async |arguments: &str| -> Value {
         serde_json::from_str(&read_output(&cluster, 0, &format!("namespace {arguments} --json")).await).unwrap()
     };
-    let mut expected = json!({"prefix": "a%b/", "max_bytes": 1024, "group_levels": 2});
+    let mut expected = json!({"prefix": "a%b/", "max_bytes": 1024, "group_levels": 2, "site": null});
     assert_eq!(read_json("create a%b/ --max-bytes 1KiB --group-levels 2").await, expected);
     expected["max_bytes"] = Value::Null;
     assert_eq!(read_json("update a%b/ --max-bytes default").await, expected);
@@ -266,4 +266,27 @@ async fn namespaces_are_created_listed_updated_and_deleted() {
     }
     read_json("delete a%b/").await;
     assert_eq!(read_output(&cluster, 0, "namespace list --json").await, "");
+}
+
+#[tokio::test]
+async fn namespace_gets_only_a_known_site_and_keeps_its_groups_when_it_is_deleted() {
+    let cluster = start_cluster(1).await;
+    for arguments in ["group create chat/lobby", "namespace create games/ --site default", "group create games/1"] {
+        read_output(&cluster, 0, arguments).await;
+    }
+    let namespace = read_output(&cluster, 0, "namespace update games/ --group-levels 1 --json").await;
+    assert_eq!(serde_json::from_str::<Value>(&namespace).unwrap()["site"], "default");
+    for (arguments, expected_text) in [
+        ("chat/ --site default", "a group has it"),
+        ("news/ --site mars", "has no storage node"),
+        ("games/eu/ --site default", "overlap"),
+        ("* --site default", "must not be empty or start with"),
+    ] {
+        assert_failure(&try_command(&cluster, 0, &format!("namespace create {arguments}")).await, 3, expected_text);
+    }
+    for arguments in ["delete games/", "create games/ --site default", "delete games/"] {
+        read_output(&cluster, 0, &format!("namespace {arguments}")).await;
+        assert!(read_output(&cluster, 0, "group list --prefix games/").await.contains("games/1"));
+        assert_failure(&try_command(&cluster, 0, "group create games/1").await, 3, "exists");
+    }
 }

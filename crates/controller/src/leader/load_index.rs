@@ -64,14 +64,14 @@ impl LoadIndex {
     }
 
     /// Returns whether `site` should have no primary.
-    pub fn is_remote(&self, site: SiteId) -> bool {
+    fn is_remote(&self, site: SiteId) -> bool {
         self.remote_sites.contains(&site)
     }
 
-    /// Returns whether the remote sites have changed.
-    pub fn set_remote_sites(&mut self, remote_sites: Vec<SiteId>) -> bool {
+    /// Leaves the peers of `remote_sites` out of the balance of primaries.
+    pub fn set_remote_sites(&mut self, remote_sites: Vec<SiteId>) {
         if remote_sites == self.remote_sites {
-            return false;
+            return;
         }
         for location in self.candidates.iter().flatten() {
             match (self.remote_sites.contains(&location.site), remote_sites.contains(&location.site)) {
@@ -81,7 +81,6 @@ impl LoadIndex {
             }
         }
         self.remote_sites = remote_sites;
-        true
     }
 
     /// Counts the role of `controllers` as load, if the cluster is large.

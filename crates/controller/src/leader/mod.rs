@@ -15,6 +15,7 @@ mod expiry;
 mod exports;
 mod grace;
 mod group;
+mod homes;
 mod host_ids;
 mod inheritance;
 mod load_index;
@@ -51,7 +52,7 @@ use expiry::Expiries;
 use group::GroupPlanner;
 use listcast_consensus::{Consensus, FinalId, Generation, MAX_DISK_DELAY, Member, MemberHealth};
 use listcast_directory::control::{AdmissionRequest, FromController, OperatorCommand, Sender, ToController};
-use listcast_directory::{Change, DeltaError, PeerState, Release, ShardReport};
+use listcast_directory::{Change, DeltaError, PeerState, ProposalOutcome, Release, ShardReport};
 use listcast_wire::{Endpoint, PeerId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -444,6 +445,10 @@ impl Leader {
             }
         }
         self.connectivity.replace_primaries(draft, shards, local);
+        if let Some(ProposalOutcome::Created(_)) = shards.review_proposal(draft) {
+            self.survey.measure_again(draft.now);
+        }
+        shards.follow_home_sites(&draft.directory);
         shards.run_watches(draft);
         shards.repair_shards(draft);
         shards.rebalance_shards(draft);

@@ -23,6 +23,9 @@ pub(super) struct Placement<'a> {
     pub loads: &'a LoadIndex,
     pub distances: &'a SiteDistances,
     pub settings: &'a ClusterSettings,
+    pub remote_sites: &'a [SiteId],
+    /// The shard's home site, while that has a candidate.
+    pub home_site: Option<SiteId>,
     /// Neither kind receives a replica, and the slow ones also lose theirs.
     pub slow_hosts: Vec<HostId>,
     pub silent_hosts: Vec<HostId>,
@@ -74,7 +77,17 @@ impl Placement<'_> {
     pub fn has_defect(&self, target: &[Location]) -> bool {
         let Some(primary) = target.first() else { return true };
         let quorum_distance_ms = self.get_nearest_distance(primary.site);
-        self.get_cost(target) > LayoutCost { excess_count: 0, quorum_distance_ms }
+        self.is_away_from_home(primary) || self.get_cost(target) > LayoutCost { excess_count: 0, quorum_distance_ms }
+    }
+
+    /// Returns whether the shard has a home site, in which a peer should replace `primary`.
+    pub fn is_away_from_home(&self, primary: &Location) -> bool {
+        self.home_site.is_some() && !self.can_lead(primary)
+    }
+
+    /// Returns whether the shard should have its primary in `site`.
+    pub fn is_leading_site(&self, site: SiteId) -> bool {
+        self.home_site.map_or_else(|| !self.remote_sites.contains(&site), |home_site| site == home_site)
     }
 
     /// Returns whether `candidate` holds so many replicas that balance matters more than the layout, as in a tiny site.
@@ -90,7 +103,7 @@ impl Placement<'_> {
     /// Returns whether a voluntary move may make `location` a primary.
     pub fn can_lead(&self, location: &Location) -> bool {
         self.is_healthy(location)
-            && !self.loads.is_remote(location.site)
+            && self.is_leading_site(location.site)
             && !self.slow_primary_hosts.contains(&location.host)
     }
 
@@ -137,7 +150,8 @@ impl Placement<'_> {
     /// Returns the best target of `replica_count` peers for a shard that has none, if there are that many hosts.
     pub fn choose_new_target(&self, replica_count: usize) -> Option<Vec<Location>> {
         let excluded_hosts = self.list_excluded_hosts(&[]);
-        let primaries = self.loads.iter_primary_recipients(&excluded_hosts);
+        let primaries =
+            self.loads.iter_primary_recipients(&excluded_hosts).filter(|location| self.is_leading_site(location.site));
         let mut target = vec![primaries.min_by_key(|location| self.loads.primaries.get_addition_cost(location))?];
         while target.len() < replica_count {
             target.push(self.choose_addition(&target, |_| true)?);

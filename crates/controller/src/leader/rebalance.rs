@@ -5,7 +5,7 @@ use super::draft::Draft;
 use super::moves::{find_layout_move, find_primary_move, find_replica_move};
 use super::placement::Placement;
 use super::shard_table::{ShardTable, is_settled};
-use listcast_directory::{Assignment, Change, Location, ShardId};
+use listcast_directory::{Assignment, Change, Directory, Location, ShardId, SiteId};
 use listcast_wire::{PeerIndex, Time};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -90,12 +90,22 @@ impl RebalanceSchedule {
     }
 }
 
+/// Returns how many shards `peer_count` storage peers on `host_count` hosts should lead.
+pub(super) fn compute_shard_count(directory: &Directory, peer_count: usize, host_count: usize) -> usize {
+    let peers_per_shard = directory.settings().peers_per_shard.max(1) as usize;
+    MAX_FLEET_SHARD_COUNT.min(peer_count.min(MAX_COUNTED_HOST_PEER_COUNT * host_count) / peers_per_shard)
+}
+
 impl ShardTable {
     pub fn rebalance_shards(&mut self, draft: &mut Draft) {
         if self.schedule.poll_timeout().is_none_or(|time| draft.now < time) {
             return;
         }
-        if self.loads.set_remote_sites(self.get_placement(&draft.directory).list_remote_sites()) {
+        let remote_sites = self.get_placement(&draft.directory, ShardId::ROOT).list_remote_sites();
+        let is_no_home = |site: &SiteId| !draft.directory.homes().sites().contains(site);
+        self.loads.set_remote_sites(remote_sites.iter().copied().filter(is_no_home).collect());
+        if remote_sites != self.remote_sites {
+            self.remote_sites = remote_sites;
             self.dirty_shards.extend(self.assignments.keys());
         }
         let schedule = &mut self.schedule;
@@ -108,6 +118,7 @@ impl ShardTable {
         self.loads.set_controllers(draft.directory.controllers());
         self.review_shards(draft);
         self.split_for_fleet_size(draft);
+        self.split_for_home_sites(draft);
         let waiting_time = (self.schedule.turnover_time - draft.now).saturating_sub(TURNOVER_WINDOW);
         self.schedule.resume_time = (!waiting_time.is_zero()).then(|| draft.now + waiting_time);
         if self.schedule.is_waiting_for_turnover() {
@@ -155,7 +166,7 @@ impl ShardTable {
             self.repair_shard(draft, shard);
             let movable = self.imperfect_shards.contains(&shard).then(|| self.get_movable_shard(shard));
             let Some((assignment, target)) = movable.flatten() else { continue };
-            match find_layout_move(&self.get_placement(&draft.directory), &target) {
+            match find_layout_move(&self.get_placement(&draft.directory, shard), &target) {
                 Some(_) if self.get_move_budget() == 0 => postponed_shards.push(shard),
                 Some(new_target) => self.start_move(draft, assignment, &new_target),
                 None => {}
@@ -180,7 +191,8 @@ impl ShardTable {
                 return;
             }
             let Some((assignment, target)) = self.get_movable_shard(shard) else { continue };
-            match find_move(&self.get_placement(&draft.directory).exclude_recently_slow_hosts(), donor, &target) {
+            match find_move(&self.get_placement(&draft.directory, shard).exclude_recently_slow_hosts(), donor, &target)
+            {
                 Some(new_target) => self.start_move(draft, assignment, &new_target),
                 None => failure_count += 1,
             }
@@ -188,10 +200,10 @@ impl ShardTable {
     }
 
     fn split_for_fleet_size(&mut self, draft: &mut Draft) {
-        let peers_per_shard = draft.directory.settings().peers_per_shard.max(1) as usize;
-        let peer_count = self.loads.candidate_count().min(MAX_COUNTED_HOST_PEER_COUNT * self.loads.count_hosts());
-        let shard_count = MAX_FLEET_SHARD_COUNT.min(peer_count / peers_per_shard);
-        let split_count = shard_count.saturating_sub(self.assignments.len()).min(self.get_move_budget().div_ceil(4));
+        let shard_count = compute_shard_count(&draft.directory, self.loads.candidate_count(), self.loads.count_hosts());
+        // The shards in and beside the ranges of home sites are too small to stand for others.
+        let counted_shard_count = if self.home_site_count == 0 { self.assignments.len() } else { 0 };
+        let split_count = shard_count.saturating_sub(counted_shard_count).min(self.get_move_budget().div_ceil(4));
         // An even division into `shard_count` shards has the IDs from `shard_count` on.
         let large_shards =
             self.assignments.keys().copied().take_while(|&shard| (u32::from(shard) as usize) < shard_count);
@@ -212,10 +224,19 @@ impl ShardTable {
         }
     }
 
+    fn split_for_home_sites(&mut self, draft: &mut Draft) {
+        let mut shards = self.list_home_splits(&draft.directory);
+        shards.retain(|shard| !self.watches.contains_key(shard));
+        for shard in shards.into_iter().take(self.get_move_budget().div_ceil(4)) {
+            // A shard that this batch has changed splits in the next round.
+            self.schedule.is_due |= self.split_shard(draft, shard).is_none() && self.is_changed(shard);
+        }
+    }
+
     /// Replaces all replicas in one move, which takes a fifth of the Raft entries of replacing them one at a time.
     fn move_whole_shard(&mut self, draft: &Draft, shard: ShardId) {
         let Some(assignment) = self.copy_assignment(shard) else { return };
-        if let Some(target) = self.get_placement(&draft.directory).choose_new_target(assignment.target.len()) {
+        if let Some(target) = self.get_placement(&draft.directory, shard).choose_new_target(assignment.target.len()) {
             self.start_move(draft, assignment, &target);
         }
     }

@@ -50,7 +50,7 @@ impl ShardTable {
             self.imperfect_shards.extend(directory.has_shard(shard).then_some(shard));
             return;
         };
-        let placement = self.get_placement(directory);
+        let placement = self.get_placement(directory, shard);
         let target = self.choose_target(directory, &placement, &assignment);
         let is_imperfect = target.len() < directory.settings().replica_count.into()
             || !target.iter().all(|location| placement.is_healthy(location))
@@ -194,7 +194,7 @@ impl ShardTable {
     }
 
     /// Puts the preferred primary first: the previous one, else the current primary, else a member in the same site.
-    /// A peer that is remote, slow, full or stalled comes last.
+    /// A peer that is remote or outside the home site, slow, full or stalled comes last.
     fn order_target(
         &self,
         directory: &Directory,
@@ -203,7 +203,7 @@ impl ShardTable {
         target: &mut [Location],
     ) {
         let preferred = assignment.target.first().copied();
-        let home_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
+        let preferred_site = preferred.and_then(|endpoint| directory.get_peer(endpoint.index)).map(|peer| peer.site);
         let best_position = (0..target.len()).min_by_key(|&position| {
             let Location { endpoint, site, host } = target[position];
             let is_member =
@@ -212,13 +212,13 @@ impl ShardTable {
             (
                 self.stalled_peers.contains(endpoint.index) && !self.keeps_copy(assignment, endpoint.index),
                 !self.keeps_role(placement, assignment, &target[position]),
-                self.loads.is_remote(site),
+                !placement.is_leading_site(site),
                 placement.slow_primary_hosts.contains(&host),
                 Some(endpoint) != preferred,
                 endpoint != assignment.primary,
                 !is_member,
                 placement.recently_slow_hosts.contains(&host),
-                Some(site) != home_site,
+                Some(site) != preferred_site,
                 primary_cost,
             )
         });

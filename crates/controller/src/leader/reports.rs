@@ -43,6 +43,7 @@ impl ShardTable {
             | ShardReport::Slow { shard, epoch, .. }
             | ShardReport::SlowPrimary { shard, epoch, .. }
             | ShardReport::Segments { shard, epoch, .. }
+            | ShardReport::PrefixChecked { shard, epoch, .. }
             | ShardReport::BacklogMissing { shard, epoch }
             | ShardReport::Copying { shard, epoch }
             | ShardReport::NoProgress { shard, epoch }
@@ -89,6 +90,7 @@ impl ShardTable {
                         Some(Blockage { missing_replicas, best_holder: Some(from), report_time: draft.now });
                 }
             }
+            ShardReport::PrefixChecked { id, floor, .. } => self.record_prefix_check(shard, id, floor),
             ShardReport::NoProgress { .. } => self.record_no_progress(draft.now, shard, epoch),
             ShardReport::Stalled { replica, .. } if assignment.target.contains(&replica) => {
                 if has_copy(&assignment, replica.index) {

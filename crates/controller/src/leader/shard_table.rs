@@ -2,6 +2,7 @@
 
 use super::blockage::Blockage;
 use super::draft::{Draft, find_recipient};
+use super::homes::ProposalReports;
 use super::load_index::{LoadIndex, iter_named_endpoints};
 use super::penalties::Penalties;
 use super::placement::Placement;
@@ -11,7 +12,7 @@ use super::segments::SegmentSummaries;
 use super::slowness::{RecentlySlowHosts, SlownessReports};
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
-use listcast_directory::{Assignment, Directory, Epoch, HostId, ShardDirective, ShardId};
+use listcast_directory::{Assignment, Directory, Epoch, HostId, ShardDirective, ShardId, SiteId};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,6 +41,10 @@ pub(super) struct ShardTable {
     pub assignments: BTreeMap<ShardId, Arc<Assignment>>,
     pub loads: LoadIndex,
     pub distances: SiteDistances,
+    /// These lead no shard but those of which they are the home.
+    pub remote_sites: Vec<SiteId>,
+    pub home_site_count: usize,
+    pub proposal_reports: Option<ProposalReports>,
     pub full_peers: BTreeSet<PeerIndex>,
     /// These receive no replica.
     pub stalled_peers: Penalties,
@@ -102,7 +107,7 @@ impl ShardTable {
         table
     }
 
-    pub fn get_placement<'a>(&'a self, directory: &'a Directory) -> Placement<'a> {
+    pub fn get_placement<'a>(&'a self, directory: &'a Directory, shard: ShardId) -> Placement<'a> {
         let list_hosts = |penalties: &Penalties| {
             penalties.iter_peers().filter_map(|index| Some(directory.get_peer(index)?.host)).collect()
         };
@@ -111,6 +116,11 @@ impl ShardTable {
             loads: &self.loads,
             distances: &self.distances,
             settings: directory.settings(),
+            remote_sites: &self.remote_sites,
+            home_site: directory
+                .homes()
+                .find_site(shard)
+                .filter(|&home| self.loads.iter_sites().any(|site| site == home)),
             slow_hosts: list_hosts(&self.slow_peers),
             slow_primary_hosts: list_hosts(&self.slow_primaries),
             recently_slow_hosts: self.recently_slow_hosts.list_hosts(),
@@ -373,6 +383,7 @@ impl ShardTable {
             repair_time,
             self.get_watch_deadline(),
             self.schedule.poll_timeout(),
+            self.proposal_reports.as_ref().map(|reports| reports.deadline),
             self.silent_hosts.values().copied().min(),
             self.recently_slow_hosts.poll_timeout(),
         ];

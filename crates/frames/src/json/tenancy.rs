@@ -39,6 +39,8 @@ pub struct NamespaceBody {
     pub max_bytes: Option<u64>,
     /// How many levels of an MQTT topic name its group, or null for the default.
     pub group_levels: Option<u8>,
+    /// The site of its groups' primaries, or null.
+    pub site: Option<String>,
 }
 
 /// All namespaces.

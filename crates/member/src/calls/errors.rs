@@ -4,7 +4,7 @@ use listcast_directory::Context;
 use listcast_group::{ErrorCode, OperationError, Request};
 
 pub(super) fn describe_timeout(context: &Context, Request { group, timeout, .. }: &Request) -> String {
-    let shard = context.directory.find_shard(group.get_hash());
+    let shard = context.directory.find_group_shard(&group);
     let has_primary = context.directory.get_primary(shard).is_some();
     let cause = if has_primary { "" } else { ": it has no primary; `listcast status` gives the reason" };
     format!("shard {shard} of group {group:?} did not answer within {timeout:.1?}{cause}")

@@ -124,7 +124,7 @@ pub(crate) struct Calls {
 impl Calls {
     pub fn submit_request(&mut self, context: &Context, outbox: &mut Outbox, token: u64, request: Request) {
         let (group, size) = (request.group.clone(), get_request_size(&request));
-        let find_shard = || context.directory.find_shard(group.get_hash());
+        let find_shard = || context.directory.find_group_shard(&group);
         let shard = self.queues.get(&group).map_or_else(find_shard, |queue| queue.shard);
         let result = self.check_request(context, shard, &request);
         if let Err(error) = result.and_then(|()| self.session_counters.record_request(&request)) {
@@ -201,7 +201,7 @@ impl Calls {
             return Ok(());
         }
         let queue = self.queues.get(&request.group);
-        let shard = queue.map_or_else(|| context.directory.find_shard(request.group.get_hash()), |queue| queue.shard);
+        let shard = queue.map_or_else(|| context.directory.find_group_shard(&request.group), |queue| queue.shard);
         if self.windows.get(&shard).is_some_and(|window| window.is_queue_full(queue, get_request_size(request))) {
             self.backlogs.record_refusal(context.now, request.source);
             return Err(OperationError::refused(ErrorCode::Overloaded, OVERLOAD_MESSAGE));
@@ -410,7 +410,7 @@ impl Calls {
         self.transients.wake_all_groups();
         let is_moved = |(group, queue): &(&GroupName, &GroupQueue)| {
             outbox.find_primary(context, group) != queue.primary
-                || context.directory.find_shard(group.get_hash()) != queue.shard
+                || context.directory.find_group_shard(&group) != queue.shard
         };
         let groups: Vec<GroupName> = self.queues.iter().filter(is_moved).map(|(group, _)| group.clone()).collect();
         groups.iter().for_each(|group| self.restart_queue(context, outbox, group));
@@ -421,7 +421,7 @@ impl Calls {
     /// Sends the unresolved calls of `group` to its current shard and primary, from the first one on.
     fn restart_queue(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
         let Some(queue) = self.queues.get_mut(group) else { return };
-        let (old_shard, shard) = (queue.shard, context.directory.find_shard(group.get_hash()));
+        let (old_shard, shard) = (queue.shard, context.directory.find_group_shard(&group));
         let old_window = self.windows.entry(old_shard).or_default();
         old_window.in_flight_bytes -= queue.sent_bytes;
         old_window.page_bytes -= std::mem::take(&mut queue.page_bytes);

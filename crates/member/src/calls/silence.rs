@@ -90,7 +90,7 @@ impl Calls {
 
     /// Handles the answer to the probe for `group`.
     pub fn handle_serving(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
-        let shard = context.directory.find_shard(group.get_hash());
+        let shard = context.directory.find_group_shard(&group);
         self.end_silence(context, outbox, shard);
         self.fill_window(context, outbox, shard);
     }

@@ -130,7 +130,7 @@ impl TransientSends {
 
 impl Calls {
     pub fn submit_transient(&mut self, context: &Context, token: u64, request: Request) {
-        let shard = context.directory.find_shard(request.group.get_hash());
+        let shard = context.directory.find_group_shard(&request.group);
         let result = self.transients.check_request(context, &request);
         if let Err(error) = result.and_then(|()| super::check_isolation(context, shard)) {
             return self.completions.push_back((token, Err(error)));

@@ -117,7 +117,7 @@ impl Inbox {
             self.buffers.discard_through(key, u64::MAX);
             self.fetches.cancel_fetch(key);
             self.wait_start_times.remove(&key);
-            return self.table.remove_membership(key);
+            return self.table.remove_membership(context.directory, key);
         }
         if has_event {
             let sequence = membership.delivered.max(membership.acknowledged).sequence;

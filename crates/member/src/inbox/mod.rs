@@ -279,7 +279,7 @@ impl Inbox {
                 !is_period_running
             }
             Broadcast::Transient(message) => {
-                let is_delivered = self.deliver_transient(sink, message);
+                let is_delivered = self.deliver_transient(context, sink, message);
                 outbox.statistics.transient_delivery_count += u64::from(is_delivered);
                 outbox.statistics.transient_drop_count += u64::from(!is_delivered);
                 false
@@ -353,7 +353,7 @@ impl Inbox {
         }
         if !self.table.entries[key].has_status()
             && !behind_mask.contains(context.local.index)
-            && sequence > self.table.get_watermark(key).sequence
+            && sequence > self.table.get_watermark(context.directory, key).sequence
         {
             self.table.entries[key].infer_status(sequence);
             self.verify_inputs(context, key, false);
@@ -402,7 +402,9 @@ impl Inbox {
         }
         let key = self.table.find_or_insert_key(&status.group);
         let (received, last_sequence) = (self.table.entries[key].get_received(), status.last_sequence);
-        if self.table.entries[key].has_status() || status.log_index > self.table.get_watermark(key).log_index {
+        if self.table.entries[key].has_status()
+            || status.log_index > self.table.get_watermark(context.directory, key).log_index
+        {
             self.table.entries[key].apply_status(status);
         }
         let membership = &mut self.table.entries[key];

@@ -142,7 +142,7 @@ impl Inbox {
         let max_age = Duration::from_micros(get_period_micros(context)) * UNLOGGED_PERIOD_COUNT;
         for (key, membership) in self.table.entries.iter_mut() {
             if context.now - membership.progress_time < max_age * membership.size_class.get_report_stride()
-                && update.shards.contains(&context.directory.find_shard(membership.name.get_hash()))
+                && update.shards.contains(&context.directory.find_group_shard(&membership.name))
             {
                 self.reports.queue_report(context, key, membership);
             }

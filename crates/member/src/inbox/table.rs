@@ -2,6 +2,7 @@
 
 use super::membership::Membership;
 use hashbrown::HashTable;
+use listcast_directory::Directory;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::prefetch_value;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -34,8 +35,8 @@ fn hash_name(name: &str) -> u64 {
     FxBuildHasher.hash_one(name)
 }
 
-fn get_bucket(name: &GroupName) -> u16 {
-    (name.get_hash() >> (u64::BITS - WATERMARK_BIT_COUNT)) as u16
+fn get_bucket(hash: u64) -> u16 {
+    (hash >> (u64::BITS - WATERMARK_BIT_COUNT)) as u16
 }
 
 impl MembershipTable {
@@ -55,7 +56,7 @@ impl MembershipTable {
 
     pub fn find_or_insert_key(&mut self, name: &GroupName) -> Key {
         self.find_key(name.as_str()).unwrap_or_else(|| {
-            let key = self.entries.insert(Membership::new(name.clone()));
+            let key = self.entries.insert(Membership::new(name.without_home()));
             let hash_key = |&key: &u32| hash_name(self.entries[key as Key].name.as_str());
             self.keys.insert_unique(hash_name(name.as_str()), key as u32, hash_key);
             key
@@ -67,21 +68,24 @@ impl MembershipTable {
         self.keys.reserve(count, |&key| hash_name(self.entries[key as Key].name.as_str()));
     }
 
-    pub fn remove_membership(&mut self, key: Key) {
+    pub fn remove_membership(&mut self, directory: &Directory, key: Key) {
         let Membership { name, head, status_index, .. } = self.entries.remove(key);
         if let Ok(entry) = self.keys.find_entry(hash_name(name.as_str()), |&found| found as Key == key) {
             entry.remove();
         }
-        let watermark = self.watermarks.entry(get_bucket(&name)).or_default();
+        let watermark = self.watermarks.entry(get_bucket(directory.get_group_hash(&name))).or_default();
         watermark.sequence = watermark.sequence.max(head);
         watermark.log_index = watermark.log_index.max(status_index);
     }
 
-    pub fn get_watermark(&self, key: Key) -> Watermark {
-        self.find_watermark(&self.entries[key].name)
+    /// Returns bounds that also cover the time before the group's name has got a home site.
+    pub fn get_watermark(&self, directory: &Directory, key: Key) -> Watermark {
+        let name = &self.entries[key].name;
+        let [old, new] = [name.get_hash(), directory.get_group_hash(name)].map(|hash| self.find_watermark(hash));
+        Watermark { sequence: old.sequence.max(new.sequence), log_index: old.log_index.max(new.log_index) }
     }
 
-    pub fn find_watermark(&self, name: &GroupName) -> Watermark {
-        self.watermarks.get(&get_bucket(name)).copied().unwrap_or_default()
+    pub fn find_watermark(&self, group_hash: u64) -> Watermark {
+        self.watermarks.get(&get_bucket(group_hash)).copied().unwrap_or_default()
     }
 }

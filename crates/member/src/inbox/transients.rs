@@ -1,6 +1,7 @@
 //! Delivers the messages that are not saved: at once or never, and never a repeated or an overtaken one.
 
 use super::Inbox;
+use listcast_directory::Context;
 use listcast_group::transient::TransientMessage;
 use listcast_group::{EventRef, EventSink, GroupName};
 use listcast_wire::{Endpoint, Incarnation, PeerIndex, Threshold, ThresholdKind};
@@ -40,7 +41,12 @@ impl ReplayFilter {
 
 impl Inbox {
     /// Returns whether `message` was written to the sink.
-    pub(super) fn deliver_transient(&mut self, sink: &mut dyn EventSink, message: TransientMessage) -> bool {
+    pub(super) fn deliver_transient(
+        &mut self,
+        context: &Context,
+        sink: &mut dyn EventSink,
+        message: TransientMessage,
+    ) -> bool {
         let TransientMessage { group, log_index, sender, source, number, payload } = message;
         let Ok(name) = group.parse::<GroupName>() else { return false };
         // A message that a leave has overtaken must not follow the event `left`.
@@ -49,7 +55,7 @@ impl Inbox {
                 let interval = membership.get_intervals().last().filter(|interval| interval.is_open());
                 membership.status_index > log_index && interval.is_none_or(|interval| interval.join_index > log_index)
             }
-            _ => self.table.find_watermark(&name).log_index > log_index,
+            _ => self.table.find_watermark(context.directory.get_group_hash(&name)).log_index > log_index,
         };
         // A subscriber is full while saved messages wait for it.
         self.replay_filter.admit_message(source, name.get_hash(), number)

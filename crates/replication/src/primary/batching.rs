@@ -134,6 +134,14 @@ impl LogHandle<'_> {
         self.get_last_index()
     }
 
+    /// Makes every later entry follow `index`. See [`crate::SkipCause::MovedNames`].
+    pub fn skip_to_index(&mut self, storage: &mut dyn Storage, index: u64, now: Time) {
+        if self.get_last_index() < index {
+            self.writer.skip_to_index(storage, index);
+            self.batcher.request_release(now);
+        }
+    }
+
     /// Ensures that the last entry commits only if this process is still the primary at `now`.
     pub fn append_barrier(&mut self, storage: &mut dyn Storage, now: Time) {
         // No follower can acknowledge an entry before it is released, so an unreleased one serves as well.

@@ -6,6 +6,7 @@ mod clock;
 mod decommissions;
 mod earlier_keys;
 mod expiry;
+mod homes;
 mod key_leases;
 mod load;
 mod namespaces;
@@ -58,6 +59,7 @@ pub(crate) struct Service {
     absent_backlog: absent_backlog::AbsentBacklog,
     load: load::LoadMeter,
     namespaces: namespaces::Namespaces,
+    prefix_check: Option<Box<homes::PrefixCheck>>,
     scans: scans::Scans,
     sessions: sessions::SessionReviews,
     segments: segments::Segments,
@@ -78,6 +80,7 @@ impl Service {
         let deadlines = [
             self.clock.deadline,
             self.namespaces.deadline,
+            self.prefix_check.as_ref().map(|check| check.deadline),
             self.calls.paced.poll_time,
             self.restores.retry_time,
             self.key_counter.retry_time,
@@ -101,6 +104,7 @@ impl Server<'_> {
     pub fn handle_activation(&mut self) {
         self.state.follow_namespaces(self.context.directory);
         self.service.member_queries.change_index = self.log.get_last_index();
+        self.follow_homes();
         self.activate_segments();
         if !self.state.header.is_upgraded() {
             self.append_untimed_entry(Entry::Upgrade);
@@ -122,6 +126,7 @@ impl Server<'_> {
 
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
         self.state.follow_namespaces(self.context.directory);
+        self.follow_homes();
         self.notify_arrivals(update);
         self.drop_departed_edges();
         self.follow_session_owners();
@@ -133,7 +138,10 @@ impl Server<'_> {
         }
     }
 
-    pub fn handle_member_message(&mut self, (from, from_id): (Endpoint, PeerId), message: ToShard) {
+    pub fn handle_member_message(&mut self, (from, from_id): (Endpoint, PeerId), mut message: ToShard) {
+        if !self.remove_fenced_names(&mut message) {
+            return;
+        }
         match message {
             ToShard::Call(call) if self.service.is_stalled(self.context.now) || self.has_undone_removals() => {
                 self.reject_call(from, &call)
@@ -165,6 +173,7 @@ impl Server<'_> {
         self.run_restores();
         self.send_notices();
         self.report_namespace_usage();
+        self.run_prefix_check();
         self.run_reconciler();
         self.run_restores();
     }
@@ -183,6 +192,7 @@ impl Server<'_> {
     fn deliver_read(&mut self, id: ReadId, result: ReadResult) {
         self.handle_batch_read(id, result)
             .and_then(|result| self.handle_call_read(id, result))
+            .and_then(|result| self.handle_prefix_read(id, result))
             .and_then(|result| self.handle_key_read(id, result))
             .and_then(|result| self.handle_restore_read(id, result));
     }

@@ -218,6 +218,7 @@ impl Server<'_> {
         let changes: Vec<_> = recipients.iter().map(|(_, next)| (next.group.clone(), next.recipient.peer)).collect();
         self.append_lazy_entry(Entry::Restore(recipients));
         for (name, peer) in changes {
+            self.service.prefix_check.iter_mut().for_each(|check| check.record_name(&name));
             self.schedule_restored_review(&name);
             self.handle_recipient_change(&name, Some(peer));
         }

@@ -146,6 +146,10 @@ impl DeviceTable {
         self.records.get(&key)
     }
 
+    pub fn iter_session_names(&self) -> impl Iterator<Item = &GroupName> {
+        self.records.values().filter_map(|record| Some(&record.session.as_ref()?.name))
+    }
+
     pub fn get_epoch(&self, key: DeviceKey) -> Epoch {
         self.records.get(&key).map_or(0, |record| record.epoch)
     }

@@ -65,7 +65,7 @@ impl ShardState {
     fn decode_key(&self, key: &[u8]) -> Option<RecordKey> {
         match rows::parse_key(key).filter(|(hash, ..)| self.shard.contains_hash(*hash))? {
             (hash, kind::GROUP, name) => {
-                rows::parse_name(name).filter(|name| name.get_hash() == hash).map(RecordKey::Group)
+                rows::parse_name(hash, name).filter(|name| name.get_hash() == hash).map(RecordKey::Group)
             }
             (_, kind::CALLER, peer) => Some(RecordKey::Caller(PeerId(peer.try_into().ok()?))),
             (hash, kind::DEVICE, device) => Some(RecordKey::Device((hash, PeerId(device.try_into().ok()?)))),
@@ -157,7 +157,9 @@ impl StateMachine for ShardState {
     }
 
     fn apply_skip(&mut self, storage: &mut dyn Storage, index: u64, cause: SkipCause) {
-        self.skip_sequences(storage, index, cause);
+        if cause != SkipCause::MovedNames {
+            self.skip_sequences(storage, index, cause);
+        }
     }
 
     fn handle_commit(&mut self, index: u64) {

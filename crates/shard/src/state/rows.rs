@@ -109,8 +109,11 @@ pub(super) fn parse_key(key: &[u8]) -> Option<(u64, u8, &[u8])> {
     Some((u64::from_be_bytes(hash), kind, suffix))
 }
 
-pub(super) fn parse_name(bytes: &[u8]) -> Option<GroupName> {
-    str::from_utf8(bytes).ok()?.parse().ok()
+/// Returns the name in a key that starts with `hash`, which shows its home.
+pub(super) fn parse_name(hash: u64, bytes: &[u8]) -> Option<GroupName> {
+    let mut name: GroupName = str::from_utf8(bytes).ok()?.parse().ok()?;
+    name.set_home(listcast_wire::HomeIndex::from_hash(hash));
+    Some(name)
 }
 
 fn parse_locator(hash: u64, suffix: &[u8]) -> Option<Locator> {
@@ -169,9 +172,9 @@ pub(crate) fn parse_message_key(key: &[u8]) -> Option<(GroupName, Sequence)> {
 }
 
 pub(super) fn parse_sequence_key(expected_kind: u8, key: &[u8]) -> Option<(GroupName, Sequence)> {
-    let (_, _, suffix) = parse_key(key).filter(|&(_, kind, _)| kind == expected_kind)?;
+    let (hash, _, suffix) = parse_key(key).filter(|&(_, kind, _)| kind == expected_kind)?;
     let (name, &sequence) = suffix.get(1..)?.split_last_chunk()?;
-    Some((parse_name(name)?, u64::from_be_bytes(sequence)))
+    Some((parse_name(hash, name)?, u64::from_be_bytes(sequence)))
 }
 
 /// Puts the row of the message that the entry at `index` saved.

@@ -149,7 +149,10 @@ fn list_floors(index: &HistoryIndex, call: &Call, log: &GroupLog) -> BTreeSet<Se
             .filter(|floor| log.find_sequence(call).is_none_or(|known| known == floor + 1))
             .collect();
     }
-    let drop_limit = find_drop_limit(history, call.get_end().unwrap_or(history.last_stamp).time);
+    let (end_time, name) =
+        (call.get_end().unwrap_or(history.last_stamp).time, crate::client::format_group_name(call.group));
+    let has_home = history.home_prefixes.iter().any(|prefix| name.as_str().starts_with(prefix));
+    let drop_limit = if has_home { Some(end_time) } else { find_drop_limit(history, end_time) };
     let old_calls = deletions.iter().take_while(|old| Some(old.get_start().time) <= drop_limit);
     let floors = old_calls.flat_map(|deletion| {
         let starts = skip_floors.iter().chain([history.sequence_floor]);

@@ -86,7 +86,7 @@ impl Fleet {
     }
 
     pub fn find_shard(&self, group: u32) -> ShardId {
-        self.directory().find_shard(format_group_name(group as usize).get_hash())
+        self.directory().find_group_shard(&format_group_name(group as usize))
     }
 
     pub fn get_machine(&self, peer: u32) -> &Machine {

@@ -83,6 +83,10 @@ impl<'a> Injector<'a> {
             return Ok(());
         }
         simulation.wait_until_healthy()?;
+        if kinds.contains(&FaultKind::HomeSiteChange) {
+            simulation.create_random_homes()?;
+            simulation.wait_until_healthy()?;
+        }
         let mut injector = Self::new(simulation, Vec::new());
         let mut peers = Vec::from_iter(injector.list_peers());
         peers.retain(|&peer| injector.simulation.cluster.machines[peer].is_storage);

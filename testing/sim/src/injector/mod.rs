@@ -140,6 +140,17 @@ impl<'a> Injector<'a> {
             FaultKind::RollingUpgrade => self.upgrade_peers(peer),
             FaultKind::LeaseExpiry => self.expire_lease(),
             FaultKind::RetentionChange => self.change_retention(),
+            FaultKind::HomeSiteChange => {
+                self.simulation.start_random_home_change(peer);
+                Ok(())
+            }
+            FaultKind::SiteLoss => {
+                let downtime = self.draw_milliseconds(5000, 40_000);
+                self.list_site_peers(peer).into_iter().try_for_each(|peer| {
+                    self.simulation.schedule_fault(downtime, Fault::Start(peer));
+                    self.simulation.apply_fault(Fault::CutPower(peer))
+                })
+            }
             FaultKind::Partition => {
                 let partition = self.draw_partition(peer);
                 self.apply_temporarily(Fault::AddPartition(partition.clone()), Fault::RemovePartition(partition))

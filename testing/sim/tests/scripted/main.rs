@@ -10,6 +10,7 @@ mod drains;
 mod dropped_rows;
 mod failover;
 mod histories;
+mod home_sites;
 mod leases;
 mod load;
 mod lost_blocks;

@@ -147,7 +147,8 @@ impl Server<'_> {
     /// Returns the sequence after which `name` continues.
     pub(super) fn get_last_sequence(&self, name: &GroupName, row: &StoredRow) -> Sequence {
         let stored_sequence = if let &StoredRow::DeletedName(last_sequence) = row { last_sequence } else { 0 };
-        self.state.find_last_sequence(name).unwrap_or(stored_sequence.max(self.state.header.generations.sequence_floor))
+        let sequence_floor = self.state.header.generations.sequence_floor.max(self.get_home_sequence_floor(name));
+        self.state.find_last_sequence(name).unwrap_or(stored_sequence.max(sequence_floor))
     }
 
     fn decide_create(

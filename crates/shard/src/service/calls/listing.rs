@@ -101,7 +101,7 @@ impl Server<'_> {
                 continue;
             }
             let summary = GroupSummary {
-                name: name.clone(),
+                name: name.without_home(),
                 member_count: group.get_member_count() as u32,
                 last_sequence: group.last_sequence,
                 retained_message_count: sizes.message_count,

@@ -91,6 +91,10 @@ impl Server<'_> {
         if self.context.directory.find_listed_version(received.from).is_none() {
             return true;
         }
+        if self.may_have_moved(&received.call.group) {
+            self.request_repetition(received.from, received.call.group.clone());
+            return true;
+        }
         match self.classify_call(received) {
             CallStatus::Abandoned => {}
             CallStatus::OutOfOrder => self.request_repetition(received.from, received.call.group.clone()),

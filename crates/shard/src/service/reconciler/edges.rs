@@ -60,6 +60,10 @@ impl Server<'_> {
         }
     }
 
+    pub(in crate::service) fn iter_routed_names(&self) -> impl Iterator<Item = &GroupName> {
+        self.service.reconciler.routes.names.keys()
+    }
+
     fn answer_attaches(&mut self, edge: Endpoint, requests: Vec<Attach>) {
         let attachments = Vec::from_iter(requests.into_iter().filter_map(|request| self.add_route(edge, request)));
         if !attachments.is_empty() {

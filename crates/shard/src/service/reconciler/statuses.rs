@@ -42,6 +42,10 @@ impl Server<'_> {
         group.last_sequence.max(index_floor.min(self.state.header.generations.sequence_floor))
     }
 
+    fn get_sequence_bound(&self, name: &GroupName) -> Sequence {
+        self.state.get_sequence_bound(name).max(self.get_home_sequence_floor(name))
+    }
+
     fn create_status(&self, name: &GroupName, group: Option<&Group>, recipient: Option<&Recipient>) -> GroupStatus {
         let purged_ranges = group.zip(recipient).map(|(group, recipient)| group.list_purged_ranges(recipient));
         let (header, log_index) = (&self.state.header, self.log.get_last_index());
@@ -54,7 +58,7 @@ impl Server<'_> {
             index_floor: header.skip_index.max(if loss_floor <= log_index { loss_floor } else { 0 }),
             last_sequence: group
                 .filter(|_| recipient.is_some())
-                .map_or_else(|| self.state.get_sequence_bound(name), |group| self.get_status_sequence(group)),
+                .map_or_else(|| self.get_sequence_bound(name), |group| self.get_status_sequence(group)),
             acknowledged,
             skipped_ranges: skipped_ranges.filter(|range| range.1 > acknowledged.sequence).collect(),
             expired_through: recipient.map_or(0, |recipient| recipient.expired_through),

@@ -1,0 +1,121 @@
+//! The shard's part in giving a prefix another home site. See `journal/home-sites.md`.
+//!
+//! While the directory proposes such a namespace, each primary checks that it has no name with the prefix, and serves
+//! none from then on. The controllers create the namespace once all have reported that. Each later primary has a
+//! directory with the proposal or its outcome, so no name is ever served from two ranges.
+
+use super::Server;
+use crate::outbox::ShardOutput;
+use crate::state::archive::Locator;
+use crate::state::hash_ordered_map::END_PREFIX;
+use crate::state::rows;
+use listcast_directory::{NameFloor, Namespace, ShardReport};
+use listcast_group::protocol::ToShard;
+use listcast_group::{GroupName, Sequence};
+use listcast_storage::{Read, ReadId, ReadResult};
+use listcast_wire::Time;
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// The limit on the reads in flight.
+const MAX_READ_COUNT: usize = 256;
+
+/// The search for a name with the prefix of a proposed namespace.
+pub(super) struct PrefixCheck {
+    namespace: Namespace,
+    is_in_use: bool,
+    /// The archived former members whose rows have yet to be read. Only those rows have the names of deleted groups.
+    unread_locators: Vec<Locator>,
+    reads: FxHashMap<ReadId, Locator>,
+    pub deadline: Time,
+}
+
+impl PrefixCheck {
+    /// Records that the shard has a membership of the group `name`.
+    pub fn record_name(&mut self, name: &GroupName) {
+        self.is_in_use |= name.as_str().starts_with(self.namespace.prefix.as_str());
+    }
+
+    /// A shard that has a name with the prefix goes on serving, because its report rejects the proposal.
+    fn is_fenced(&self, name: &GroupName) -> bool {
+        !self.is_in_use && name.as_str().starts_with(self.namespace.prefix.as_str())
+    }
+}
+
+impl Server<'_> {
+    /// Must follow the activation and each change of the directory.
+    pub(super) fn follow_homes(&mut self) {
+        let log_index_floor = self.context.directory.homes().get_log_index_floor(self.state.shard);
+        self.log.skip_to_index(&mut *self.environment.storage, log_index_floor, self.context.now);
+        let proposal = self.context.directory.tenancy().proposal();
+        if proposal == self.service.prefix_check.as_ref().map(|check| &check.namespace) {
+            return;
+        }
+        self.service.prefix_check = proposal.map(|&namespace| {
+            let groups = self.state.groups.iter_range(0..END_PREFIX).map(|(name, _)| name);
+            let mut names = groups.chain(self.state.devices.iter_session_names()).chain(self.iter_routed_names());
+            let is_in_use = names.any(|name| name.as_str().starts_with(namespace.prefix.as_str()));
+            let unread_locators = self.state.archive.list_generation_locators(u64::MAX);
+            let (reads, deadline) = (FxHashMap::default(), self.context.now);
+            PrefixCheck { namespace, is_in_use, unread_locators, reads, deadline }.into()
+        });
+    }
+
+    /// Returns whether `name` may have another home than the one that it got when it arrived.
+    #[inline]
+    pub(super) fn may_have_moved(&self, name: &GroupName) -> bool {
+        let home = self.context.directory.find_home_index(name);
+        self.service.prefix_check.as_ref().is_some_and(|check| check.is_fenced(name))
+            || (home.is_some() && name.get_hash() != listcast_wire::hash_name(name.as_str(), home))
+    }
+
+    /// Removes the parts of `message` whose names are fenced, which their sender repeats. Returns false if nothing is
+    /// left. A call is tested when its turn comes, and a probe concerns only the shard.
+    #[inline]
+    pub(super) fn remove_fenced_names(&self, message: &mut ToShard) -> bool {
+        let Some(check) = &self.service.prefix_check else { return true };
+        matches!(message, ToShard::Call(_) | ToShard::Probe(_)) || message.retain_names(|name| !check.is_fenced(name))
+    }
+
+    /// Returns the highest sequence that `name` can have had in another range.
+    pub(super) fn get_home_sequence_floor(&self, name: &GroupName) -> Sequence {
+        self.context.directory.homes().find_home(name.as_str()).map_or(0, |home| home.sequence_floor)
+    }
+
+    /// Returns `result` unless the check has started that read.
+    pub(super) fn handle_prefix_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
+        let Some(check) = &mut self.service.prefix_check else { return Some(result) };
+        let Some(locator) = check.reads.remove(&id) else { return Some(result) };
+        let recipients = result.rows.iter().flat_map(|row| rows::decode_archive_row(locator, &row.value));
+        if self.state.archive.contains(locator) {
+            recipients.for_each(|(_, archived)| check.record_name(&archived.group));
+            check.unread_locators.extend((!result.is_complete).then_some(locator));
+        }
+        if check.reads.is_empty() && result.is_complete {
+            check.deadline = self.context.now;
+        }
+        None
+    }
+
+    pub(super) fn run_prefix_check(&mut self) {
+        let Some(check) = self.service.prefix_check.as_mut().filter(|check| check.deadline <= self.context.now) else {
+            return;
+        };
+        check.deadline = self.context.now + REPORT_INTERVAL;
+        while !check.is_in_use
+            && check.reads.len() < MAX_READ_COUNT
+            && let Some(locator) = check.unread_locators.pop()
+        {
+            let id = self.environment.storage.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
+            check.reads.insert(id, locator);
+        }
+        if check.is_in_use || check.reads.is_empty() {
+            let sequence = self.state.header.generations.get_max_retired_sequence();
+            let floor = (!check.is_in_use).then(|| NameFloor { sequence, log_index: self.log.get_last_index() });
+            let (shard, epoch, id) = (self.state.shard, self.log.get_assignment().epoch, check.namespace.id);
+            let report = ShardReport::PrefixChecked { shard, epoch, id, floor };
+            self.hold_output(ShardOutput::ToController(report), None);
+        }
+    }
+}

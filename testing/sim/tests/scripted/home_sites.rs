@@ -1,0 +1,222 @@
+//! Namespaces with a home site, in three sites whose round trips are 30, 60 and 80 ms.
+
+use std::time::Duration;
+
+use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, Response};
+use listcast_sim::check::Violation;
+use listcast_sim::history::{Action, CallResult, GroupNumber, PeerNumber};
+use listcast_sim::{Fault, Partition, RunConfiguration, Simulation};
+
+use crate::support::{MILLISECOND, SECOND, TestResult, apply_faults};
+
+/// Peer `n` is in site `n % 3`. Those from this number on have no storage, and each site has two.
+const FIRST_MEMBER: PeerNumber = 9;
+const NEAREST_ROUND_TRIPS_MS: [u32; 3] = [30, 30, 60];
+/// The prefix of `HOME_GROUP`.
+const PREFIX: &str = "group-1";
+const HOME_GROUP: GroupNumber = 10;
+
+fn start_sites(seed: u64, adjust: fn(&mut RunConfiguration)) -> Result<Simulation, Violation> {
+    let mut configuration = RunConfiguration::new(seed, FIRST_MEMBER, 6);
+    (configuration.topology.site_count, configuration.settings.initial_shard_count) = (3, 4);
+    adjust(&mut configuration);
+    let mut simulation = Simulation::start(configuration)?;
+    simulation.wait_until_healthy()?;
+    Ok(simulation)
+}
+
+fn complete_call(
+    simulation: &mut Simulation,
+    peer: PeerNumber,
+    group: GroupNumber,
+    action: Action,
+) -> Result<Response, Violation> {
+    match simulation.complete_call(peer, group, action)? {
+        CallResult::Acknowledged(response) => Ok(response),
+        result => panic!("a call of peer {peer} to group {group} ended with {result:?}"),
+    }
+}
+
+fn create_group(simulation: &mut Simulation, group: GroupNumber, site: usize) -> Result<Response, Violation> {
+    let members = vec![FIRST_MEMBER + site, FIRST_MEMBER + site + 3];
+    complete_call(simulation, FIRST_MEMBER + site, group, Action::Create { members, is_open: true })
+}
+
+/// Returns the longest latency of `send_count` consecutive sends. They have no idempotency key, because most keys wait for
+/// a holder under the lowered thresholds of sealing.
+fn save_messages(
+    simulation: &mut Simulation,
+    peer: PeerNumber,
+    group: GroupNumber,
+    send_count: usize,
+) -> Result<Duration, Violation> {
+    let mut max_latency = Duration::ZERO;
+    for _ in 0..send_count {
+        let (start_time, send) = (simulation.get_time(), simulation.create_send(peer, 200, false));
+        complete_call(simulation, peer, group, send)?;
+        let end = simulation.get_history().calls.last().and_then(|call| call.get_end());
+        max_latency = max_latency.max(end.expect("the call is acknowledged").time - start_time);
+    }
+    Ok(max_latency)
+}
+
+fn find_primary_site(simulation: &Simulation, group: GroupNumber) -> Option<usize> {
+    simulation.find_primary(group).map(|peer| simulation.get_site(peer))
+}
+
+fn wait_until_settled(simulation: &mut Simulation) -> TestResult {
+    simulation.wait_until_primaries_are_home()?;
+    simulation.wait_until_healthy()
+}
+
+fn assert_one_round_trip(simulation: &mut Simulation, group: GroupNumber, site: usize) -> TestResult {
+    save_messages(simulation, FIRST_MEMBER + site, group, 1)?;
+    let latency = save_messages(simulation, FIRST_MEMBER + site, group, 20)?;
+    assert!(latency <= MILLISECOND * (NEAREST_ROUND_TRIPS_MS[site] + 10), "{latency:?} in site {site}");
+    Ok(())
+}
+
+#[test]
+fn send_takes_the_round_trip_to_the_nearest_site_also_after_the_home_site_has_returned() -> TestResult {
+    let mut simulation = start_sites(1, |configuration| configuration.enable_sealing(2048))?;
+    let list_groups = |site: usize| (0..4).map(move |index| 10 * (site + 1) + index);
+    for site in 0..3 {
+        assert!(simulation.create_home_namespace(FIRST_MEMBER, &format!("group-{}", site + 1), site)?);
+        list_groups(site).try_for_each(|group| create_group(&mut simulation, group, site).map(drop))?;
+    }
+    wait_until_settled(&mut simulation)?;
+    for site in 0..3 {
+        list_groups(site).try_for_each(|group| assert_one_round_trip(&mut simulation, group, site))?;
+        let (group, survivor) = (10 * (site + 1), FIRST_MEMBER + (site + 1) % 3);
+        complete_call(&mut simulation, survivor, group, Action::Join { peer: survivor })?;
+        let site_peers = (site..FIRST_MEMBER + 6).step_by(3);
+        apply_faults(&mut simulation, site_peers.map(Fault::CutPower))?;
+        simulation.advance_time(10 * SECOND)?;
+        save_messages(&mut simulation, survivor, group, 30)?;
+        simulation.advance_time(20 * SECOND)?;
+        simulation.heal_faults()?;
+        simulation.wait_until_healthy()?;
+        wait_until_settled(&mut simulation)?;
+        assert_one_round_trip(&mut simulation, group, site)?;
+    }
+    simulation.check_convergence()
+}
+
+#[test]
+fn primary_stays_in_the_home_site_through_splits_a_drain_and_a_slow_host() -> TestResult {
+    let mut simulation = start_sites(2, |configuration| configuration.settings.peers_per_shard = 1)?;
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 2)?);
+    let groups = 100..116;
+    groups.clone().try_for_each(|group| create_group(&mut simulation, group, 2).map(drop))?;
+    wait_until_settled(&mut simulation)?;
+    let primaries = std::collections::BTreeSet::from_iter(groups.clone().map(|group| simulation.find_primary(group)));
+    assert_eq!(primaries, [2, 5, 8].map(Some).into());
+    let drained_peer = simulation.find_primary(100).unwrap();
+    assert_eq!(simulation.evacuate_peers(&[drained_peer], 60 * SECOND)?, [drained_peer]);
+    simulation.decommission_peer(drained_peer)?;
+    wait_until_settled(&mut simulation)?;
+    groups.clone().try_for_each(|group| assert_one_round_trip(&mut simulation, group, 2))?;
+    let slow_peer = simulation.find_primary(100).unwrap();
+    simulation.apply_fault(Fault::SetDelay(slow_peer, 200 * MILLISECOND))?;
+    let deadline = simulation.get_time() + 60 * SECOND;
+    while simulation.find_primary(100) == Some(slow_peer) && simulation.get_time() < deadline {
+        let send = simulation.create_send(FIRST_MEMBER + 2, 200, false);
+        simulation.start_call(FIRST_MEMBER + 2, 100, send, DEFAULT_TIMEOUT);
+        simulation.advance_time(20 * MILLISECOND)?;
+    }
+    assert_ne!(simulation.find_primary(100), Some(slow_peer));
+    assert_eq!(find_primary_site(&simulation, 100), Some(2));
+    simulation.check_convergence()
+}
+
+#[test]
+fn group_that_races_with_the_namespace_either_prevents_it_or_is_in_it() -> TestResult {
+    let mut simulation = start_sites(3, |_| {})?;
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (group, delay_ms) in (100..).zip((0..400).step_by(20)) {
+        let (prefix, peer) = (format!("group-{group}"), FIRST_MEMBER + group % 3);
+        let command = simulation.create_home_command(&prefix, Some(group % 3)).unwrap();
+        simulation.submit_command(FIRST_MEMBER + 5, command);
+        simulation.advance_time(delay_ms * MILLISECOND)?;
+        complete_call(&mut simulation, peer, group, Action::Create { members: vec![peer], is_open: true })?;
+        simulation.advance_time(SECOND)?;
+        wait_until_settled(&mut simulation)?;
+        save_messages(&mut simulation, peer, group, 1)?;
+        outcomes.insert(simulation.find_newest_directory().unwrap().homes().find_home(&prefix).is_some());
+    }
+    assert_eq!(outcomes, [false, true].into());
+    simulation.check_convergence()
+}
+
+#[test]
+fn peer_with_a_stale_directory_finds_the_group_in_its_home() -> TestResult {
+    let mut simulation = start_sites(4, |_| {})?;
+    let stale_peer = FIRST_MEMBER + 1;
+    let sources = (0..FIRST_MEMBER + 6).filter(|&peer| peer != stale_peer).collect();
+    let partition = Partition { sources, destinations: [stale_peer].into(), is_symmetric: false };
+    simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 0)?);
+    create_group(&mut simulation, HOME_GROUP, 0)?;
+    simulation.apply_fault(Fault::RemovePartition(partition))?;
+    let creation = Action::Create { members: vec![stale_peer], is_open: true };
+    assert_eq!(
+        simulation.complete_call(stale_peer, HOME_GROUP, creation)?,
+        CallResult::Refused(ErrorCode::GroupExists)
+    );
+    simulation.check_convergence()
+}
+
+#[test]
+fn prefix_changes_its_site_only_without_groups_and_reuses_no_sequence() -> TestResult {
+    let mut simulation = start_sites(5, |_| {})?;
+    for (site, expected_sequence) in [(2, 1), (1, 4), (2, 7)] {
+        let response = create_group(&mut simulation, HOME_GROUP, 0)?;
+        assert_eq!(response, Response::Created { first_sequence: expected_sequence });
+        // The deletion of the namespace of the previous iteration keeps the group.
+        let deletion = simulation.create_home_command(PREFIX, None).unwrap();
+        simulation.submit_command(FIRST_MEMBER, deletion);
+        simulation.advance_time(SECOND)?;
+        simulation.apply_fault(Fault::Kill(FIRST_MEMBER + 3))?;
+        save_messages(&mut simulation, FIRST_MEMBER, HOME_GROUP, 3)?;
+        assert!(!simulation.create_home_namespace(FIRST_MEMBER, PREFIX, site)?);
+        complete_call(&mut simulation, FIRST_MEMBER, HOME_GROUP, Action::Delete)?;
+        assert!(!simulation.create_home_namespace(FIRST_MEMBER, PREFIX, site)?, "a member is owed messages");
+        simulation.heal_faults()?;
+        simulation.advance_time(15 * SECOND)?;
+        assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, site)?);
+        wait_until_settled(&mut simulation)?;
+        assert_eq!(find_primary_site(&simulation, HOME_GROUP), Some(site));
+    }
+    simulation.check_convergence()
+}
+
+#[test]
+fn archived_member_of_a_deleted_group_keeps_the_prefix_in_use() -> TestResult {
+    let mut simulation = start_sites(6, |configuration| configuration.settings.retention = 10 * SECOND)?;
+    create_group(&mut simulation, HOME_GROUP, 0)?;
+    simulation.apply_fault(Fault::Kill(FIRST_MEMBER + 3))?;
+    save_messages(&mut simulation, FIRST_MEMBER, HOME_GROUP, 1)?;
+    complete_call(&mut simulation, FIRST_MEMBER, HOME_GROUP, Action::Delete)?;
+    simulation.advance_time(40 * SECOND)?;
+    let primary = simulation.find_primary(HOME_GROUP).unwrap();
+    assert_eq!(["shard_groups", "shard_archived_recipients"].map(|name| simulation.get_counter(primary, name)), [0, 1]);
+    assert!(!simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, "group-2", 1)?);
+    simulation.check_convergence()
+}
+
+#[test]
+fn proposal_ends_if_a_shard_is_unavailable() -> TestResult {
+    let mut simulation = start_sites(7, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1)
+    })?;
+    let primary = simulation.find_primary(HOME_GROUP).unwrap();
+    simulation.apply_fault(Fault::Pause(primary))?;
+    simulation.advance_time(10 * SECOND)?;
+    assert!(!simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    assert_eq!(simulation.find_newest_directory().unwrap().tenancy().proposal(), None);
+    simulation.heal_faults()?;
+    simulation.wait_until_healthy()?;
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    simulation.check_convergence()
+}
