@@ -1,4 +1,4 @@
-"""A script follows "Backup and restore". The storage nodes stop in turn under load, so their copies differ."""
+"""Restores copies of data directories. The storage nodes stop in turn under load, so their copies differ."""
 
 import itertools
 import time
