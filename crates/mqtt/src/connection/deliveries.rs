@@ -83,6 +83,10 @@ impl Connection {
             Delivery::Value(message, options) => {
                 return self.send_message((now, id), group, &message, &[options], true);
             }
+            // A restore skips sequences even in the group that only stores the subscription of the gap topic.
+            Delivery::Gap { .. } if group.as_str().starts_with(GAP_TOPIC) => {
+                return self.window.deliveries.push_back(Progress::Finished);
+            }
             Delivery::Gap { first_sequence, last_sequence, reason } => {
                 self.pass_deliveries(group, last_sequence);
                 json!({ "group": group, "reason": reason, "first_sequence": first_sequence, "last_sequence": last_sequence })
