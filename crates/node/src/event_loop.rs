@@ -14,6 +14,7 @@ use crate::inbox::{ACK_DEFERRAL, Command, StopMode};
 use crate::load::LoopLoad;
 use crate::moderation::Moderator;
 use crate::receive_batch::{RECEIVE_BATCH, ReceiveBatch};
+use crate::shard_thread::start_shard_thread;
 use crate::supervisor::{PeerInstance, PollSummary, Supervisor};
 use listcast_connection::AckTable;
 use listcast_peer::{FatalError, Peer};
@@ -120,10 +121,11 @@ impl<'a> EventLoop<'a> {
             if let Some(exit) = self.run_iteration(batch, !self.has_more_work) {
                 return Ok(exit);
             }
-            if let Some(is_threaded) = load.record_iteration(self.iteration_time, self.input_count)
-                && is_threaded != self.is_threaded
-            {
-                self.set_threaded(is_threaded);
+            if let Some(is_threaded) = load.record_iteration(self.iteration_time, self.input_count) {
+                if is_threaded != self.is_threaded {
+                    self.set_threaded(is_threaded);
+                }
+                self.place_shards();
             }
             let interval = moderator.record_iteration(self.iteration_time, self.input_count, &mut self.instance.peer);
             if !interval.is_zero() && !self.has_more_work {
@@ -142,6 +144,17 @@ impl<'a> EventLoop<'a> {
         self.counters.thread_start_count += u64::from(is_threaded);
         if let Err(error) = self.supervisor.socket.set_threaded(is_threaded) {
             tracing::warn!(%error, "cannot start a thread for the UDP socket");
+        }
+    }
+
+    /// Gives the shards a thread while the loop uses further ones. Only a storage peer that is ready needs it.
+    #[inline(never)]
+    fn place_shards(&mut self) {
+        let (peer, now) = (&mut *self.instance.peer, self.iteration_time);
+        if !self.is_threaded && peer.are_shards_detached() {
+            peer.attach_shards(now);
+        } else if self.is_threaded && self.is_ready && peer.get_roles().is_storage && !peer.are_shards_detached() {
+            start_shard_thread(peer, now, &self.supervisor.inbox);
         }
     }
 

@@ -61,6 +61,7 @@ mod rotation;
 mod scheduler_statistics;
 mod secret;
 mod seed_check;
+mod shard_thread;
 mod socket;
 mod spool;
 mod stream;
