@@ -191,7 +191,12 @@ pub trait Storage: Send {
     fn delete_state(&mut self, keys: KeyRange);
 
     /// Stages a row for the next checkpoint. Reads that start later see it.
-    fn put_row(&mut self, key: &[u8], index: u64, value: &[u8]);
+    fn put_row(&mut self, key: &[u8], index: u64, value: &[u8]) {
+        self.put_row_parts(key, index, value, Bytes::new());
+    }
+
+    /// Like [`Storage::put_row`], for the concatenation of `head` and `tail`. The caller's thread does not read `tail`.
+    fn put_row_parts(&mut self, key: &[u8], index: u64, head: &[u8], tail: Bytes);
 
     /// Stages the removal of the rows and holes in `region`, in order with [`Storage::put_row`]. It is for a copy that
     /// is dropped or replaced; single rows are removed by compactions.

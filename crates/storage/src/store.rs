@@ -111,11 +111,12 @@ impl<B: Backend> Store<B> {
         store
     }
 
-    fn stage_row(&mut self, table: Table, key: &[u8], index: u64, value: &[u8]) -> u64 {
-        if self.batch.add_row(table, key, index, value) >= BATCH_BYTES {
+    fn stage_row(&mut self, table: Table, key: &[u8], index: u64, head: &[u8], tail: Bytes) -> u64 {
+        let size = get_staged_size(key, head) + tail.len() as u64;
+        if self.batch.add_row(table, key, index, head, tail) >= BATCH_BYTES {
             self.send_batch();
         }
-        get_staged_size(key, value)
+        size
     }
 
     fn send_batch(&mut self) {
@@ -231,7 +232,7 @@ impl<B: Backend> Storage for Store<B> {
     }
 
     fn put_state(&mut self, key: &[u8], value: &[u8]) {
-        self.staged.state_bytes += self.stage_row(Table::State, key, 0, value);
+        self.staged.state_bytes += self.stage_row(Table::State, key, 0, value, Bytes::new());
     }
 
     fn delete_state(&mut self, keys: KeyRange) {
@@ -239,8 +240,8 @@ impl<B: Backend> Storage for Store<B> {
         self.send_in_order(Command::Discard(Table::State, keys.into()));
     }
 
-    fn put_row(&mut self, key: &[u8], index: u64, value: &[u8]) {
-        self.staged.row_bytes += self.stage_row(Table::Rows, key, index, value);
+    fn put_row_parts(&mut self, key: &[u8], index: u64, head: &[u8], tail: Bytes) {
+        self.staged.row_bytes += self.stage_row(Table::Rows, key, index, head, tail);
     }
 
     fn discard_rows(&mut self, region: Region) {

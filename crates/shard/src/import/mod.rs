@@ -63,7 +63,7 @@ fn import_groups(
                 digests.push((sequence, rows::hash_message(None, payload, false)));
                 let message =
                     Message { sequence, sender: PeerId(sender), payload: payload.clone(), ..Message::default() };
-                rows::put_message(target.get_storage()?, name, IMPORTED_ROW_INDEX, &message);
+                rows::put_message(target.get_storage()?, name, IMPORTED_ROW_INDEX, message);
             }
             Ok(())
         };

@@ -139,7 +139,7 @@ impl StateMachine for ShardState {
         entries: impl Iterator<Item = (u64, Bytes)>,
         mut report_error: impl FnMut(u64, StorageError),
     ) {
-        let mut decoded = Vec::new();
+        let mut decoded = Vec::with_capacity(PREFETCHED_ENTRY_COUNT);
         let mut entries = entries.filter_map(|(index, bytes)| {
             Some((index, Entry::decode(&bytes).map_err(|error| report_error(index, convert_error(error))).ok()?))
         });
@@ -307,16 +307,15 @@ impl StateMachine for ShardState {
             self.segments.has_unstaged_drop = false;
             self.dirty_keys.shrink_to(1024);
         }
+        self.prefetch_dirty_groups();
         for (_, name, stored) in self.trimmed_messages.drain(..) {
-            rows::put_message(storage, &name, stored.log_index, &stored.message);
+            rows::put_message(storage, &name, stored.log_index, stored.message);
         }
         if let RecordKey::Group(name) = &key
             && let Some(group) = self.groups.get_mut(name)
         {
             self.sizes.unstored_bytes -= group.get_sizes().unstored_bytes;
-            group
-                .take_unstored()
-                .for_each(|stored| rows::put_message(storage, name, stored.log_index, &stored.message));
+            group.take_unstored().for_each(|stored| rows::put_message(storage, name, stored.log_index, stored.message));
             group.is_dirty = false;
         } else if let RecordKey::Caller(peer) = &key
             && let Some(caller) = self.history.callers.get_mut(peer)

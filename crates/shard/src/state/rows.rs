@@ -178,11 +178,10 @@ pub(super) fn parse_sequence_key(expected_kind: u8, key: &[u8]) -> Option<(Group
 }
 
 /// Puts the row of the message that the entry at `index` saved.
-pub(crate) fn put_message(storage: &mut dyn Storage, name: &GroupName, index: u64, message: &Message) {
-    let mut value = Vec::with_capacity(32 + message.payload.len());
-    encode_into(&(message.sender, Extended::new(&message.key, message.saved_at_ms)), &mut value);
-    value.extend_from_slice(&message.payload);
-    storage.put_row(&get_message_key(name, message.sequence), index, &value);
+pub(crate) fn put_message(storage: &mut dyn Storage, name: &GroupName, index: u64, message: Message) {
+    let mut head = Vec::with_capacity(32);
+    encode_into(&(message.sender, Extended::new(&message.key, message.saved_at_ms)), &mut head);
+    storage.put_row_parts(&get_message_key(name, message.sequence), index, &head, message.payload);
 }
 
 pub(crate) fn decode_message(row: &Row) -> Option<Message> {

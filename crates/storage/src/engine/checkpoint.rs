@@ -1,11 +1,10 @@
 //! A checkpoint: writes the staged rows to new segments, and then a manifest that names them.
 
 use super::manifest::TableSegment;
-use super::{Engine, Layer, LossId, STEP_BYTES, Table};
+use super::{Engine, Layer, LossId, STEP_BYTES, SortKey, Table};
 use crate::Region;
 use crate::directory::Directory;
 use crate::segment::SegmentWriter;
-use bytes::Bytes;
 use std::cmp::Reverse;
 use std::io;
 use std::ops::Bound;
@@ -14,7 +13,7 @@ use std::ops::Bound;
 struct TableOutput {
     writer: SegmentWriter,
     /// The start of the rows that `writer` lacks, or `None` once it is closed.
-    next_row: Option<Bound<(Bytes, Reverse<u64>)>>,
+    next_row: Option<Bound<SortKey>>,
 }
 
 #[derive(Clone)]
@@ -34,7 +33,7 @@ impl Checkpoint {
         let mut outputs = [output.clone(), output];
         outputs[Table::Rows as usize].writer.has_slices = true;
         let rows = layers.iter().flat_map(|layer| &layer.rows);
-        let remaining_bytes = rows.map(|((key, _), value)| (key.len() + value.len()) as u64).sum();
+        let remaining_bytes = rows.map(|(SortKey { key, .. }, value)| (key.len() + value.len()) as u64).sum();
         Self { remaining_bytes, layers, holes, replaced_ids, first_frame: None, outputs }
     }
 }
@@ -54,7 +53,9 @@ impl<D: Directory> Engine<D> {
             output.writer.write_files(&mut self.directory)?;
             let Some(start) = output.next_row.take() else { continue };
             let mut byte_count = 0;
-            for (sort_key @ (key, Reverse(index)), value) in layer.rows.range((start, Bound::Unbounded)) {
+            for (sort_key @ SortKey { key, index: Reverse(index), .. }, value) in
+                layer.rows.range((start, Bound::Unbounded))
+            {
                 if byte_count > STEP_BYTES >> self.size_shift {
                     output.next_row = Some(Bound::Included(sort_key.clone()));
                     return Ok(true);

@@ -220,7 +220,7 @@ mod tests {
             let space = Space { used_bytes: 0, capacity_bytes: u64::MAX };
             for key in [b"a", b"b"] {
                 let mut batch = Batch::default();
-                batch.add_row(Table::Rows, key, 1, b"value");
+                batch.add_row(Table::Rows, key, 1, b"value", Default::default());
                 let checkpoint = Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space };
                 engine.commands.extend([Command::Put(batch), checkpoint, Command::SetFirstFrame(0)]);
                 engine.run_commands().unwrap();

@@ -3,6 +3,7 @@
 //! Its driver passes it commands, and runs the checkpoint and the compaction in steps, so that reads wait for one step
 //! at most. A step that fails changes nothing that a repetition would not write again.
 
+mod batch;
 mod checkpoint;
 mod compaction;
 mod losses;
@@ -11,6 +12,7 @@ mod policy;
 mod read;
 mod scrub;
 
+pub use batch::Batch;
 pub(crate) use losses::LossId;
 #[cfg(feature = "file")]
 pub(crate) use manifest::{FORMAT_VERSION, MANIFEST_NAMES, READABLE_VERSIONS};
@@ -19,7 +21,7 @@ pub(crate) use manifest::{Header, ManifestError};
 use crate::directory::Directory;
 use crate::segment::{BlockCache, FILE_PREFIX, SegmentId, SegmentWriter, get_file_name};
 use crate::{Liveness, MaintenanceRequest, Read, Region, Row, Space};
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use checkpoint::Checkpoint;
 use compaction::Compaction;
 use losses::LossCounters;
@@ -38,27 +40,6 @@ const STEP_BYTES: usize = 1 << 20;
 pub enum Table {
     State,
     Rows,
-}
-
-/// Encoded rows, which cost their producer no allocation.
-#[derive(Clone, Default)]
-pub struct Batch(Vec<u8>);
-
-impl Batch {
-    /// Returns the new size of the batch.
-    pub(crate) fn add_row(&mut self, table: Table, key: &[u8], index: u64, value: &[u8]) -> usize {
-        self.0.put_u8(table as u8);
-        self.0.put_u64_le(index);
-        for bytes in [key, value] {
-            self.0.put_u32_le(u32::try_from(bytes.len()).expect("a key or value is smaller than 4 GiB"));
-            self.0.extend_from_slice(bytes);
-        }
-        self.0.len()
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
 }
 
 #[derive(Clone)]
@@ -121,11 +102,30 @@ pub struct EngineStatistics {
     pub lost_block_count: u64,
 }
 
+/// Orders rows by key, and then by descending index.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct SortKey {
+    /// The first bytes of `key`, which decide most comparisons without a cache miss.
+    prefix: u64,
+    key: Bytes,
+    index: Reverse<u64>,
+}
+
+impl SortKey {
+    fn new(key: Bytes, index: u64) -> Self {
+        Self {
+            prefix: u64::from_be_bytes(std::array::from_fn(|offset| key.get(offset).copied().unwrap_or(0))),
+            key,
+            index: Reverse(index),
+        }
+    }
+}
+
 /// Changes in memory. `masks` discard rows of older layers and of the segments.
 #[derive(Clone, Default)]
 struct Layer {
     masks: Vec<Region>,
-    rows: BTreeMap<(Bytes, Reverse<u64>), Bytes>,
+    rows: BTreeMap<SortKey, Bytes>,
 }
 
 #[derive(Clone, Default)]
@@ -235,7 +235,7 @@ impl<D: Directory> Engine<D> {
                 }
                 Command::Discard(table, region) => {
                     let layer = &mut self.staged[table as usize];
-                    layer.rows.retain(|(key, Reverse(index)), _| !region.contains(key, *index));
+                    layer.rows.retain(|SortKey { key, index, .. }, _| !region.contains(key, index.0));
                     layer.masks.push(region);
                 }
                 Command::Read(read, max_bytes) => {
@@ -259,17 +259,9 @@ impl<D: Directory> Engine<D> {
         Ok(())
     }
 
-    fn stage_batch(&mut self, Batch(mut bytes): Batch) {
-        bytes.shrink_to_fit();
-        let mut bytes = Bytes::from(bytes);
-        while !bytes.is_empty() {
-            let (table, index) = (bytes.get_u8(), bytes.get_u64_le());
-            let [key, value] = [(); 2].map(|()| {
-                let length = bytes.get_u32_le();
-                bytes.split_to(length as usize)
-            });
-            self.staged[usize::from(table)].rows.insert((key, Reverse(index)), value);
-        }
+    fn stage_batch(&mut self, batch: Batch) {
+        batch
+            .visit_rows(|table, key, index, value| _ = self.staged[table].rows.insert(SortKey::new(key, index), value));
     }
 
     fn get_segment_bytes(&self, space: Space) -> u64 {

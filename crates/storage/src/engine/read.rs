@@ -1,6 +1,6 @@
 //! Reads through the layers in memory and the segments.
 
-use super::{Batch, Engine, Event, Layer, Table};
+use super::{Batch, Engine, Event, Layer, SortKey, Table};
 use crate::directory::Directory;
 use crate::segment::{BlockCache, Cursor, hash_key_prefix};
 use crate::{KeyRange, Read, Region, Row, StateItem};
@@ -36,12 +36,14 @@ impl Page {
 impl Layer {
     fn read_page(&self, region: &Region, masks: &[Region], max_bytes: usize) -> VecDeque<Row> {
         let mut page = Page::new(max_bytes);
-        (self.rows.range((region.keys.start.clone(), Reverse(u64::MAX))..))
-            .take_while(|((key, _), _)| *key < region.keys.end)
-            .filter(|((key, Reverse(index)), _)| {
+        (self.rows.range(SortKey::new(region.keys.start.clone(), u64::MAX)..))
+            .take_while(|(SortKey { key, .. }, _)| *key < region.keys.end)
+            .filter(|(SortKey { key, index: Reverse(index), .. }, _)| {
                 region.indexes.contains(index) && !masks.iter().any(|mask| mask.contains(key, *index))
             })
-            .all(|((key, index), value)| page.add_row(Row { key: key.clone(), index: index.0, value: value.clone() }));
+            .all(|(SortKey { key, index, .. }, value)| {
+                page.add_row(Row { key: key.clone(), index: index.0, value: value.clone() })
+            });
         page.rows
     }
 }
@@ -96,7 +98,7 @@ impl<D: Directory> Engine<D> {
         self.report_findings(&cursor.findings);
         let mut batch = Batch::default();
         for ((key, Reverse(index)), value) in missing_rows {
-            batch.add_row(Table::Rows, &key, index, &value);
+            batch.add_row(Table::Rows, &key, index, &[], value);
         }
         self.stage_batch(batch);
         Ok(())

@@ -72,7 +72,7 @@ mod tests {
         let space = Space { used_bytes: 0, capacity_bytes: u64::MAX };
         let is_pass_finished = |index| {
             let mut batch = Batch::default();
-            batch.add_row(Table::Rows, b"key", index, b"value");
+            batch.add_row(Table::Rows, b"key", index, b"value", Default::default());
             let checkpoint = Command::StartCheckpoint { holes: Vec::new(), replaced_ids: Vec::new(), space };
             engine.commands.extend([Command::Put(batch), checkpoint, Command::SetFirstFrame(0)]);
             engine.run_commands().unwrap();

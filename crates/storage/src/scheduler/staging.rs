@@ -12,11 +12,16 @@ use std::time::Duration;
 /// A step takes a fraction of a millisecond.
 const STEP_RECORD_COUNT: usize = 64;
 const STEP_BYTES: u64 = 128 << 10;
+/// A step also stages this multiple of the bytes that were logged since the previous one. A row costs little against its
+/// entry, and every message that arrives before the last step becomes one.
+const LOGGED_BYTES_FACTOR: u64 = 8;
 const STEP_INTERVAL: Duration = Duration::from_micros(250);
 
 pub(super) struct Staging {
     /// The number of dirty records after the previous step.
     dirty_count: usize,
+    /// The storage's appended bytes at the previous step, if there was one.
+    appended_bytes: Option<u64>,
     pub next_step_time: Time,
 }
 
@@ -26,7 +31,7 @@ fn count_dirty_records(partitions: &[&mut dyn Partition]) -> usize {
 
 impl Staging {
     pub fn new(now: Time, partitions: &[&mut dyn Partition]) -> Self {
-        Self { dirty_count: count_dirty_records(partitions), next_step_time: now }
+        Self { dirty_count: count_dirty_records(partitions), appended_bytes: None, next_step_time: now }
     }
 
     /// Returns whether no record is dirty afterwards.
@@ -34,7 +39,10 @@ impl Staging {
         let dirty_count = count_dirty_records(partitions);
         let changed_count = dirty_count.saturating_sub(self.dirty_count);
         self.next_step_time = now + STEP_INTERVAL;
-        let (max_bytes, mut record_count) = (storage.get_staged_bytes() + STEP_BYTES, 0);
+        let appended_bytes = storage.get_appended_bytes();
+        let logged_bytes = self.appended_bytes.replace(appended_bytes).map_or(0, |previous| appended_bytes - previous);
+        let max_bytes = storage.get_staged_bytes() + STEP_BYTES + LOGGED_BYTES_FACTOR * logged_bytes;
+        let mut record_count = 0;
         'step: for partition in partitions.iter_mut() {
             let share =
                 (partition.get_dirty_count() * (changed_count + STEP_RECORD_COUNT)).div_ceil(dirty_count.max(1));

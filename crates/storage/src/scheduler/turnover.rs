@@ -8,7 +8,7 @@ use std::time::Duration;
 
 const SAMPLE_DURATION: Duration = Duration::from_millis(250);
 /// Bounds the memory, the log's files and the time of a replay.
-const MAX_BYTES_PER_SECOND: u64 = 64 << 20;
+const MAX_BYTES_PER_SECOND: u64 = 192 << 20;
 
 #[derive(Default)]
 pub(super) struct Turnover {
