@@ -5,6 +5,8 @@
 //! earlier input is handled. See `journal/worker-threads.md`.
 
 mod queue;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 pub use worker::{ShardWorker, WorkerProgress};

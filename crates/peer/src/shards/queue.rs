@@ -11,8 +11,8 @@ use std::time::Duration;
 
 /// At either limit the peer waits for the running batch, and runs the queued one itself. So a backlog forms in the socket,
 /// where it is shed, and a host that hangs or panics takes the whole peer with it.
-const MAX_QUEUED_INPUT_COUNT: usize = 4096;
-const MAX_WORKER_DELAY: Duration = Duration::from_millis(50);
+pub(super) const MAX_QUEUED_INPUT_COUNT: usize = 4096;
+pub(super) const MAX_WORKER_DELAY: Duration = Duration::from_millis(50);
 
 const QUEUE_HAS_HOST: &str = "only the queue takes the host";
 
