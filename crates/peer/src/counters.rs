@@ -12,6 +12,8 @@ pub(crate) struct PeerStatistics {
     pub report_frame_count: u64,
     /// Calls answered as busy, and fetches dropped, because the socket had a backlog.
     pub shed_request_count: u64,
+    /// 1 while the transport and the relay run on a thread of their own.
+    pub detached_cores: u64,
     /// 1 while the shards run on a thread of their own.
     pub detached_shard_hosts: u64,
 }

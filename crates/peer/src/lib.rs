@@ -9,6 +9,7 @@
 //! - A message to the local process is neither encoded nor encrypted.
 //! - Every submitted token is completed exactly once.
 
+mod application;
 mod counters;
 mod export;
 #[cfg(test)]
@@ -22,6 +23,7 @@ mod shards;
 mod short_pages;
 mod status;
 
+pub use application::{CoreWorker, Peer};
 pub use counters::{add_counters, get_counter_help};
 pub use export::{ClusterDescription, ExportRequest, ExportResponse};
 pub use listcast_cluster::FatalError;
@@ -35,6 +37,6 @@ pub use listcast_shard::{
 pub use listcast_transport::{ClusterSecret, Transmit, TransmitBatch};
 pub use options::PeerOptions;
 pub use peer::evacuation::DrainProgress;
-pub use peer::{Peer, create_cluster};
+pub use peer::{PeerCore, create_cluster};
 pub use shards::{ShardWorker, WorkerProgress};
 pub use status::{PeerRoles, PeerStatus};

@@ -141,6 +141,10 @@ impl Network {
         }
     }
 
+    pub fn queue_local_multicast(&mut self, body: Bytes) {
+        self.local_multicasts.push_back(body);
+    }
+
     pub fn poll_local_multicast(&mut self) -> Option<Bytes> {
         self.local_multicasts.pop_front()
     }

@@ -148,7 +148,7 @@ impl Sessions {
             return Err(OperationError::refused(ErrorCode::SubscriberExists, message));
         }
         if !self.subscriptions.0.iter().any(is_joined) {
-            peer.require_serving(now)?;
+            peer.require_serving()?;
         }
 
         // A caller that replaces its own subscription gets no error for the previous one.

@@ -1,7 +1,10 @@
 //! The orderly exit: hand over the roles, finish the calls in flight, then tell the controllers.
 
-use super::Peer;
+use super::PeerCore;
+use crate::application::roles::MemberRoles;
+use listcast_cluster::Cluster;
 use listcast_directory::{Context, PeerState, ShardId};
+use listcast_group::{ErrorCode, OperationError};
 use listcast_shard::ShardHost;
 use listcast_wire::Time;
 use std::time::Duration;
@@ -17,7 +20,7 @@ const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(1);
 const LATE_ACK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum DrainPhase {
+pub(crate) enum DrainPhase {
     Serving,
     HandingOver { deadline: Time, are_acks_expected: bool },
     Exiting { ack_deadline: Option<Time> },
@@ -38,14 +41,14 @@ impl DrainPhase {
     }
 }
 
-impl Peer {
-    /// Refuses new requests and starts handing over the roles. [`Self::is_drained`] becomes true within 7 s.
-    pub fn begin_drain(&mut self, now: Time) {
+impl PeerCore {
+    /// The core must be attached, and stays so.
+    pub(crate) fn begin_handover(&mut self, now: Time) {
         if self.drain_phase == DrainPhase::Serving {
             self.drain_phase = DrainPhase::HandingOver { deadline: now + HANDOVER_TIMEOUT, are_acks_expected: false };
             self.cluster.begin_drain();
             self.shards.update_host(ShardHost::begin_drain);
-            self.member.begin_drain();
+            self.member.get_roles_mut().member.begin_drain();
         }
     }
 
@@ -60,7 +63,7 @@ impl Peer {
     /// Returns whether the drain is over, so that the process should exit.
     pub fn is_drained(&self) -> bool {
         let DrainPhase::Exiting { ack_deadline } = self.drain_phase else { return false };
-        (ack_deadline.is_none() || !self.member.has_unsaved_acks())
+        (ack_deadline.is_none() || !self.member.get_roles().member.has_unsaved_acks())
             && (self.cluster.has_exited() || !self.cluster.is_ready())
     }
 
@@ -69,17 +72,14 @@ impl Peer {
             ack_deadline.take_if(|deadline| *deadline <= now);
         }
         let DrainPhase::HandingOver { deadline, are_acks_expected } = self.drain_phase else { return };
+        let MemberRoles { member, edge, .. } = self.member.get_roles();
         if let Some(context) = self.cluster.get_context(now).filter(|_| now < deadline) {
             // A change of leader would delay the entries that the shards' callers wait for.
             if !is_listed_as_primary(&context) || deadline - now <= HANDOVER_TIMEOUT - CONTROLLER_DELAY {
                 self.controller.begin_drain(now);
             }
-            let has_device_calls = self.edge.as_ref().is_some_and(|edge| edge.has_pending_calls());
-            if are_acks_expected
-                || has_device_calls
-                || self.member.has_pending_calls()
-                || self.member.has_unsaved_acks()
-            {
+            let has_device_calls = edge.as_ref().is_some_and(|edge| edge.has_pending_calls());
+            if are_acks_expected || has_device_calls || member.has_pending_calls() || member.has_unsaved_acks() {
                 return;
             }
             if has_successor(&context) {
@@ -93,7 +93,7 @@ impl Peer {
                 }
             }
         }
-        if self.member.has_unsaved_acks() {
+        if member.has_unsaved_acks() {
             tracing::warn!("stopping with acks that no shard has confirmed; their messages may be delivered again");
         }
         self.drain_phase = DrainPhase::Exiting { ack_deadline: (now < deadline).then(|| now + LATE_ACK_TIMEOUT) };
@@ -116,4 +116,17 @@ pub(super) fn iter_primary_shards(context: &Context) -> impl Iterator<Item = Sha
         .directory
         .iter_shards()
         .filter_map(|(shard, primary)| (primary == Some(context.local.index)).then_some(shard))
+}
+
+/// Returns the roles' context if the peer takes new work, and otherwise an error that names the cause.
+pub(crate) fn get_serving_context(
+    cluster: &Cluster,
+    drain_phase: DrainPhase,
+    now: Time,
+) -> Result<Context<'_>, OperationError> {
+    let is_serving = drain_phase == DrainPhase::Serving && cluster.get_fatal_error().is_none();
+    cluster.get_context(now).filter(|_| is_serving).ok_or_else(|| {
+        let reason = cluster.get_not_ready_reason().unwrap_or_else(|| "shutting down".into());
+        OperationError::refused(ErrorCode::Unavailable, format!("this peer is not ready: {reason}"))
+    })
 }

@@ -2,7 +2,7 @@
 //!
 //! The controllers accept or refuse a drain before it has any effect. An accepted one never fails, and waits instead.
 
-use super::Peer;
+use super::PeerCore;
 use listcast_cluster::QueryError;
 use listcast_directory::control::{CommandError, OperatorCommand};
 use listcast_shard::{EvacuationProgress, ShardHost};
@@ -49,7 +49,7 @@ impl Evacuation {
     }
 }
 
-impl Peer {
+impl PeerCore {
     /// Moves this peer's replicas and its controller role to other peers, and must be called until it returns `None`:
     /// the disk is then no longer needed. The peer takes no new role until it restarts.
     ///

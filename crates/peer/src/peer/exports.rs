@@ -1,7 +1,7 @@
 //! Passes the reads of a backup to the controllers, the primaries and the holders, and collects their answers.
 
-use super::Peer;
-use super::application::get_serving_context;
+use super::PeerCore;
+use super::get_serving_context;
 use crate::message::Message;
 use crate::{ClusterDescription, ExportRequest, ExportResponse};
 use listcast_directory::{Context, ShardId};
@@ -55,7 +55,7 @@ fn check_export(context: &Context, exports: &Exports) -> Result<(), OperationErr
     Err(OperationError::refused(code, message))
 }
 
-impl Peer {
+impl PeerCore {
     /// Starts one read of a backup. The result comes from [`Self::poll_export`]. No other read of this process may have
     /// had `token`.
     pub fn start_export(&mut self, now: Time, token: u64, request: ExportRequest) {

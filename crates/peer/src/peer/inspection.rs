@@ -1,7 +1,6 @@
 //! Operators' calls: status, revocation, forced recovery and traces.
 
-use super::Peer;
-use super::application::get_serving_context;
+use super::PeerCore;
 use super::drain::DrainPhase;
 use crate::counters::{PeerStatistics, StorageStatistics, add_counters};
 use crate::{ClusterStatus, PeerRoles, PeerStatus};
@@ -9,7 +8,7 @@ use listcast_cluster::QueryError;
 use listcast_directory::control::{CommandError, HostNames, OperatorCommand};
 use listcast_directory::{Context, Directory};
 use listcast_forward::{Forwarder, Trace, TraceId};
-use listcast_group::{ErrorCode, GroupName, OperationError};
+use listcast_group::{ErrorCode, OperationError};
 use listcast_shard::ShardHost;
 use listcast_storage::StorageHealth;
 use listcast_wire::{DestinationSet, PeerId, Time};
@@ -21,9 +20,9 @@ const TRACE_BODY_BYTES: u16 = 200;
 
 /// The callers' tokens of the forwarder's traces. The forwarder limits how many run at once.
 #[derive(Default)]
-pub(super) struct Traces {
+pub(crate) struct Traces {
     running: Vec<(TraceId, u64)>,
-    results: VecDeque<(u64, Result<Trace, OperationError>)>,
+    pub results: VecDeque<(u64, Result<Trace, OperationError>)>,
 }
 
 impl Traces {
@@ -51,9 +50,9 @@ impl Traces {
     }
 }
 
-impl Peer {
-    /// Returns the peer's state and counters.
-    pub fn get_status(&self) -> PeerStatus {
+impl PeerCore {
+    /// Returns the peer's state, without the counters of the member's roles.
+    pub(crate) fn get_core_status(&self) -> PeerStatus {
         let (directory, request) = (self.cluster.get_directory(), self.cluster.admission_request());
         PeerStatus {
             peer_id: self.peer_id(),
@@ -92,11 +91,6 @@ impl Peer {
     /// Returns the directory, once the peer is admitted.
     pub fn get_directory(&self) -> Option<&Directory> {
         self.cluster.get_directory()
-    }
-
-    /// Returns the version at which this peer was last decommissioned, once it is admitted again.
-    pub fn get_decommission_version(&self) -> Option<listcast_wire::DirectoryVersion> {
-        self.cluster.get_decommission_version()
     }
 
     /// Returns the ID of the cluster that has admitted this process.
@@ -164,16 +158,7 @@ impl Peer {
         Some((token, result.map_err(convert_error)))
     }
 
-    /// Sends a probe along the paths that a send to `group` would take from this peer. Nothing is delivered to the
-    /// members. The result comes from [`Self::poll_trace`] within 5 s.
-    pub fn start_trace(&mut self, now: Time, token: u64, group: GroupName) {
-        match get_serving_context(&self.cluster, self.drain_phase, now) {
-            Ok(context) => self.member.request_destinations(&context, token, group),
-            Err(error) => self.traces.results.push_back((token, Err(error))),
-        }
-    }
-
-    /// Returns the result of a [`Self::start_trace`] call, with its token.
+    /// Returns the result of a [`crate::Peer::start_trace`] call, with its token.
     pub fn poll_trace(&mut self) -> Option<(u64, Result<Trace, OperationError>)> {
         self.traces.results.pop_front()
     }
@@ -188,6 +173,7 @@ impl Peer {
             PeerStatistics {
                 report_frame_count: self.network.report_frame_count,
                 detached_shard_hosts: self.shards.is_detached().into(),
+                detached_cores: matches!(self.member, super::MemberLocation::Detached(_)).into(),
                 shed_request_count: self.input_backlog.shed_count,
                 malformed_frame_count: self.malformed_frame_count,
             },
@@ -202,8 +188,6 @@ impl Peer {
             "holder",
             self.holder.as_ref().map(|holder| holder.statistics()).unwrap_or_default(),
         );
-        add_counters(&mut counters, "edge", self.edge.as_ref().map(|edge| edge.statistics()).unwrap_or_default());
-        add_counters(&mut counters, "member", self.member.statistics());
         counters
     }
 }

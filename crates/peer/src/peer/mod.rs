@@ -1,11 +1,10 @@
-//! The peer's construction and its interface to the driver's socket and timer.
+//! The core's construction and its interface to the driver's socket and timer.
 
-mod application;
-mod devices;
 mod drain;
 pub(crate) mod evacuation;
 mod exports;
 mod inspection;
+mod member_queue;
 mod prefetch;
 mod receive;
 mod report_queue;
@@ -14,27 +13,28 @@ mod route;
 mod segments;
 mod shard_outputs;
 mod shedding;
-mod subscription;
 mod succession;
 
 use crate::PeerOptions;
+use crate::application::roles::MemberRoles;
 use crate::message::FORWARD_CHANNEL_TAG;
 use crate::network::Network;
 use crate::shards::Shards;
-use drain::DrainPhase;
+pub(crate) use drain::{DrainPhase, get_serving_context};
 use inspection::Traces;
 use listcast_cluster::{Cluster, ClusterOptions, FatalError};
 use listcast_controller::{Controller, ControllerOptions};
 use listcast_directory::control::AdmissionRequest;
 use listcast_directory::{ClusterSettings, Directory, DirectoryCache};
 use listcast_forward::{EnvelopeMerger, Forwarder};
-use listcast_group::{EventSink, OperationError};
-use listcast_member::{Member, Notice};
+use listcast_group::EventSink;
 use listcast_shard::{Continuity, MulticastSource, ShardActivity, ShardHost};
 use listcast_storage::{Storage, StorageError};
 use listcast_transport::{ClusterSecret, Identity, Transmit, TransmitBatch, Transport};
 use listcast_wire::{Incarnation, PeerId, Time};
-use std::collections::VecDeque;
+use member_queue::MemberLocation;
+pub(crate) use prefetch::find_message_group;
+pub(crate) use route::MAX_FLUSH_ROUNDS;
 use std::net::SocketAddr;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -50,25 +50,20 @@ pub fn create_cluster(
     listcast_controller::create_cluster(controller_storage, founder, cluster_id, settings);
 }
 
-/// One run of one peer's process.
-///
-/// Call [`Self::flush`] after each batch of inputs, at [`Self::poll_timeout`] and on storage progress.
-/// Then drain the `poll_*` methods.
-pub struct Peer {
+/// The part of a [`crate::Peer`] that faces the other peers: the transport, and every role but the member and the edge.
+pub struct PeerCore {
     network: Network,
-    cluster: Cluster,
+    pub(crate) cluster: Cluster,
     forwarder: Forwarder,
     report_merger: EnvelopeMerger,
     report_queue: report_queue::ReportQueue,
-    member: Member,
-    /// Present once a device has connected, or a session has been adopted.
-    edge: Option<Box<listcast_edge::Edge>>,
+    pub(crate) member: MemberLocation,
     shards: Shards,
     /// Present on a peer that has a store for sealed segments.
     holder: Option<Box<listcast_holder::Holder>>,
     controller: Controller,
     unflushed: UnflushedRoles,
-    has_status_input: bool,
+    pub(crate) has_status_input: bool,
     /// The timeouts as of each role's last flush. Most wake-ups then need not touch the memory of these roles.
     shard_timeout: Option<Time>,
     holder_timeout: Option<Time>,
@@ -80,12 +75,9 @@ pub struct Peer {
     /// Set if the last flush stopped at its round limit.
     resume_time: Option<Time>,
     evacuation: evacuation::Evacuation,
-    drain_phase: DrainPhase,
+    pub(crate) drain_phase: DrainPhase,
     succession: succession::Succession,
-    /// Requests and acks that never reached the member.
-    rejections: VecDeque<(u64, OperationError)>,
-    notices: VecDeque<Notice>,
-    traces: Traces,
+    pub(crate) traces: Traces,
     /// Present once a backup has been taken through this peer.
     exports: Option<Box<exports::Exports>>,
     input_backlog: shedding::InputBacklog,
@@ -101,9 +93,8 @@ struct UnflushedRoles {
     controller: bool,
 }
 
-impl Peer {
-    /// Recovers the shard replicas and the controller from their storages. The first flush asks for admission.
-    pub fn new(
+impl PeerCore {
+    pub(crate) fn new(
         now: Time,
         options: PeerOptions,
         shard_storage: Box<dyn Storage>,
@@ -155,8 +146,7 @@ impl Peer {
             forwarder: Forwarder::new(FORWARD_CHANNEL_TAG, forwarder_seed),
             report_merger: EnvelopeMerger::default(),
             report_queue: report_queue::ReportQueue::default(),
-            member: Member::new(member_seed),
-            edge: None,
+            member: MemberLocation::Attached(MemberRoles::new(member_seed)),
             shards: Shards::new(ShardHost::open(shard_storage)?),
             holder: None,
             controller,
@@ -171,10 +161,8 @@ impl Peer {
             evacuation: evacuation::Evacuation::default(),
             drain_phase: DrainPhase::Serving,
             succession: succession::Succession::new(successor_id),
-            rejections: VecDeque::new(),
             traces: Traces::default(),
             exports: None,
-            notices: VecDeque::new(),
             input_backlog: shedding::InputBacklog::default(),
             malformed_frame_count: 0,
         })
@@ -193,17 +181,6 @@ impl Peer {
     /// Returns whether other peers' sends have recently waited for this peer.
     pub fn get_shard_activity(&self, now: Time) -> ShardActivity {
         self.shards.get_activity(now)
-    }
-
-    /// Returns whether this peer is fetching a backlog at a rate that the round-trip time limits.
-    pub fn is_catching_up(&self) -> bool {
-        self.member.is_catching_up()
-    }
-
-    /// Returns whether the readiness, the directory, the storages or a reason to exit may have changed since the last call.
-    /// A delivery changes none of them, so a driver need not read that memory after one.
-    pub fn take_status_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_status_input)
     }
 
     /// Returns why the process must exit, if it must.
@@ -389,7 +366,6 @@ impl Peer {
             self.member.poll_timeout().filter(|_| is_admitted),
             self.shard_timeout.filter(|_| is_admitted),
             self.holder_timeout.filter(|_| is_admitted),
-            self.edge.as_ref().and_then(|edge| edge.poll_timeout()).filter(|_| is_admitted),
             self.drain_phase.poll_timeout(),
             self.exports.as_ref().and_then(|exports| exports.poll_timeout()).filter(|_| is_admitted),
         ];

@@ -1,7 +1,7 @@
 //! Starts loading the groups that the calls and multicasts in one datagram name, so that their cache misses overlap. A wrong guess of a
 //! frame's layout costs only time. See `journal/cpu-per-send.md`.
 
-use super::Peer;
+use super::PeerCore;
 use crate::message::FORWARD_CHANNEL_TAG;
 use listcast_group::SessionTag;
 use listcast_wire::{Time, decode};
@@ -24,15 +24,22 @@ fn find_call_hash(frame: &[u8]) -> Option<u64> {
 
 /// Returns the group, if `frame` is the last hop of a saved message.
 fn find_multicast_group(frame: &[u8]) -> Option<&str> {
-    // The zero is the index of `Broadcast::Message`.
-    let [FORWARD_CHANNEL_TAG, _, _, 0, message @ ..] = frame else { return None };
-    decode::<&str>(message).ok().filter(|_| listcast_forward::is_last_hop(frame))
+    let [FORWARD_CHANNEL_TAG, _, _, body @ ..] = frame else { return None };
+    find_message_group(body).filter(|_| listcast_forward::is_last_hop(frame))
 }
 
-impl Peer {
+/// Returns the group, if the multicast's `body` is a saved message.
+pub(crate) fn find_message_group(body: &[u8]) -> Option<&str> {
+    // The zero is the index of `Broadcast::Message`.
+    decode(body.strip_prefix(&[0])?).ok()
+}
+
+impl PeerCore {
     #[inline(never)]
     pub(super) fn prefetch_groups(&mut self, now: Time, frames: &[Cow<[u8]>]) {
-        self.member.prefetch_memberships(frames.iter().filter_map(|frame| find_multicast_group(frame)));
+        if let super::MemberLocation::Attached(roles) = &self.member {
+            roles.member.prefetch_memberships(frames.iter().filter_map(|frame| find_multicast_group(frame)));
+        }
         let Some(host) = self.shards.get_attached_host() else { return };
         let call_hashes: SmallVec<[u64; 32]> = frames.iter().filter_map(|frame| find_call_hash(frame)).collect();
         if call_hashes.len() > 1

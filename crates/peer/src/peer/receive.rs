@@ -1,6 +1,6 @@
 //! Passes frames, transport events and directory changes to the roles.
 
-use super::Peer;
+use super::PeerCore;
 use crate::message::{FORWARD_CHANNEL_TAG, Message};
 use listcast_cluster::Obstacle;
 use listcast_group::EventSink;
@@ -9,7 +9,7 @@ use listcast_holder::Role;
 use listcast_transport::{Source, TransportEvent};
 use listcast_wire::{DecodeError, Time};
 
-impl Peer {
+impl PeerCore {
     /// Dispatches the pending transport events and looped-back messages, and returns whether there were any.
     pub(super) fn dispatch_inputs(&mut self, now: Time, sink: &mut dyn EventSink) -> bool {
         let mut has_input = false;
@@ -39,7 +39,6 @@ impl Peer {
         self.network.transport.handle_directory_update(now, context.directory, &update);
         self.forwarder.handle_directory_update(&context);
         self.member.handle_directory_update(&context, &update);
-        self.edge.iter_mut().for_each(|edge| edge.handle_directory_update(&context, &update));
         self.shards.handle_input(&context, move |host, context| host.handle_directory_update(context, &update));
         (self.unflushed.member, self.unflushed.shards) = (true, true);
     }
@@ -95,16 +94,7 @@ impl Peer {
     /// Returns whether a flush must follow.
     fn dispatch_multicast(&mut self, now: Time, body: &[u8], sink: &mut dyn EventSink) -> bool {
         let Some(context) = self.cluster.get_context(now) else { return true };
-        match listcast_wire::decode(body) {
-            Ok(broadcast) => {
-                listcast_wire::audit_variants(&broadcast);
-                match broadcast {
-                    listcast_group::delivery::Broadcast::ForEdges(update) => self.dispatch_edge_update(now, *update),
-                    broadcast => self.unflushed.member |= self.member.handle_broadcast(&context, broadcast, sink),
-                }
-            }
-            Err(error) => self.drop_malformed_frame(&error),
-        }
+        self.unflushed.member |= self.member.handle_multicast(&context, body, sink);
         self.unflushed.member
     }
 
@@ -145,9 +135,6 @@ impl Peer {
             (Message::Replica(message), Source::Admitted { endpoint }, Some(context)) => {
                 self.shards.handle_replica_message(&context, endpoint, message);
                 self.unflushed.shards = true;
-            }
-            (Message::ToMember(message), Source::Admitted { .. }, _) if super::devices::is_for_edge(&message) => {
-                self.dispatch_edge_message(now, message)
             }
             (Message::ToMember(message), Source::Admitted { endpoint }, Some(context)) => {
                 let is_remote_reply = endpoint != context.local && matches!(message, ToMember::Reply { .. });

@@ -1,7 +1,7 @@
 //! Carries members' reports through a relay. Each is authenticated from the member to the primary, because a report
 //! can delete messages.
 
-use super::Peer;
+use super::PeerCore;
 use crate::message::Message;
 use crate::network::Network;
 use bytes::Bytes;
@@ -37,7 +37,7 @@ impl Network {
     }
 }
 
-impl Peer {
+impl PeerCore {
     pub(super) fn merge_reports(&mut self, now: Time, member: Endpoint, envelopes: Vec<Envelope>) {
         let Some(context) = self.cluster.get_context(now) else { return };
         for envelope in envelopes.into_iter().filter(|envelope| context.directory.is_live(envelope.peer)) {

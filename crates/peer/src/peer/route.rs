@@ -1,6 +1,7 @@
 //! Flushes the roles and routes their outputs.
 
-use super::{DrainPhase, Peer, UnflushedRoles};
+use super::{DrainPhase, PeerCore, UnflushedRoles};
+use crate::application::roles::MemberState;
 use crate::message::Message;
 use listcast_cluster::ClusterOutput;
 use listcast_controller::ControllerOutput;
@@ -8,17 +9,16 @@ use listcast_directory::Context;
 use listcast_directory::control::Recipient;
 use listcast_forward::ForwardOutput;
 use listcast_group::EventSink;
-use listcast_group::delivery::{Broadcast, get_report_period};
-use listcast_member::MemberOutput;
+use listcast_group::delivery::get_report_period;
 use listcast_transport::{Destination, Transport};
-use listcast_wire::{DestinationSet, Endpoint, Lane, Time};
+use listcast_wire::{Endpoint, Lane, Time};
 use std::mem::take;
 use std::time::Duration;
 
 /// Local roles that keep answering each other yield to the driver after this many rounds.
-const MAX_FLUSH_ROUNDS: usize = 32;
+pub(crate) const MAX_FLUSH_ROUNDS: usize = 32;
 
-impl Peer {
+impl PeerCore {
     /// Runs the due timers and the work that inputs and storage progress have made possible. Events go to `sink`.
     pub fn flush(&mut self, now: Time, sink: &mut dyn EventSink) {
         self.network.transport.handle_timeout(now, self.cluster.get_directory());
@@ -26,8 +26,9 @@ impl Peer {
         self.publish_conditions();
         self.forwarder.handle_timeout(now);
         self.cluster.get_context(now).iter().for_each(|context| self.forwarder.reroute_late_branches(context));
-        self.forwarder.has_subscriber = self.member.has_subscriber();
-        self.forwarder.oldest_unacknowledged_time = self.member.get_oldest_unacknowledged_time();
+        let MemberState { has_subscriber, oldest_unacknowledged_time, .. } = self.member.get_state();
+        (self.forwarder.has_subscriber, self.forwarder.oldest_unacknowledged_time) =
+            (has_subscriber, oldest_unacknowledged_time);
         let is_draining = self.drain_phase != DrainPhase::Serving;
         self.unflushed.member = true;
         self.unflushed.shards |= is_draining || now >= self.shards_idle_until || self.shards.is_detached();
@@ -37,6 +38,7 @@ impl Peer {
             || self.controller_timeout.is_some_and(|timeout| timeout <= now || self.controller.has_disk_progress());
         let has_more_reports = self.unflushed.shards && self.apply_queued_reports(now);
         let has_more_rounds = (0..MAX_FLUSH_ROUNDS).all(|_| self.run_round(now, sink));
+        self.submit_member_inputs(now);
         self.unflushed.shards |= has_more_reports;
         self.resume_time = (has_more_rounds || has_more_reports).then_some(now);
     }
@@ -55,9 +57,6 @@ impl Peer {
         }
         if take(&mut self.unflushed.member) {
             self.flush_member(now, sink);
-            if self.edge.is_some() {
-                self.flush_edge(now);
-            }
         }
         self.send_merged_reports(now);
         // The member's calls to local shards join the same group commit as the calls from the network.
@@ -107,41 +106,6 @@ impl Peer {
         self.controller_timeout = self.controller.poll_timeout();
     }
 
-    fn flush_member(&mut self, now: Time, sink: &mut dyn EventSink) {
-        let Some(context) = self.cluster.get_context(now) else { return };
-        self.member.resume_sends(&context, |to| {
-            if to == context.local { sink.is_falling_behind() } else { self.network.transport.has_backlog(to) }
-        });
-        self.member.flush(&context, sink);
-        while let Some(output) = self.member.poll_output() {
-            match output {
-                MemberOutput::ToShard { to, lane, message } => {
-                    self.network.send_to_endpoint(&context, to, lane, Message::ToShard(message));
-                }
-                MemberOutput::RelayedReports { relay, payloads, primaries } => {
-                    self.network.send_reports(&context, relay, payloads, primaries)
-                }
-                MemberOutput::Multicast { destinations, lane, body } => {
-                    let first_index = self.forwarder.get_outputs().len();
-                    self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body.clone());
-                    let outputs = self.forwarder.get_outputs().range(first_index..);
-                    if let Some(hops) = find_backlogs(&context, &self.network.transport, sink, &destinations, outputs)
-                        && let Ok(Broadcast::Message(message)) = listcast_wire::decode(&body)
-                        && let Ok(group) = message.group.parse()
-                    {
-                        self.member.pause_sends(now, group, hops, body.len() * destinations.indexes().len());
-                    }
-                }
-            }
-        }
-        while let Some((token, destinations)) = self.member.poll_destinations() {
-            self.traces.handle_destinations(&context, &mut self.forwarder, token, destinations);
-        }
-        if let Some((endpoint, version)) = self.member.poll_needed_directory() {
-            self.cluster.request_version_from_endpoint(now, Some(endpoint), version);
-        }
-    }
-
     fn flush_cluster(&mut self, now: Time) {
         if self.cluster.needs_flush(now) {
             self.has_status_input = true;
@@ -174,7 +138,7 @@ impl Peer {
 
     /// Returns whether the cluster role has had an input.
     fn route_forwarder_outputs(&mut self, now: Time) -> bool {
-        let mut has_directory_work = false;
+        let (mut has_directory_work, is_saturating) = (false, self.member.get_state().is_saturating);
         while let Some((output, context)) = self.forwarder.poll_output().zip(self.cluster.get_context(now)) {
             match output {
                 // A transient message adds to no queue in which saved messages would wait.
@@ -183,7 +147,7 @@ impl Peer {
                 ForwardOutput::Send { to, lane, .. }
                     if lane != Lane::Control && !self.network.transport.has_room_for_repairable_frame(to, lane) => {}
                 ForwardOutput::Send { to, lane: Lane::LastHop, .. }
-                    if is_multicast_late(&context, &self.network.transport, to, self.member.is_saturating()) => {}
+                    if is_multicast_late(&context, &self.network.transport, to, is_saturating) => {}
                 ForwardOutput::Send { to, lane, frame } => {
                     // Otherwise it takes their lanes, which have congestion control.
                     let lane = match lane {
@@ -192,7 +156,7 @@ impl Peer {
                         lane => lane,
                     };
                     // The limit may be this peer's own link, where only acknowledged frames queue instead of being lost.
-                    let lane = if lane == Lane::LastHop && self.member.is_saturating() { Lane::Data } else { lane };
+                    let lane = if lane == Lane::LastHop && is_saturating { Lane::Data } else { lane };
                     let (directory, destination) = (Some(context.directory), Destination::Admitted(to));
                     if self.network.transport.send_frame(now, directory, destination, lane, frame.clone()).is_err() {
                         self.forwarder.handle_undelivered(&context, to, [frame]);
@@ -215,28 +179,6 @@ impl Peer {
         }
         has_directory_work
     }
-}
-
-/// Returns what a multicast with `outputs` waits for, if that must slow its sender: the local subscriber, or the backlogs among
-/// several next hops that are all congested.
-fn find_backlogs<'a>(
-    context: &Context,
-    transport: &Transport,
-    sink: &dyn EventSink,
-    destinations: &DestinationSet,
-    outputs: impl Iterator<Item = &'a ForwardOutput>,
-) -> Option<Vec<Endpoint>> {
-    if sink.is_falling_behind() && destinations.indexes().binary_search(&context.local.index).is_ok() {
-        return Some(vec![context.local]);
-    }
-    let find_congested_hop = |output: &ForwardOutput| match *output {
-        ForwardOutput::Send { to, .. } => transport.is_congested(to).then_some(to),
-        _ => None,
-    };
-    // Links that share this peer's uplink get unequal parts of it, so only some of them have the backlog.
-    let mut next_hops = outputs.map(find_congested_hop).collect::<Option<Vec<_>>>().filter(|hops| hops.len() > 1)?;
-    next_hops.retain(|&to| transport.has_backlog(to));
-    (!next_hops.is_empty()).then_some(next_hops)
 }
 
 /// Returns whether a multicast would wait in the queue to the member `to` until that member's report is overdue. The member

@@ -1,6 +1,6 @@
 //! Connects the holder of sealed segments to the shards and to the transport.
 
-use super::Peer;
+use super::PeerCore;
 use crate::SegmentList;
 use crate::message::Message;
 use crate::shards::Shards;
@@ -15,7 +15,7 @@ fn charge_holder(shards: &mut Shards, holder: &Holder) {
     shards.update_host(move |host| host.set_external_bytes(stored_bytes));
 }
 
-impl Peer {
+impl PeerCore {
     /// Lets this peer hold copies of sealed segments in `store`. It must precede the first flush.
     pub fn set_segment_store(&mut self, store: Box<dyn SegmentStore>) {
         let holder = self.holder.insert(Holder::open(store).into());

@@ -1,6 +1,6 @@
 //! Flushes the shards, routes their outputs, and moves them to and from a worker.
 
-use super::Peer;
+use super::PeerCore;
 use crate::ShardWorker;
 use crate::message::Message;
 use crate::shards::Shards;
@@ -13,7 +13,7 @@ use std::time::Duration;
 /// A host without replicas is flushed again after this time, to read the storage's health. It causes no wake-up.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-impl Peer {
+impl PeerCore {
     /// Moves the shards and their storage to a worker that another thread can run. Returns `None` before admission, and if
     /// they are detached already.
     ///

@@ -3,7 +3,7 @@
 //! Credit slows only senders with a recent reply. The calls of the others would fill a primary's socket, which then drops
 //! its backups' acks too. See `journal/admission-control.md`.
 
-use super::Peer;
+use super::PeerCore;
 use crate::message::Message;
 use listcast_group::credit::Credit;
 use listcast_group::protocol::{Call, ToMember, ToShard};
@@ -36,7 +36,7 @@ impl InputBacklog {
     }
 }
 
-impl Peer {
+impl PeerCore {
     /// Returns whether a batch of `datagram_count` datagrams with `byte_count` bytes must end.
     #[inline]
     pub fn is_batch_full(&self, datagram_count: usize, byte_count: usize) -> bool {

@@ -1,6 +1,6 @@
 //! The move of a peer to a successor cluster, which its secret names. See `journal/successor-clusters.md`.
 
-use super::Peer;
+use super::PeerCore;
 use listcast_directory::FinalId;
 use listcast_transport::ClusterSecret;
 use listcast_wire::DirectoryVersion;
@@ -23,7 +23,7 @@ impl Succession {
     }
 }
 
-impl Peer {
+impl PeerCore {
     /// Returns whether `secret` would move this peer to a successor cluster, or withdraw a move that has not happened yet.
     pub fn is_moved_by(&self, secret: &ClusterSecret) -> bool {
         let (current_id, next_id) = (self.succession.successor_id, secret.get_successor_id());

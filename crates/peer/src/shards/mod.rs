@@ -9,6 +9,7 @@ mod queue;
 mod tests;
 mod worker;
 
+pub(crate) use worker::{OwnedContext, append_batch};
 pub use worker::{ShardWorker, WorkerProgress};
 
 use listcast_directory::Context;

@@ -22,12 +22,12 @@ pub(super) enum Input {
     Call(HostCall),
 }
 
-pub(super) struct OwnedContext {
-    now: Time,
-    directory: Directory,
-    local: Endpoint,
-    local_id: PeerId,
-    network: NetworkConditions,
+pub(crate) struct OwnedContext {
+    pub now: Time,
+    pub directory: Directory,
+    pub local: Endpoint,
+    pub local_id: PeerId,
+    pub network: NetworkConditions,
 }
 
 impl OwnedContext {
@@ -35,7 +35,7 @@ impl OwnedContext {
         Box::new(Self { now, directory: directory.clone(), local, local_id, network: *network })
     }
 
-    fn as_context(&self) -> Context<'_> {
+    pub fn as_context(&self) -> Context<'_> {
         let Self { now, ref directory, local, local_id, ref network } = *self;
         Context { now, directory, local, local_id, network }
     }
@@ -114,7 +114,7 @@ impl Shared {
 }
 
 /// Moves all of `batch` to the end of `queue`, without a copy if that is empty.
-pub(super) fn append_batch<T>(queue: &mut Vec<T>, batch: &mut Vec<T>) {
+pub(crate) fn append_batch<T>(queue: &mut Vec<T>, batch: &mut Vec<T>) {
     if queue.is_empty() { std::mem::swap(queue, batch) } else { queue.append(batch) }
 }
 
@@ -148,18 +148,18 @@ fn get_call_hash(input: &Input) -> Option<u64> {
     if let Input::FromMember(.., ToShard::Call(call)) = input { Some(call.group.get_hash()) } else { None }
 }
 
-/// The result of [`ShardWorker::run_batch`].
+/// The result of [`ShardWorker::run_batch`] and [`crate::CoreWorker::run_batch`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkerProgress {
     /// It has run a batch, and another may be queued.
     Busy,
     /// It has nothing to do until it is woken.
     Idle,
-    /// The peer has taken its shards back, or has been dropped.
+    /// The peer has taken the work back, or has been dropped.
     Ended,
 }
 
-/// Runs the shards that [`crate::Peer::detach_shards`] has detached. It needs no clock, timer or socket.
+/// Runs the shards that [`crate::PeerCore::detach_shards`] has detached. It needs no clock, timer or socket.
 pub struct ShardWorker(pub(super) Arc<Shared>);
 
 impl ShardWorker {
