@@ -38,9 +38,10 @@ impl Callers {
             + self.traces.len()
     }
 
-    pub(crate) fn forward_results(&mut self, peer: &mut Peer) {
+    /// Only the devices' events can be read without the peer's core.
+    pub(crate) fn forward_results(&mut self, peer: &mut Peer, may_use_core: bool) {
         self.devices.forward_events(peer);
-        if self.count_calls() == 0 && !self.has_drain {
+        if !may_use_core || (self.count_calls() == 0 && !self.has_drain) {
             return;
         }
         while let Some((token, result)) = peer.poll_cluster_status() {
@@ -105,6 +106,7 @@ impl EventLoop<'_> {
                     .filter(|&address| address != current_address && (has_lost_readiness || peer.may_be_unreachable()));
                 peer.set_seeds(resolved_seeds.addresses);
                 peer.set_given_seed_count(resolved_seeds.given_count);
+                self.stop_core_thread();
                 self.supervisor.update_source_ip();
             }
             Command::Device(request) => callers.devices.apply_request(peer, now, &self.supervisor.inbox, *request),

@@ -7,6 +7,7 @@ use crate::NodeError;
 use crate::absence::AbsenceTracker;
 use crate::address::find_replacement_address;
 use crate::commands::Callers;
+use crate::core_thread::CoreThread;
 use crate::counters::Counters;
 use crate::handle::Lifecycle;
 use crate::hints::HintWriter;
@@ -19,7 +20,7 @@ use crate::supervisor::{PeerInstance, PollSummary, Supervisor};
 use listcast_connection::AckTable;
 use listcast_peer::{FatalError, Peer};
 use listcast_wire::{Time, prefetch_value};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use tokio::io::{Interest, unix::AsyncFd};
 
@@ -69,6 +70,7 @@ pub(crate) struct EventLoop<'a> {
     has_more_work: bool,
     is_ready: bool,
     is_threaded: bool,
+    core_thread: Option<CoreThread>,
 }
 
 impl<'a> EventLoop<'a> {
@@ -94,6 +96,7 @@ impl<'a> EventLoop<'a> {
             has_more_work: true,
             is_ready: false,
             is_threaded: false,
+            core_thread: None,
         }
     }
 
@@ -115,17 +118,23 @@ impl<'a> EventLoop<'a> {
     }
 
     fn run_blocking(&mut self, batch: &mut ReceiveBatch) -> std::io::Result<Exit> {
-        self.supervisor.inbox.set_waker(self.supervisor.poller.create_waker()?);
+        let waker = self.supervisor.poller.create_waker()?;
+        self.supervisor.inbox.set_waker(waker.clone());
         let (mut moderator, mut load) = (Moderator::new(), LoopLoad::new(self.supervisor.thread_mode));
         loop {
             if let Some(exit) = self.run_iteration(batch, !self.has_more_work) {
                 return Ok(exit);
             }
+            self.core_thread.iter().for_each(|thread| load.record_delegated_work(thread.take_usage()));
             if let Some(is_threaded) = load.record_iteration(self.iteration_time, self.input_count) {
                 if is_threaded != self.is_threaded {
                     self.set_threaded(is_threaded);
                 }
-                self.place_shards();
+                self.place_roles(&waker);
+            }
+            if self.core_thread.is_some() {
+                self.instance.peer.release_core();
+                continue;
             }
             let interval = moderator.record_iteration(self.iteration_time, self.input_count, &mut self.instance.peer);
             if !interval.is_zero() && !self.has_more_work {
@@ -142,19 +151,41 @@ impl<'a> EventLoop<'a> {
         tracing::debug!(is_threaded, "the use of further threads changed");
         (self.is_threaded, self.has_more_work) = (is_threaded, true);
         self.counters.thread_start_count += u64::from(is_threaded);
+        self.stop_core_thread();
         if let Err(error) = self.supervisor.socket.set_threaded(is_threaded) {
             tracing::warn!(%error, "cannot start a thread for the UDP socket");
         }
     }
 
-    /// Gives the shards a thread while the loop uses further ones. Only a storage peer that is ready needs it.
+    /// Gives the shards and the core a thread each while the loop uses further ones, from when the peer is ready.
     #[inline(never)]
-    fn place_shards(&mut self) {
-        let (peer, now) = (&mut *self.instance.peer, self.iteration_time);
+    fn place_roles(&mut self, loop_waker: &Waker) {
+        if self.core_thread.is_some() {
+            return;
+        }
+        let (peer, now) = (&mut *self.instance.peer, self.supervisor.poller.get_time());
         if !self.is_threaded && peer.are_shards_detached() {
             peer.attach_shards(now);
-        } else if self.is_threaded && self.is_ready && peer.get_roles().is_storage && !peer.are_shards_detached() {
+        }
+        if !(self.is_threaded && self.is_ready) {
+            return;
+        }
+        if peer.get_roles().is_storage && !peer.are_shards_detached() {
             start_shard_thread(peer, now, &self.supervisor.inbox);
+        }
+        if self.drain_deadline.is_none() {
+            let result = CoreThread::start(self.supervisor, peer, loop_waker.clone());
+            self.core_thread =
+                result.inspect_err(|error| tracing::debug!(%error, "cannot start a thread")).ok().flatten();
+            self.has_more_work = true;
+        }
+    }
+
+    /// The thread starts again at the end of the load's sample, if it is still needed.
+    pub(crate) fn stop_core_thread(&mut self) {
+        if let Some(thread) = self.core_thread.take() {
+            thread.stop(self.supervisor, &mut self.instance.peer);
+            (self.iteration_time, self.has_more_work) = (self.supervisor.poller.get_time(), true);
         }
     }
 
@@ -203,6 +234,7 @@ impl<'a> EventLoop<'a> {
                 Some(StopMode::Abort) => return Some(Exit::Stopped),
                 Some(StopMode::Drain) if self.drain_deadline.is_none() => {
                     tracing::info!("handing over the roles before stopping");
+                    self.stop_core_thread();
                     self.drain_deadline = Some(now + DRAIN_TIMEOUT);
                     self.supervisor.dispatcher.begin_drain(now);
                 }
@@ -210,6 +242,8 @@ impl<'a> EventLoop<'a> {
                 _ => {}
             }
         }
+        // A command may have stopped the core's thread, whose time is later.
+        let now = self.iteration_time;
         self.write_outputs(now);
         // This blocks, but only once for each `long_absence` and each prefix that confirms it.
         if let Some(prefixes) = self.supervisor.dispatcher.take_absence_prefixes()
@@ -218,8 +252,9 @@ impl<'a> EventLoop<'a> {
             tracing::warn!(%error, "cannot save which prefixes have confirmed long_absence");
         }
         self.absence.update_mark(&mut self.instance.peer, now);
-        let is_status_due = self.instance.peer.take_status_change() | is_woken
+        let is_status_due = self.instance.peer.take_status_change() | (is_woken && self.core_thread.is_none())
             || self.hint_deadline.is_some_and(|deadline| deadline <= now);
+        self.callers.forward_results(&mut self.instance.peer, is_status_due || self.core_thread.is_none());
         if is_status_due {
             self.update_readiness();
             self.hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
@@ -256,6 +291,13 @@ impl<'a> EventLoop<'a> {
         // A task is woken without an event.
         let is_woken = has_signal || (!may_block && inbox.is_woken());
         let mut needs_flush = is_woken || connection_count > 0 || self.has_more_work || self.deadline <= now;
+        self.counters.iteration_count += 1;
+        if self.core_thread.is_some() {
+            (self.iteration_time, self.input_count, self.has_more_work) = (now, connection_count, has_more);
+            // An error of the socket is an event even without interest.
+            socket.is_readable = false;
+            return needs_flush;
+        }
         let mut byte_count = 0;
         let datagram_count = socket.receive_datagrams(batch, |from, datagram, datagram_count| {
             needs_flush |= self.instance.peer.handle_datagram(now, from, datagram, dispatcher);
@@ -263,7 +305,6 @@ impl<'a> EventLoop<'a> {
             !self.instance.peer.is_batch_full(datagram_count, byte_count)
         });
         self.instance.peer.finish_batch(now, datagram_count, socket.is_readable);
-        self.counters.iteration_count += 1;
         (self.iteration_time, self.input_count, self.has_more_work) =
             (now, connection_count + datagram_count, has_more);
         needs_flush || socket.is_readable
@@ -289,9 +330,10 @@ impl<'a> EventLoop<'a> {
         let (Supervisor { dispatcher, socket, .. }, peer) = (&mut *self.supervisor, &mut *self.instance.peer);
         dispatcher.flush(peer, now);
         // Other peers go first: a relay's subtree waits for these datagrams.
-        socket.send_datagrams(|batch| peer.append_transmit(now, batch));
+        if self.core_thread.is_none() {
+            socket.send_datagrams(|batch| peer.append_transmit(now, batch));
+        }
         dispatcher.write_streams(now);
-        self.callers.forward_results(peer);
         self.start_queries();
     }
 

@@ -5,7 +5,7 @@ use crate::NodeError;
 use crate::blocking::BlockingTask;
 use crate::data_directory::DataDirectory;
 use crate::directory_file::DirectoryFile;
-use listcast_peer::Peer;
+use listcast_peer::PeerCore;
 use listcast_wire::{Backoff, DirectoryVersion, Time};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -49,7 +49,7 @@ impl HintWriter {
     }
 
     /// Starts a save if one is due, and returns the time of the next one.
-    pub(crate) fn save_if_due(&mut self, peer: &Peer, now: Time) -> Option<Time> {
+    pub(crate) fn save_if_due(&mut self, peer: &PeerCore, now: Time) -> Option<Time> {
         let directory = peer.get_directory()?;
         if self.seen_version.replace(directory.version()) != self.seen_version {
             // A stopped cluster's backup forks where a generation starts, so a new one is saved at once. Images of running
@@ -80,7 +80,7 @@ impl HintWriter {
     }
 
     /// Saves once more, and returns when no write is running.
-    pub(crate) async fn finish(&mut self, peer: &mut Peer) {
+    pub(crate) async fn finish(&mut self, peer: &mut PeerCore) {
         if let Some(task) = self.write_task.take() {
             task.join().await;
         }
@@ -89,7 +89,7 @@ impl HintWriter {
         }
     }
 
-    fn start_save(&self, peer: &Peer) -> Option<BlockingTask<()>> {
+    fn start_save(&self, peer: &PeerCore) -> Option<BlockingTask<()>> {
         let (directory, addresses) = (peer.get_directory()?.clone(), peer.get_remembered_addresses());
         let (data_directory, directory_file) = (self.data_directory.clone(), self.directory_file.clone());
         let stored_version = directory_file.lock().unwrap_or_else(PoisonError::into_inner).version();

@@ -120,6 +120,8 @@ pub(crate) struct Inbox {
     /// Whether the event loop has been woken since it last took commands. It changes only while `queue` is locked.
     is_woken: AtomicBool,
     queue: Mutex<Queue>,
+    /// Present while the peer's core has a thread of its own.
+    core_waker: Mutex<Option<Waker>>,
     stop_request: tokio::sync::Notify,
 }
 
@@ -251,6 +253,17 @@ impl Inbox {
 
     pub(crate) fn wake_event_loop(&self) {
         self.wake_locked(&self.queue.lock());
+    }
+
+    /// Wakes the thread that runs the peer's core.
+    pub(crate) fn wake_core(&self) {
+        let waker = self.core_waker.lock().clone();
+        waker.map_or_else(|| self.wake_event_loop(), Waker::wake);
+    }
+
+    /// The core must be flushed afterwards.
+    pub(crate) fn set_core_waker(&self, waker: Option<Waker>) {
+        *self.core_waker.lock() = waker;
     }
 
     /// The caller must check [`Self::is_woken`] afterwards.

@@ -36,6 +36,7 @@ mod absence;
 mod address;
 mod blocking;
 mod commands;
+mod core_thread;
 mod counters;
 mod data_directory;
 mod device;

@@ -64,6 +64,8 @@ pub(crate) struct LoopLoad {
     mode: ThreadMode,
     sample_time: Time,
     input_count: usize,
+    /// The time for which another thread has done the loop's work in this sample.
+    delegated_time: Duration,
     /// The thread's CPU time at `sample_time`, and its statistics. Present while inputs are frequent.
     counters: Option<(Duration, Option<SchedulerStatistics>)>,
     policy: Policy,
@@ -81,13 +83,21 @@ impl LoopLoad {
         (now - self.sample_time >= SAMPLE_DURATION).then(|| self.finish_sample(now))
     }
 
+    /// Counts the work of the core's thread as the loop's, because either may have nearly all of it.
+    pub(crate) fn record_delegated_work(&mut self, (busy_time, input_count): (Duration, usize)) {
+        self.delegated_time += busy_time;
+        self.input_count += input_count;
+    }
+
     fn finish_sample(&mut self, now: Time) -> bool {
         let duration = now - std::mem::replace(&mut self.sample_time, now);
         let has_frequent_inputs = std::mem::take(&mut self.input_count) >= MIN_INPUT_COUNT;
+        let delegated_share = std::mem::take(&mut self.delegated_time).div_duration_f32(duration);
         match self.mode {
             ThreadMode::Auto => {
                 self.counters.take_if(|_| !has_frequent_inputs);
                 let sample = if has_frequent_inputs { self.measure_thread(duration) } else { Sample::default() };
+                let sample = Sample { run_share: sample.run_share + delegated_share, ..sample };
                 let has_several_cores = || std::thread::available_parallelism().is_ok_and(|count| count.get() > 1);
                 self.policy.add_sample(now, sample, has_several_cores)
             }

@@ -55,6 +55,16 @@ impl Poller {
         Ok(Self { origin: read_clock(), deadline: None, wait_descriptor: epoll.try_clone()?, epoll, timer })
     }
 
+    /// Returns a poller of `socket` for another thread, with the same clock.
+    pub(crate) fn create_sibling(&self, socket: impl AsFd) -> io::Result<Self> {
+        Ok(Self { origin: self.origin, ..Self::new(socket)? })
+    }
+
+    pub(crate) fn set_socket_interest(&self, socket: impl AsFd, is_interested: bool) {
+        let flags = if is_interested { READ_FLAGS } else { EventFlags::ET };
+        epoll::modify(&self.epoll, socket, EventData::new_u64(SOCKET_TOKEN), flags).expect("the socket is registered");
+    }
+
     pub(crate) fn get_time(&self) -> Time {
         Time::default() + (read_clock() - self.origin)
     }

@@ -66,6 +66,17 @@ impl Socket {
         })
     }
 
+    /// Returns another handle, which [`Self::take_over`] must precede in use.
+    pub(crate) fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { sender: self.sender.try_clone()?, transmit_thread: None, ..*self })
+    }
+
+    /// Continues the work of `other`, which is a handle of the same socket.
+    pub(crate) fn take_over(&mut self, other: &mut Self) {
+        self.transmit_thread = other.transmit_thread.take();
+        (self.is_readable, other.is_readable) = (true, false);
+    }
+
     /// Passes queued datagrams to `visit`, with their number so far, until none is left or it has returned false. It then
     /// still gets those that are already read. Returns their number.
     pub(crate) fn receive_datagrams(

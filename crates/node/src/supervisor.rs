@@ -295,7 +295,7 @@ fn recover_peer(
 ) -> Result<PeerInstance, NodeError> {
     let open_storage = |name, quota_bytes, convert: Conversion| {
         let inbox = inbox.clone();
-        let options = FileStorageOptions { quota_bytes, on_progress: Box::new(move || inbox.wake_event_loop()) };
+        let options = FileStorageOptions { quota_bytes, on_progress: Box::new(move || inbox.wake_core()) };
         let path = data_directory.path.join(name);
         import_version_1(&path, convert)
             .and_then(|()| FileStorage::open(path, options))
@@ -309,7 +309,7 @@ fn recover_peer(
     );
     let log_marker = evidence.map(|evidence| LogMarker::start(evidence, &shards)).transpose()?;
     let (path, inbox) = (data_directory.path.join(SEGMENT_STORE), inbox.clone());
-    let segments = FileSegmentStore::open(path.clone(), Arc::new(move || inbox.wake_event_loop()));
+    let segments = FileSegmentStore::open(path.clone(), Arc::new(move || inbox.wake_core()));
     let monitors = [shards.create_monitor(), controller.create_monitor()];
     let mut peer = Peer::new(now, peer_options, Box::new(shards), Box::new(controller))
         .map_err(|error| NodeError::Storage(format!("cannot recover {:?}: {error}", data_directory.path)))?;

@@ -230,7 +230,8 @@ impl Simulation {
         for (request, reply) in running.source.requests.take() {
             let Some(process) = self.cluster.get_active_process(peer) else { continue };
             self.backups.last_token += 1;
-            process.peer.start_export(process.read_clock(now), self.backups.last_token, request);
+            let clock_time = process.read_clock(now);
+            process.peer.start_export(clock_time, self.backups.last_token, request);
             running.replies.0.insert(self.backups.last_token, reply);
             self.cluster.request_flush(peer);
         }

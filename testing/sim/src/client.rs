@@ -91,7 +91,8 @@ impl Client {
                 return false;
             }
             self.retry_calls(process, journal);
-            self.session = self.session.or_else(|| process.peer.create_session(process.read_clock(journal.now)).ok());
+            let clock_time = process.read_clock(journal.now);
+            self.session = self.session.or_else(|| process.peer.create_session(clock_time).ok());
             if self.session.is_none() {
                 return false;
             }

@@ -148,8 +148,8 @@ pub struct RunConfiguration {
     pub storage_size_shift: u32,
     /// The longest time between a peer's input and its flush, which sets how much it batches.
     pub max_scheduling_delay: Duration,
-    /// If set, each process detaches its shards most of the time, and their worker starts a batch up to this much later.
-    pub max_shard_worker_delay: Option<Duration>,
+    /// If set, each process detaches its shards and its core most of the time, and each of its threads stalls for up to this long.
+    pub max_thread_delay: Option<Duration>,
     /// The number of workers, which run in parallel. With more than one, the peers share their directories.
     pub worker_count: usize,
     /// Whether two of three peers leave their multicasts to the primary.
@@ -199,7 +199,7 @@ impl RunConfiguration {
             sync_latency: Duration::from_millis(1),
             storage_size_shift: 0,
             max_scheduling_delay: Duration::from_micros(50),
-            max_shard_worker_delay: None,
+            max_thread_delay: None,
             link_model: LinkModel::default(),
             worker_count: 1,
             has_primary_multicast: seed % 5 == 1,
@@ -295,7 +295,7 @@ impl RunConfiguration {
             changes_group_settings: random.random_bool(0.4),
             lowered_thresholds: ThresholdKind::ALL.into_iter().filter(|_| random.random_bool(0.3)).collect(),
             reads_receipts: seed % 3 == 2,
-            max_shard_worker_delay: matches!(seed % 11, 4..=6 | 8)
+            max_thread_delay: matches!(seed % 11, 4..=6 | 8)
                 .then(|| Duration::from_millis([1, 10, 100][(seed / 11 % 3) as usize])),
             has_devices: seed % 4 == 1,
             has_backups: seed % 13 < 4,

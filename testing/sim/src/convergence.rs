@@ -28,7 +28,8 @@ impl Simulation {
         let (now, token) = (self.cluster.now, self.status_query.0 + 1);
         self.status_query = (token, None);
         let Some(process) = self.cluster.get_active_process(peer) else { return false };
-        process.peer.query_cluster_status(process.read_clock(now), token);
+        let clock_time = process.read_clock(now);
+        process.peer.query_cluster_status(clock_time, token);
         self.cluster.request_flush(peer);
         true
     }

@@ -17,7 +17,7 @@ use listcast_wire::{Incarnation, PeerId, Time};
 use crate::DiskCondition;
 use crate::client::Client;
 use crate::disk::Volume;
-use crate::driver::ShardThread;
+use crate::driver::{CoreThread, ShardThread};
 use crate::history::PeerNumber;
 use crate::network::{Datagram, Interface, create_address};
 use crate::socket::Socket;
@@ -153,6 +153,7 @@ pub struct Process {
     pub peer: Peer,
     pub dispatcher: Dispatcher<Socket>,
     pub absence: AbsenceDetector,
+    pub core_thread: CoreThread,
     pub shard_thread: ShardThread,
     /// The tokens and results of the calls that have ended.
     completions: (Sender<Completion>, Receiver<Completion>),
@@ -182,6 +183,7 @@ impl Process {
             peer,
             dispatcher: Dispatcher::default(),
             absence,
+            core_thread: CoreThread::default(),
             shard_thread: ShardThread::default(),
             completions: channel(),
             clock_offset,
@@ -218,12 +220,8 @@ impl Process {
     }
 
     pub fn handle_datagram(&mut self, now: Time, mut datagram: Datagram) {
-        self.peer.handle_datagram(
-            self.read_clock(now),
-            datagram.get_source(),
-            &mut datagram.bytes,
-            &mut self.dispatcher,
-        );
+        let now = self.read_clock(now);
+        self.peer.handle_datagram(now, datagram.get_source(), &mut datagram.bytes, &mut self.dispatcher);
     }
 
     pub fn poll_completion(&mut self) -> Option<Completion> {
@@ -253,6 +251,7 @@ impl Process {
     /// Returns the peer's next deadline in simulated time.
     pub fn poll_timeout(&self) -> Option<Time> {
         let deadline = [self.peer.poll_timeout(), self.dispatcher.poll_timeout()].into_iter().flatten().min();
+        let deadline = self.core_thread.poll_timeout(&self.peer, deadline);
         deadline.map(|deadline| Time(deadline.0.saturating_sub(self.clock_offset.as_micros() as u64)))
     }
 }

@@ -28,7 +28,8 @@ impl Simulation {
         self.segment_checker.has_accepted_loss |= matches!(command, OperatorCommand::RecoverShard { .. });
         self.operator_command = (self.operator_command.0 + 1, None);
         if let Some(process) = self.cluster.get_active_process(peer) {
-            process.peer.submit_command(process.read_clock(now), self.operator_command.0, command);
+            let clock_time = process.read_clock(now);
+            process.peer.submit_command(clock_time, self.operator_command.0, command);
             self.cluster.request_flush(peer);
         }
     }
@@ -128,7 +129,8 @@ impl Simulation {
                 let now = self.cluster.now;
                 let process = self.cluster.get_active_process(peer).filter(|_| !drained_peers.contains(&peer));
                 let Some(process) = process else { continue };
-                match process.peer.evacuate_roles(process.read_clock(now)) {
+                let clock_time = process.read_clock(now);
+                match process.peer.evacuate_roles(clock_time) {
                     Err(reason) => tracing::trace!(peer, reason, "the drain was refused"),
                     Ok(Some(progress)) => tracing::trace!(peer, ?progress, "draining"),
                     Ok(None) => {

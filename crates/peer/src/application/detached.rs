@@ -4,7 +4,7 @@ use super::mailbox::{Input, InputBatch, Mailbox, Output, Pause};
 use super::roles::MemberRoles;
 use super::worker::CoreSlot;
 use crate::PeerCore;
-use crate::peer::{MAX_FLUSH_ROUNDS, find_message_group};
+use crate::peer::MAX_FLUSH_ROUNDS;
 use crate::shards::{OwnedContext, append_batch};
 use listcast_group::EventSink;
 use listcast_wire::{DirectoryVersion, Endpoint, Time};
@@ -15,8 +15,6 @@ use std::time::Duration;
 
 /// A subscriber takes 128 KiB after each flush. With larger batches it would fall behind, however fast it is.
 const MAX_FLUSH_BODY_BYTES: usize = 64 << 10;
-/// The memberships of the multicasts among this many inputs are loaded together, so that their cache misses overlap.
-const PREFETCH_INPUT_COUNT: usize = 24;
 /// The driver borrows the core at this interval to read its status. So it also waits for a core that hangs.
 pub(super) const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -133,13 +131,8 @@ impl Detached {
         max_body_bytes: usize,
         mut handle_multicast: impl FnMut(&mut MemberRoles, &OwnedContext, &[u8]),
     ) {
-        let (start_offset, mut prefetched_count) = (self.body_offset, 0);
+        let start_offset = self.body_offset;
         while self.body_offset - start_offset < max_body_bytes {
-            if prefetched_count == 0 {
-                self.prefetch_memberships();
-                prefetched_count = PREFETCH_INPUT_COUNT;
-            }
-            prefetched_count -= 1;
             let Some(input) = self.inputs.pop_front() else { return };
             match input {
                 Input::FromShard(from, message) => {
@@ -163,15 +156,6 @@ impl Detached {
                 Input::BacklogEnded(endpoint) => self.backlogged_hops.retain(|&hop| hop != endpoint),
             }
         }
-    }
-
-    fn prefetch_memberships(&self) {
-        let mut bodies = &self.bodies[self.body_offset..];
-        let groups = self.inputs.iter().take(PREFETCH_INPUT_COUNT).filter_map(|input| match *input {
-            Input::Multicast(length) => find_message_group(bodies.split_off(..length)?),
-            _ => None,
-        });
-        self.roles.member.prefetch_memberships(groups);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

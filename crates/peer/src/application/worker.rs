@@ -37,8 +37,8 @@ pub struct CoreWorker {
 }
 
 impl CoreWorker {
-    /// Calls `drive` with the core and the sink that its methods take, unless the peer has borrowed the core or is far
-    /// behind with its inputs. `drive` must end as a driver's iteration does: with a flush, the transmits and the timeout.
+    /// Calls `drive` with the core and the sink that its methods take, unless the peer has borrowed the core, is far
+    /// behind with its inputs, or must exit. `drive` must end as a driver's iteration does: with a flush, the transmits and the timeout.
     pub fn run_batch(&self, drive: impl FnOnce(&mut PeerCore, &mut dyn EventSink)) -> WorkerProgress {
         if self.slot.has_ended.load(Ordering::Acquire) {
             return WorkerProgress::Ended;
@@ -47,6 +47,10 @@ impl CoreWorker {
             return WorkerProgress::Idle;
         }
         let Some(core) = &mut *self.slot.lock_core() else { return WorkerProgress::Idle };
+        // A driver with one thread would not flush it again.
+        if core.needs_restart() || core.get_fatal_error().is_some() {
+            return WorkerProgress::Idle;
+        }
         drive(core, &mut UnusedSink);
         WorkerProgress::Busy
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_forward::ForwardOutput;
 use listcast_group::EventSink;
+use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::ToMember;
 use listcast_member::MemberOutput;
 use listcast_transport::Transport;
@@ -200,7 +201,8 @@ impl PeerCore {
                 self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body.clone());
                 let (outputs, transport) = (self.forwarder.get_outputs().range(first_index..), &self.network.transport);
                 if let Some(next_hops) = find_backlogs(&context, transport, is_sink_behind(), &destinations, outputs)
-                    && let Some(Ok(group)) = super::find_message_group(&body).map(str::parse)
+                    && let Ok(Broadcast::Message(message)) = listcast_wire::decode(&body)
+                    && let Ok(group) = message.group.parse()
                 {
                     let delivered_bytes = body.len() * destinations.indexes().len();
                     self.member.pause_sends(&context, Pause { group, next_hops, delivered_bytes });

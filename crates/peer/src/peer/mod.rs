@@ -33,7 +33,6 @@ use listcast_storage::{Storage, StorageError};
 use listcast_transport::{ClusterSecret, Identity, Transmit, TransmitBatch, Transport};
 use listcast_wire::{Incarnation, PeerId, Time};
 use member_queue::MemberLocation;
-pub(crate) use prefetch::find_message_group;
 pub(crate) use route::MAX_FLUSH_ROUNDS;
 use std::net::SocketAddr;
 use xxhash_rust::xxh3::xxh3_64;

@@ -156,7 +156,7 @@ fn ack_after_the_announced_exit_is_saved() {
 fn trace_reaches_every_member_and_delivers_nothing() {
     let mut scenario = Scenario::new(5, 12);
     scenario.network.call_peer(2, |peer, now| peer.start_trace(now, 3, get_group_name()));
-    let (token, trace) = scenario.network.wait_for_result(2, Peer::poll_trace);
+    let (token, trace) = scenario.network.wait_for_result(2, |peer| peer.poll_trace());
     let trace = trace.unwrap();
     assert_eq!((token, trace.hops.len(), trace.missing_destinations.len()), (3, 4, 0));
     scenario.check_deliveries();

@@ -117,7 +117,7 @@ fn revoked_peer_fails_and_is_not_admitted_again() {
     network.call_peer(1, |peer, now| {
         peer.submit_command(now, 8, listcast_directory::control::OperatorCommand::Revoke { peer_id })
     });
-    assert_eq!(network.wait_for_result(1, Peer::poll_operator_result), (8, Ok(())));
+    assert_eq!(network.wait_for_result(1, |peer| peer.poll_operator_result()), (8, Ok(())));
     assert_eq!(wait_for_fatal_error(&mut network, index), FatalError::Revoked);
     network.kill_node(index);
     network.start_node(index);

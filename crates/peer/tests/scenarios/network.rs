@@ -196,7 +196,7 @@ impl Network {
 
     pub fn query_status(&mut self, index: usize) -> Result<ClusterStatus, OperationError> {
         self.call_peer(index, |peer, now| peer.query_cluster_status(now, 1));
-        self.wait_for_result(index, Peer::poll_cluster_status).1
+        self.wait_for_result(index, |peer| peer.poll_cluster_status()).1
     }
 
     /// Waits until the directories agree, and the shards and controllers are where they should be.

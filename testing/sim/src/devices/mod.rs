@@ -96,7 +96,8 @@ impl Simulation {
     pub fn connect_device(&mut self, peer: PeerNumber, options: ConnectOptions) -> Option<ConnectionNumber> {
         let now = self.cluster.now;
         let process = self.cluster.get_active_process(peer)?;
-        let id = process.peer.connect_device(process.read_clock(now), options.clone()).ok()?;
+        let clock_time = process.read_clock(now);
+        let id = process.peer.connect_device(clock_time, options.clone()).ok()?;
         let (number, run_count) = (self.history.devices.connections.len(), self.cluster.machines[peer].run_count);
         tracing::debug!(number, peer, ?options, "device connects");
         let stamp = self.history.create_stamp(now);
@@ -133,7 +134,8 @@ impl Simulation {
         let OpenConnection { peer, run_count, id, .. } = *open;
         let (now, is_same_run) = (self.cluster.now, self.cluster.machines[peer].run_count == run_count);
         let Some(process) = self.cluster.get_active_process(peer).filter(|_| is_same_run) else { return false };
-        process.peer.handle_device_command(process.read_clock(now), id, command.clone());
+        let clock_time = process.read_clock(now);
+        process.peer.handle_device_command(clock_time, id, command.clone());
         self.record_device_item(number, Item::Command(command));
         self.cluster.request_flush(peer);
         true

@@ -80,7 +80,8 @@ impl Driver<'_> {
             (&mut *self.output, self.environment.network);
         while network.get_writable_time(self.now, interface).is_none() {
             buffer.clear();
-            let Some(transmit) = process.peer.poll_transmit(process.read_clock(self.now), buffer) else { break };
+            let clock_time = process.read_clock(self.now);
+            let Some(transmit) = process.peer.poll_transmit(clock_time, buffer) else { break };
             let (to, segment_size) = (transmit.destination, transmit.segment_size.unwrap_or(buffer.len()));
             let is_size_valid = (1..=MAX_DATAGRAM_BYTES).contains(&segment_size);
             let Some(receiver) = find_peer(to).filter(|receiver| *receiver < network.sites.len() && is_size_valid)

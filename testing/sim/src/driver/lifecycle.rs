@@ -70,11 +70,13 @@ impl Driver<'_> {
     /// one. Returns the heap bytes that only the peer owned.
     pub fn stop_process(&mut self, outcome: Option<CrashOutcome>) -> Option<usize> {
         let machine = &mut *self.machine;
-        let Process { peer, absence, is_paused, .. } = *machine.process.take()?;
+        let Process { peer, absence, is_paused, core_thread, .. } = *machine.process.take()?;
         let journal = &mut Journal { now: self.now, peer: self.peer, entries: &mut self.output.entries };
         tracing::info!("process ended");
         if is_paused {
             machine.client.handle_pause_end(journal);
+        } else if core_thread.has_loop_stalled {
+            machine.client.extend_deadlines(journal, core_thread.last_loop_time);
         } else if let Some(processor) = &mut machine.interface.processor {
             machine.client.extend_deadlines(journal, processor.ready_time.take().unwrap_or(self.now));
         }

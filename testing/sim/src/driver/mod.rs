@@ -1,9 +1,11 @@
 //! Plays the part of the operating system and of the node's event loop for one machine.
 
+mod core_thread;
 mod io;
 mod lifecycle;
 mod shard_thread;
 
+pub use core_thread::CoreThread;
 pub use shard_thread::ShardThread;
 
 use listcast_group::Operation;
@@ -58,7 +60,8 @@ impl Driver<'_> {
         if let Some(shared) = self.environment.directories.filter(|shared| shared.is_offered)
             && let Some(process) = self.machine.get_active_process()
         {
-            process.peer.offer_directory(process.read_clock(self.now), &shared.newest);
+            let clock_time = process.read_clock(self.now);
+            process.peer.offer_directory(clock_time, &shared.newest);
         }
         let has_input = match event {
             IoEvent::Datagram(datagram) => self.receive_datagram(datagram),
@@ -198,7 +201,8 @@ impl Driver<'_> {
             process.handle_datagram(self.now, datagram);
         }
         let has_more_input = !processor.socket_buffer.is_empty();
-        process.peer.finish_batch(process.read_clock(self.now), datagram_count, has_more_input);
+        let clock_time = process.read_clock(self.now);
+        process.peer.finish_batch(clock_time, datagram_count, has_more_input);
         self.flush_process()?;
         let usage = self.machine.usage - start_usage;
         if let Some(processor) = &mut self.machine.interface.processor {
@@ -211,8 +215,12 @@ impl Driver<'_> {
     }
 
     fn flush_process(&mut self) -> Result<(), Violation> {
-        self.switch_shard_thread();
-        let has_completion = self.machine.get_active_process().is_some() && self.run_application();
+        self.switch_threads();
+        let has_completion = self.schedule_event_loop() && self.run_application();
+        if let Some(process) = self.machine.get_active_process() {
+            let now = process.read_clock(self.now);
+            process.core_thread.flush_core(&mut process.peer, now);
+        }
         let Some(process) = self.machine.process.as_ref().filter(|process| !process.is_paused) else { return Ok(()) };
         self.machine.usage.wake_count += 1;
         if self.environment.directories.is_some() && process.peer.get_roles().is_controller_leader {

@@ -9,16 +9,20 @@ use listcast_peer::{ShardWorker, WorkerProgress};
 use listcast_wire::Time;
 
 use super::Driver;
-use crate::draw_duration;
 use crate::worker::IoEvent;
+use crate::{Random, draw_duration};
 
-/// The bounds of the time for which the shards stay attached or detached.
+/// The bounds of the time for which the shards or the core stay attached or detached.
 const MIN_PERIOD: Duration = Duration::from_millis(1);
 const MAX_ATTACHED_PERIOD: Duration = Duration::from_secs(2);
 const MAX_DETACHED_PERIOD: Duration = Duration::from_secs(30);
 
+pub(super) fn draw_period(random: &mut Random, is_detached: bool) -> Duration {
+    draw_duration(random, MIN_PERIOD, if is_detached { MAX_DETACHED_PERIOD } else { MAX_ATTACHED_PERIOD })
+}
+
 #[derive(Default)]
-struct WakeFlag(AtomicBool);
+pub(super) struct WakeFlag(AtomicBool);
 
 impl Wake for WakeFlag {
     fn wake(self: Arc<Self>) {
@@ -51,11 +55,12 @@ impl ShardThread {
 }
 
 impl Driver<'_> {
-    /// Attaches or detaches the shards if that is due. A flush must follow.
-    pub(super) fn switch_shard_thread(&mut self) {
-        let is_enabled = self.environment.configuration.max_shard_worker_delay.is_some();
-        let Some(process) = self.machine.get_active_process().filter(|_| is_enabled) else { return };
+    /// Attaches or detaches the shards and the core if that is due. A flush must follow.
+    pub(super) fn switch_threads(&mut self) {
+        let Some(max_delay) = self.environment.configuration.max_thread_delay else { return };
+        let Some(process) = self.machine.get_active_process() else { return };
         let (now, thread) = (process.read_clock(self.now), &mut process.shard_thread);
+        process.core_thread.begin_flush(&mut process.peer, now, max_delay, self.random);
         if self.now < thread.switch_time {
             return;
         }
@@ -67,19 +72,19 @@ impl Driver<'_> {
             let (worker_waker, peer_waker) = (thread.worker_flag.clone().into(), thread.peer_flag.clone().into());
             thread.worker = process.peer.detach_shards(now, worker_waker, peer_waker);
         }
-        let max_period = if thread.worker.is_some() { MAX_DETACHED_PERIOD } else { MAX_ATTACHED_PERIOD };
-        thread.switch_time = self.now + draw_duration(self.random, MIN_PERIOD, max_period);
+        thread.switch_time = self.now + draw_period(self.random, thread.worker.is_some());
     }
 
     /// Schedules the worker and the peer if the other has woken them.
     pub(super) fn forward_wakes(&mut self) {
-        let Some(max_delay) = self.environment.configuration.max_shard_worker_delay else { return };
-        let Some(thread) = self.machine.get_active_process().map(|process| &mut process.shard_thread) else { return };
+        let Some(max_delay) = self.environment.configuration.max_thread_delay else { return };
+        let Some(process) = self.machine.get_active_process() else { return };
+        let thread = &mut process.shard_thread;
         if thread.worker_flag.take_wake() && thread.run_time.is_none() && thread.worker.is_some() {
             let run_time = self.now + draw_duration(self.random, Duration::from_micros(1), max_delay);
             self.output.events.push(*thread.run_time.insert(run_time), (self.peer, IoEvent::RunShardWorker));
         }
-        if thread.peer_flag.take_wake() {
+        if thread.peer_flag.take_wake() | process.core_thread.loop_flag.take_wake() {
             self.request_flush();
         }
     }

@@ -134,7 +134,8 @@ impl Fleet {
         let (now, directory) = (self.now(), self.directory().clone());
         self.simulation.cluster.request_flush(peer as usize);
         let process = self.get_machine_mut(peer).get_active_process()?;
-        process.peer.offer_directory(process.read_clock(now), &directory);
+        let clock_time = process.read_clock(now);
+        process.peer.offer_directory(clock_time, &directory);
         Some(&mut process.peer)
     }
 
@@ -148,7 +149,7 @@ impl Fleet {
     }
 
     pub fn count_ready_peers(&self) -> u32 {
-        (0..self.machine_count()).filter(|&peer| self.get_peer(peer).is_some_and(Peer::is_ready)).count() as u32
+        (0..self.machine_count()).filter(|&peer| self.get_peer(peer).is_some_and(|peer| peer.is_ready())).count() as u32
     }
 
     pub fn sum_usage(&self) -> Usage {

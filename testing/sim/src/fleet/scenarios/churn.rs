@@ -82,7 +82,7 @@ pub(super) fn measure_site_loss(experiment: &mut Experiment, report: &mut Report
     let mut evicted_peers = std::collections::BTreeSet::new();
     // The directory may still list a peer that the last phase of churn has killed.
     let is_healthy =
-        |&peer: &u32| is_live(experiment, peer) && experiment.fleet.get_peer(peer).is_some_and(Peer::is_ready);
+        |&peer: &u32| is_live(experiment, peer) && experiment.fleet.get_peer(peer).is_some_and(|peer| peer.is_ready());
     let survivors: Vec<_> = survivors.into_iter().filter(is_healthy).collect();
     let (mut detection_duration, mut recovery_duration) = (None, None);
     let duration = experiment.wait_until("the site is marked down and every shard serves", |experiment| {
