@@ -49,23 +49,29 @@ impl Primary {
         }
     }
 
+    /// Returns the duration of the latest local sync, or of the running one if that is longer.
+    pub(super) fn get_local_latency(&self, now: Time) -> Duration {
+        self.latency_check.sync_latency.max(self.local_waiting_since.map_or(Duration::ZERO, |since| now - since))
+    }
+
     fn compare_replicas(&mut self, environment: &mut Environment) {
         let floor_latency = self.get_floor_latency(environment.context);
+        let local_latency = self.get_local_latency(environment.context.now);
         let (context, check) = (environment.context, &mut self.latency_check);
         let followers = self.followers.iter().filter(|follower| follower.is_measured());
         let mut latencies: Vec<_> =
             followers.map(|follower| (follower.get_latency(context.now), follower.endpoint)).collect();
-        latencies.push((check.sync_latency, context.local));
+        latencies.push((local_latency, context.local));
         latencies.sort_unstable();
         // After an idle time, the latest samples may be those of the previous comparison.
         let interval = context.now - std::mem::replace(&mut check.comparison_time, context.now);
         let previous_outlier = check.outlier.take().filter(|_| interval < MAX_COMPARISON_INTERVAL);
         let [.., (other_latency, _), (latency, replica)] = latencies[..] else { return };
         // A slow follower is suspended, so it must not hide a slow primary.
-        let is_local_slow = is_much_slower(check.sync_latency, floor_latency);
+        let is_local_slow = is_much_slower(local_latency, floor_latency);
         check.local_report_count *= u32::from(is_local_slow);
         let (other_latency, latency, replica) = match is_local_slow {
-            true => (floor_latency, check.sync_latency, context.local),
+            true => (floor_latency, local_latency, context.local),
             false => (other_latency, latency, replica),
         };
         let distance =

@@ -107,8 +107,7 @@ impl Primary {
     pub(super) fn get_floor_latency(&self, context: &Context) -> Duration {
         let followers = self.followers.iter().filter(|follower| follower.is_measured());
         let mut latencies: SmallVec<[Duration; 8]> = followers.map(|next| next.get_latency(context.now)).collect();
-        let local_waiting_time = self.local_waiting_since.map_or(Duration::ZERO, |since| context.now - since);
-        latencies.push(self.latency_check.sync_latency.max(local_waiting_time));
+        latencies.push(self.get_local_latency(context.now));
         latencies.sort_unstable();
         latencies[context.directory.get_replica_floor().clamp(1, latencies.len()) - 1]
     }
