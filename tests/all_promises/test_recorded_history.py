@@ -10,8 +10,11 @@ RUNS = {
     "crashes_and_partitions": Options(faults="process,network,disk", seed=2, duration_s=40),
     "absences": Options(faults="absence,network", retention_ms=1000, offline_member_counts="0,70,300", duration_s=40),
     "topology": Options(faults="topology,empty-disk", storage_client_count=0, member_count=5, duration_s=40),
-    "sealed_segments": Options(
+    "segments_devices_and_backups": Options(
         faults="process,slow-primary,tokens",
+        node_arguments="--threads=toggle",
+        device_count=2,
+        restore_count=1,
         init_arguments="--seal-size=1MiB",
         shard_count=1,
         history_share=0.7,

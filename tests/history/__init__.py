@@ -1,9 +1,9 @@
 """Records what applications do and see while real nodes fail under load, and checks that record against the promises.
 
 It complements `listcast-blackbox`: it uses the three client libraries and shared workers, changes the topology, and
-checks lists, member pages, settings and `long_absence`. One manager per name makes that name's changes one after the
-other, so the checker knows every state and needs no search. After a change that ends as unknown, the group is not
-checked further.
+checks lists, member pages, settings, `long_absence`, MQTT clients and the contents of a restored backup. One manager
+per name makes that name's changes one after the other, so the checker knows every state and needs no search. After a
+change that ends as unknown, the group is not checked further.
 
 It does not check:
 
@@ -12,5 +12,6 @@ It does not check:
 - Which worker holds a group. Once a worker or its node has failed, a shared subscription may repeat events.
 - Concurrent changes of one group's membership, open groups, and HTTP sends.
 - Idempotency keys for longer than the cluster's retention period.
-- Restores and forced recoveries. It reports every skip of sequences.
+- The wills, retained values and filter changes of MQTT clients, and groups that they share with peers.
+- What members get after a restore or a forced recovery. It reports every skip of sequences.
 """

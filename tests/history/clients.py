@@ -83,8 +83,9 @@ class Client(abc.ABC):
         if offline_count := notes.get("offline_count"):
             offline_ids = [f"{OFFLINE_PREFIX}{random.getrandbits(96):024x}" for _ in range(offline_count)]
             fields["members"] = fields["members"] + offline_ids
+        recorded_op = "send_transient" if fields.get("durable") is False else op
         record = self.history.append_record(
-            "call", op=op, peer=self.node.peer_id, group=group, client=self.kind, arguments=arguments, **notes
+            "call", op=recorded_op, peer=self.node.peer_id, group=group, client=self.kind, arguments=arguments, **notes
         )
         future = asyncio.Future[Record]()
 

@@ -160,6 +160,31 @@ async def lose_packets(injector: Injector) -> None:
     await hold_network_fault()
 
 
+async def lose_site(injector: Injector) -> None:
+    """The other sites must serve every shard with all its replicas, so they need five storage hosts."""
+    if not await injector.require_health():
+        return
+    control, action = injector.control, random.choice(["kill", "pause", "isolate", "erase_disk"])
+    site = control.get_site(random.randrange(injector.options.site_count))
+    nodes = [node for node in injector.list_present_nodes() if control.get_site(node.index) == site]
+    injector.record_fault("kill" if action == "erase_disk" else action, nodes, site=site, loss=action)
+    injector.absent_nodes.update(nodes)
+    if action == "isolate":
+        control.isolate_nodes(nodes)
+    elif action == "pause":
+        control.set_paused(nodes, True)
+    else:
+        control.kill_nodes(nodes)
+    for node in nodes if action == "erase_disk" else []:
+        control.erase_disk(node)
+    await asyncio.sleep(3)
+    await injector.require_health()
+    await hold_network_fault()
+    control.set_paused(nodes, False)
+    control.start_nodes(nodes)
+    injector.absent_nodes.difference_update(nodes)
+
+
 async def choose_primary(injector: Injector) -> Node:
     """Returns any storage node if none says that it is a primary."""
     nodes = injector.list_storage_nodes()

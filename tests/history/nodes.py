@@ -6,6 +6,7 @@ import signal
 from collections.abc import Iterable, Sequence
 
 from harness import Cluster, Node, drop_packets
+from harness.mqtt import MQTT_PORT
 from harness.packet_filter import UDP
 from harness.polling import poll_until_async
 
@@ -23,9 +24,13 @@ class NodeControl:
     def create_node(self, is_storage: bool) -> Node:
         arguments = ["--disk-quota", self.options.disk_quota] if self.options.disk_quota else []
         arguments += self.options.node_arguments.split() + ([] if is_storage else self.options.member_arguments.split())
-        site = f"site-{len(self.cluster.nodes) % self.options.site_count}"
-        self.active.append(self.cluster.create_node(is_storage, arguments, site))
-        return self.active[-1]
+        node = self.cluster.create_node(is_storage, arguments, self.get_site(len(self.cluster.nodes)))
+        node.arguments += [f"--mqtt={node.ip}:{MQTT_PORT}", "--mqtt-anonymous"] if self.options.device_count else []
+        self.active.append(node)
+        return node
+
+    def get_site(self, index: int) -> str:
+        return f"site-{index % self.options.site_count}"
 
     def start_nodes(self, nodes: Iterable[Node]) -> None:
         for node in nodes:

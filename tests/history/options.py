@@ -26,6 +26,10 @@ class Options:
     member_arguments: str = ""
     # For example "0.4.0". The storage nodes without an application start with it, and the profile "upgrade" moves them.
     previous_release: str = ""
+    # Comma-separated prefixes such as "group-1", which get the sites as their homes in turn.
+    home_prefixes: str = ""
+    # With 1, the cluster is backed up during the faults, and the last backup is restored and read.
+    restore_count: int = 0
 
     # The storage nodes that also run an application, as each member does.
     storage_client_count: int = 3
@@ -33,6 +37,8 @@ class Options:
     worker_count: int = 2
     max_manager_count: int = 99
     senders_per_client: int = 2
+    # MQTT clients, for which every node is an edge.
+    device_count: int = 0
 
     group_count: int = 24
     send_interval_s: float = 0.08

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -11,8 +12,10 @@ from harness.executables import get_previous_executable
 
 from . import faults, procedures
 from .applications import Applications
+from .backups import Backups
 from .bulk_load import BulkLoad
 from .check import check_history
+from .devices import Devices
 from .injector import Injector
 from .nodes import NodeControl
 from .options import Options
@@ -28,6 +31,7 @@ COVERAGE_METRICS = {
     "shard_segment_repair_total",
     "shard_segment_rewrite_total",
     "shard_segments",
+    "node_thread_start_total",
 }
 
 Fault = Callable[[Injector], Awaitable[None]]
@@ -51,6 +55,7 @@ PROFILES: dict[str, list[Fault]] = {
         faults.isolate_and_kill_nodes,
     ],
     "slow-primary": [faults.degrade_primary_links, faults.throttle_primary],
+    "site": [faults.lose_site],
     "empty-disk": [faults.erase_disk],
     "disk": [faults.erase_disk, faults.roll_back_disk],
     "workers": [faults.replace_worker],
@@ -99,7 +104,7 @@ async def wait_for_deliveries(history: History) -> None:
     for _ in range(12):
         record_count = len(history.records)
         await asyncio.sleep(5)
-        if len(history.records) == record_count:
+        if all(record.get("kind") == "resumption" for record in history.records[record_count:]):
             rules = check_history(history.records).violations
             if not any(rule.endswith("missing at the end") for rule in rules):
                 return
@@ -117,7 +122,7 @@ async def record_coverage(control: NodeControl, history: History) -> None:
                 maximums[name] = max(maximums.get(name, 0), int(metrics[name]))
 
 
-async def run_cluster(injector: Injector) -> None:
+async def run_cluster(injector: Injector, exit_stack: contextlib.AsyncExitStack) -> None:
     control, applications, history, options = (
         injector.control,
         injector.applications,
@@ -134,14 +139,22 @@ async def run_cluster(injector: Injector) -> None:
     control.start_nodes(nodes)
     require(await injector.poll_health(90), "the cluster is not healthy 90 s after its start")
     peers = {node.peer_id: node.name for node in nodes}
-    history.append_record("origin", retention_ms=options.retention_ms, has_quota=bool(options.disk_quota), peers=peers)
+    fields = {"retention_ms": options.retention_ms, "has_quota": bool(options.disk_quota), "peers": peers}
+    history.append_record("origin", wall_time=time.time(), has_upgrade=bool(options.previous_release), **fields)
+    for index, prefix in enumerate(filter(None, options.home_prefixes.split(","))):
+        nodes[0].run_command("namespace", "create", prefix, "--site", control.get_site(index))
     await applications.start_clients(client_nodes, options)
+    devices = Devices(history, client_nodes[0], control.active, options.device_count)
+    exit_stack.push_async_callback(devices.close)
+    await devices.start_publishing()
     workload = Workload(applications.clients, applications.managers, options)
     bulk_load = BulkLoad(applications.clients[-2].node, history, options.bulk_message_count)
     bulk_task = asyncio.create_task(bulk_load.send_batches())
     coverage_task = asyncio.create_task(record_coverage(control, history))
 
-    await inject_faults(injector, history.get_time() + options.duration_s)
+    end_time, backups = history.get_time() + options.duration_s, Backups(injector)
+    backup_tasks = [backups.take_backups(end_time)] if options.restore_count else []
+    await asyncio.gather(inject_faults(injector, end_time), *backup_tasks)
 
     bulk_task.cancel()
     is_healthy = await injector.require_health()
@@ -156,10 +169,14 @@ async def run_cluster(injector: Injector) -> None:
         for group in workload.groups:
             await applications.managers[0].start_call("show", group)
         await asyncio.to_thread(bulk_load.check_groups)
+        await devices.record_saved_messages()
     coverage_task.cancel()
     await wait_for_deliveries(history)
     if is_healthy:
         await asyncio.to_thread(applications.check_revoked_tokens, control.active)
+    if options.restore_count:
+        admins = {name: group.admin for name, group in workload.groups.items()}
+        await asyncio.to_thread(backups.record_restored_groups, admins)
 
 
 async def record_history(output_directory: Path, options: Options) -> list[Record]:
@@ -172,9 +189,8 @@ async def record_history(output_directory: Path, options: Options) -> list[Recor
     executable = get_previous_executable(options.previous_release) if options.previous_release else RELEASE_EXECUTABLE
     network = PrivateLoopback()
     with Cluster(output_directory, init_arguments=arguments, executable=executable, network=network) as cluster:
-        try:
-            await run_cluster(Injector(NodeControl(cluster, options), applications, history))
-        finally:
-            await applications.close()
-            save_records(output_directory / HISTORY_FILE_NAME, history.records)
+        async with contextlib.AsyncExitStack() as exit_stack:
+            exit_stack.callback(save_records, output_directory / HISTORY_FILE_NAME, history.records)
+            exit_stack.push_async_callback(applications.close)
+            await run_cluster(Injector(NodeControl(cluster, options), applications, history), exit_stack)
     return history.records

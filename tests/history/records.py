@@ -11,7 +11,8 @@ from typing import Any
 
 from harness import encode_payload
 
-# A JSON object with a `time` in seconds, and a `type`: "origin", "call", "event", "fault", "coverage" or "violation".
+# A JSON object with a `time` in seconds, and a `type`: "origin", "call", "event", "device", "fault", "coverage" or
+# "violation".
 Record = dict[str, Any]
 
 LIBRARY_KINDS = ("rust", "typescript", "python")

@@ -1,6 +1,6 @@
 """Each test plants one anomaly in a recorded history that passes, and requires that the checker reports its rule.
 
-sample.jsonl.xz is from `python -m history record DIRECTORY --faults none --duration-s 3`.
+sample.jsonl.xz is from `python -m history record DIRECTORY --faults none --duration-s 3 --device-count 2`.
 """
 
 import json
@@ -205,6 +205,56 @@ def exceed_timeout(records):
     choose_record(records, op="show", client="python")["end"] += 100
 
 
+def change_timestamp(records):
+    choose_message(records)["saved_at_ms"] += 1
+
+
+def delay_timestamps(records):
+    choose_record(records, type="origin")["wall_time"] -= 60
+
+
+def repeat_transient(records):
+    records.append(choose_record(records, kind="transient"))
+
+
+def delay_transient(records):
+    records.remove(event := choose_record(records, kind="transient", is_shared=False))
+    records.append(event)
+
+
+def misdirect_transient(records):
+    records.append(choose_record(records, kind="transient") | {"peer": "0" * 32})
+
+
+def refuse_delivered_transient(records):
+    message_id = choose_record(records, kind="transient")["message_id"]
+    refuse_call(choose_record(records, op="send_transient", message_id=message_id), "unavailable")
+
+
+def lose_publication(records):
+    choose_record(records, kind="saved")["labels"].pop()
+
+
+def repeat_publication(records):
+    choose_record(records, kind="saved")["labels"] *= 2
+
+
+def reorder_publications(records):
+    choose_record(records, kind="saved")["labels"].reverse()
+
+
+def drop_device_delivery(records):
+    records.remove(choose_record(records, kind="delivery", qos=2))
+
+
+def repeat_device_delivery(records):
+    records.append(choose_record(records, kind="delivery", qos=2))
+
+
+def lose_session(records):
+    choose_record(records, kind="resumption")["is_present"] = False
+
+
 EXPECTED_RULES = {
     drop_message: "message ",
     repeat_message: "repeated or reordered event",
@@ -237,6 +287,18 @@ EXPECTED_RULES = {
     lose_confirmed_ack: "confirmed ack was lost",
     change_setting: "wrong summary",
     exceed_timeout: "timeout exceeded",
+    change_timestamp: "wrong timestamp",
+    delay_timestamps: "wrong timestamp",
+    repeat_transient: "repeated transient message",
+    delay_transient: "reordered transient message",
+    misdirect_transient: "event outside a membership",
+    refuse_delivered_transient: "refused send was delivered",
+    lose_publication: "publication lost",
+    repeat_publication: "publication saved twice",
+    reorder_publications: "publication order",
+    drop_device_delivery: "wrong delivery to a device",
+    repeat_device_delivery: "repeated or reordered delivery at QoS 2",
+    lose_session: "session lost",
 }
 
 

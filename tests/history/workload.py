@@ -120,10 +120,12 @@ class Workload:
                 continue
             self._sending_pairs.add((client, name))
             group, records = self.groups[name], []
-            mode = random.choices(["pipeline", "keyed", "conditional", "replay"], [5, 4, 1, 1])[0]
+            mode = random.choices(["pipeline", "keyed", "conditional", "replay", "transient"], [5, 4, 1, 1, 2])[0]
             if mode == "replay" and saved_sends:
                 saved_name, notes, fields = random.choice(saved_sends)
                 await client.start_call("send", saved_name, notes, **fields, timeout_ms=3000)
+            elif mode == "transient":
+                await asyncio.gather(*(self._send_transient(client, name) for _ in range(random.choice([1, 5]))))
             elif mode == "pipeline":
                 sends = [self._build_send(group) for _ in range(random.choice([1, 1, 3, self.options.pipeline_length]))]
                 timeout = {"timeout_ms": random.choice([50, 1000])} if random.random() < 0.3 else {}
@@ -140,6 +142,11 @@ class Workload:
             sequences = [record["value"] for record in records if isinstance(record["value"], int)]
             group.last_sequence = max([group.last_sequence, *sequences])
             self._sending_pairs.discard((client, name))
+
+    def _send_transient(self, client: Client, name: str) -> asyncio.Future[Record]:
+        message_id = next(self._message_ids)
+        payload = create_payload(message_id, choose_number(self.options.payload_sizes))
+        return client.start_call("send", name, {"message_id": message_id}, payload=payload, durable=False)
 
     async def _send_with_retries(self, client: Client, name: str, notes: Record, fields: Item) -> Record:
         """Repeats a keyed send until it is resolved, and sometimes once more. Returns the last attempt."""

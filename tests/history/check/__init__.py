@@ -6,10 +6,12 @@ from ..clients import LIBRARY_TIMEOUT_MS
 from ..records import RAW_KINDS, Record
 from ..workload import CONTENDED_GROUP
 from .deliveries import check_deliveries
+from .devices import check_devices
 from .model import Group, Report, Run
 from .order import check_real_time_order, check_sends, has_skip
 from .reads import check_list, check_read
 from .refusals import check_refusal
+from .transients import check_transients
 
 # The time by which a library's answer may exceed its timeout on a loaded machine.
 TIMEOUT_MARGIN_S = 3
@@ -26,6 +28,7 @@ def check_history(records: list[Record]) -> Report:
     for call in run.calls.get(None, []):
         check_list(run, groups, call)
     check_contention(run)
+    check_devices(run)
     return run.report
 
 
@@ -35,6 +38,7 @@ def check_group(group: Group) -> None:
     if has_skip(group):
         return
     check_deliveries(group)
+    check_transients(group)
     for call in group.calls:
         if call["end"] < group.uncertain_time:
             if call["outcome"] == "refused":

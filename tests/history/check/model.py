@@ -35,10 +35,16 @@ class Run:
         self.report, self.node_names = Report(), origin["peers"]
         self.retention_s: float = origin["retention_ms"] / 1000
         self.has_quota: bool = origin["has_quota"]
+        self.has_upgrade: bool = origin["has_upgrade"]
+        # The Unix time at which the history's time is 0.
+        self.wall_time: float = origin["wall_time"] - origin["time"]
         self.faults = [record for record in records if record["type"] == "fault"]
         # By group. A list of groups has none.
         self.calls: dict[str | None, list[Record]] = collections.defaultdict(list)
         self.events: dict[str, list[Record]] = collections.defaultdict(list)
+        self.transient_events: dict[str, list[Record]] = collections.defaultdict(list)
+        # By their `kind`.
+        self.device_records: dict[str, list[Record]] = collections.defaultdict(list)
         # The times of `long_absence`, by peer.
         self.absence_times: dict[str, list[float]] = collections.defaultdict(list)
         for record in records:
@@ -46,6 +52,9 @@ class Run:
                 self.report_violation(record["rule"], f"t={record['time']:.2f} {record['detail']}")
             elif record["type"] == "coverage":
                 self.report.counts.update(record["maximums"])
+            elif record["type"] == "device":
+                self.device_records[record["kind"]].append(record)
+                self.report.counts[f"device {record['kind']}"] += 1
             elif record["type"] == "fault":
                 self.report.counts["faults"] += 1
             elif record["type"] == "call":
@@ -57,6 +66,8 @@ class Run:
                 self.report.counts[f"event {record['kind']} {record.get('reason', '')}".strip()] += 1
                 if record["kind"] == "long_absence":
                     self.absence_times[record["peer"]].append(record["time"])
+                elif record["kind"] == "transient":
+                    self.transient_events[record["group"]].append(record)
                 else:
                     self.events[record["group"]].append(record)
 
@@ -123,6 +134,8 @@ class Group:
         # The messages by sequence, and the calls of each message ID.
         self.messages: dict[int, Message] = {}
         self.attempts: dict[int, list[Record]] = {}
+        # The events and the pages' rows of each sequence.
+        self.rows: dict[int, list[Record]] = collections.defaultdict(list)
         self._apply_changes()
         self._collect_messages()
         self.sequences = sorted(self.messages)
@@ -238,6 +251,7 @@ class Group:
         rows = [row for page in pages for row in page.get("messages", page.get("entries"))]
         for row in [event for event in self.events if event["kind"] == "message"] + rows:
             self._add_message(row["sequence"], Message(row["sender"], row.get("key"), row["message_id"]), row)
+            self.rows[row["sequence"]].append(row)
 
     def _add_message(self, sequence: int, message: Message, source: Record) -> None:
         known = self.messages.get(sequence)

@@ -2,11 +2,13 @@
 
 import math
 
-from ..records import REMOVAL_ID
+from ..records import REMOVAL_ID, Record
 from .model import Group, Observation
 
 # No run has this many sends, and each skip is far larger.
 MAX_SEQUENCE = 10**9
+# A node reads its clock once per batch of inputs, which can be before a send of that batch has begun.
+CLOCK_MARGIN_S = 1
 
 
 def has_skip(group: Group) -> bool:
@@ -15,6 +17,17 @@ def has_skip(group: Group) -> bool:
     if position > MAX_SEQUENCE:
         group.report_violation("sequences skipped", f"the group has reached {position}")
     return position > MAX_SEQUENCE
+
+
+def is_timestamp_right(group: Group, sequence: int, attempts: list[Record]) -> bool:
+    """Every reader gets the same `saved_at_ms`, which lies within the send. All nodes have one clock."""
+    timestamps = {row.get("saved_at_ms") for row in group.rows[sequence]}
+    start = attempts[0]["time"] - CLOCK_MARGIN_S
+    end = min((call["end"] for call in attempts if call["outcome"] == "ok"), default=math.inf) + CLOCK_MARGIN_S
+    return len(timestamps) <= 1 and all(
+        start <= timestamp / 1000 - group.run.wall_time <= end if timestamp else group.run.has_upgrade
+        for timestamp in timestamps
+    )
 
 
 def check_sends(group: Group) -> None:
@@ -36,6 +49,7 @@ def check_sends(group: Group) -> None:
             "refused send was saved": all(call["outcome"] == "refused" for call in attempts),
             "wrong sender or key": (sender, key) != (first["peer"], first["arguments"].get("key")),
             "condition ignored": first["arguments"].get("expected_sequence", sequence) != sequence,
+            "wrong timestamp": not is_key_expired and not is_timestamp_right(group, sequence, attempts),
             "send order": message_id < last_message_ids.get(sender, 0),
             "send of a non-member": not is_member and sender != group.states[-1].admin and is_certain,
         }

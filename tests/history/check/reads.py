@@ -111,7 +111,7 @@ def is_in_history(group: Group, sequence: int, read: Record) -> bool:
         state.settings.get("history_ms", 0) for state in group.list_states_between(send["time"], read["end"])
     )
     is_purged = any(purge["value"] >= sequence and purge["time"] < read["end"] for purge in group.purges)
-    return bool(read["end"] - send["time"] < history_ms / 1000) and not is_purged
+    return bool(read.get("restore_time", read["end"]) - send["time"] < history_ms / 1000) and not is_purged
 
 
 def check_state(group: Group, call: Record, page: Record) -> None:

@@ -26,6 +26,8 @@ def has_cause(group: Group, call: Record, state: State) -> bool:
             return "max_bytes" in state.settings or group.run.has_quota
         case "superseded", "send":
             return True
+        case "invalid_request", "send_transient":
+            return group.run.has_upgrade
         case "idempotency_conflict", "send":
             return is_retry_from_deleted_group(group, call, state)
         case _ if not state.is_live:
