@@ -24,6 +24,15 @@ MAX_UNANSWERED_COUNT = 10
 POLL_INTERVAL_S = 0.02
 
 
+class PahoClient(paho.Client):
+    def _messages_reconnect_reset_out(self) -> None:
+        """After a connection without a CONNACK, Paho would repeat a released PUBLISH, which MQTT forbids."""
+        for message in self._out_messages.values():
+            if message.state == paho.mqtt_ms_resend_pubrel:
+                message.state = paho.mqtt_ms_wait_for_pubcomp
+        super()._messages_reconnect_reset_out()
+
+
 class Device:
     """Paho repeats the unanswered publications on each new connection. `run_connections` needs a thread."""
 
@@ -32,7 +41,7 @@ class Device:
         self.is_running, self.is_publishing, self.is_subscribed = True, False, False
         self.unanswered: dict[int, Record] = {}
         self._numbers = itertools.count()
-        self._paho = paho.Client(CallbackAPIVersion.VERSION2, name, protocol=paho.MQTTv5)
+        self._paho = PahoClient(CallbackAPIVersion.VERSION2, name, protocol=paho.MQTTv5)
         self._paho.on_connect, self._paho.on_subscribe = self._handle_connack, self._handle_suback
         self._paho.on_publish, self._paho.on_message = self._handle_answer, self._handle_message
 
