@@ -314,7 +314,7 @@ pub struct FleetRunArguments {
     #[arg(long)]
     pub output: PathBuf,
     /// One phase as KEY=VALUE,... with the keys name, duration, rate, max-group-rate, hot-group-share,
-    /// large-group-rate, payload-bytes, window, churn, joins, grow, kill, terminate and restart-share.
+    /// large-group-rate, payload-bytes, window, churn, joins, grow, kill, terminate, restart-share and rolling-share.
     /// Values are for the whole fleet. With audit=DRAIN_TIMEOUT, the load pauses after the phase for an audit
     #[arg(long, required = true)]
     pub phase: Vec<Phase>,

@@ -29,6 +29,8 @@ pub struct Phase {
     pub terminated_peers: Vec<NodeSelector>,
     /// The share of the nodes that gets SIGKILL midway.
     pub restart_share: f64,
+    /// The share of the nodes that get SIGTERM and are restarted one after another, as in a rolling upgrade.
+    pub rolling_share: f64,
     /// If set, the load pauses after the phase for an audit, which waits this long for missing deliveries.
     pub audit_timeout_seconds: Option<u32>,
 }
@@ -59,6 +61,7 @@ impl Phase {
     pub fn has_faults(&self) -> bool {
         self.churn > 0.0
             || self.restart_share > 0.0
+            || self.rolling_share > 0.0
             || !self.killed_peers.is_empty()
             || !self.terminated_peers.is_empty()
     }
@@ -83,6 +86,7 @@ impl Phase {
             "kill" => self.killed_peers.push(value.parse()?),
             "terminate" => self.terminated_peers.push(value.parse()?),
             "restart-share" => self.restart_share = parse_share(value)?,
+            "rolling-share" => self.rolling_share = parse_share(value)?,
             "audit" => self.audit_timeout_seconds = Some(parse_seconds(value)?),
             _ => bail!("unknown key; see --help"),
         }

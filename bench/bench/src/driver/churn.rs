@@ -70,6 +70,13 @@ impl ChurnOptions {
                 ..midway
             });
         }
+        let rolling_count = (phase.rolling_share * node_count as f64).round() as usize;
+        departures.extend((0..rolling_count).map(|index| Departure {
+            time_us: scheduled.get_time_us((index as f64 + offset) / rolling_count as f64),
+            index: Some(index),
+            is_kill: false,
+            ..midway
+        }));
         departures
     }
 }
@@ -174,6 +181,21 @@ impl Driver {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rolling_restart_terminates_each_node_once_and_the_machines_take_turns() {
+        let options = ChurnOptions { seed: 1, downtime: Duration::ZERO, kill_share: 0.5, permanent_share: 0.25 };
+        let phase = "duration=6s,rolling-share=100%".parse().unwrap();
+        let scheduled = ScheduledPhase { index: 0, start_second: 0, phase };
+        let list_departures = |index| {
+            let departures = options.plan_departures(Machine { index, count: 2, node_count: 3 }, &scheduled);
+            assert!(departures.iter().all(|departure| !departure.is_kill && !departure.is_permanent));
+            Vec::from_iter(
+                departures.iter().map(|departure| (departure.index.unwrap(), (departure.time_us + 500) / 1000)),
+            )
+        };
+        assert_eq!([0, 1].map(list_departures), [[(0, 500), (1, 2500), (2, 4500)], [(0, 1500), (1, 3500), (2, 5500)]]);
+    }
 
     #[test]
     fn machines_together_reach_the_churn_rate_in_a_short_phase() {
