@@ -62,6 +62,11 @@ fn check_payload(payload: &[u8], max_payload_bytes: u32) -> Result<(), Operation
         .map_err(|error| OperationError { code: ErrorCode::PayloadTooLarge, ..error })
 }
 
+fn check_create_options(options: &crate::CreateOptions) -> Result<(), OperationError> {
+    check_range("the count of further admins", options.admins.len(), 0..=MAX_GROUP_MEMBERS - 1)?;
+    check_settings(options.settings)
+}
+
 fn check_page_limit(limit: u32) -> Result<(), OperationError> {
     check_range("the page limit", limit, 1..=MAX_PAGE_LENGTH)
 }
@@ -82,9 +87,9 @@ impl Operation {
             Self::Create { members, .. } => check_range("the member count", members.len(), 0..=MAX_GROUP_MEMBERS),
             Self::CreateWithOptions { members, options } => {
                 check_range("the member count", members.len(), 0..=MAX_GROUP_MEMBERS)?;
-                check_range("the count of further admins", options.admins.len(), 0..=MAX_GROUP_MEMBERS - 1)?;
-                check_settings(options.settings)
+                check_create_options(options)
             }
+            Self::JoinOrCreate { options, .. } => check_create_options(options),
             Self::DeviceAcks(acks) => crate::device::check_acks(acks),
             Self::Update(update) => check_settings(GroupSettings::default().apply_update(update)),
             Self::ReplaceAdmins { admins, expected_admins } => {

@@ -94,6 +94,19 @@ macro_rules! implement_operation_methods {
                     methods!(@extract response, Response::Joined { first_sequence } => first_sequence)
                 }
 
+                /// Like [`Self::join`], but first creates the group with `options` if it does not exist. Unless
+                /// `options.is_open` is set, no other peer can then join by itself.
+                pub fn join_or_create(
+                    &self,
+                    group: &GroupName,
+                    peer: Option<PeerId>,
+                    options: CreateOptions,
+                ) -> impl OperationFuture<Sequence> + use<> {
+                    let response =
+                        self.$submit(group.clone(), Operation::JoinOrCreate { peer, options: options.into() });
+                    methods!(@extract response, Response::Joined { first_sequence } => first_sequence)
+                }
+
                 /// Removes `peer`, or this peer for `None`, and returns the last sequence that the member receives.
                 pub fn leave(&self, group: &GroupName, peer: Option<PeerId>) -> impl OperationFuture<Sequence> + use<> {
                     let response = self.$submit(group.clone(), Operation::Leave { peer });

@@ -133,6 +133,13 @@ pub enum Operation {
         /// The application's bytes.
         payload: Bytes,
     },
+    /// Like [`Self::Join`]. If the group does not exist, it is created with that member, and the caller as its admin.
+    JoinOrCreate {
+        /// The new member, or `None` for the caller.
+        peer: Option<PeerId>,
+        /// The options of a new group. They do not change one that exists.
+        options: Box<CreateOptions>,
+    },
 }
 
 /// The fields of any kind of send.
@@ -164,6 +171,23 @@ impl Operation {
         Some(SendRef { payload, idempotency_key: idempotency_key.as_deref(), key, expected_sequence })
     }
 
+    /// Returns the name of a feature of protocol version 5 that the operation uses.
+    pub fn find_version_5_feature(&self) -> Option<&'static str> {
+        Some(match self {
+            Self::SendLeased { .. } => "a leased send",
+            Self::SendTransient { .. } => "a transient send",
+            Self::JoinOrCreate { .. } => "a join with create",
+            Self::CreateWithOptions { options, .. } if options.settings.is_public => "the setting public",
+            Self::Update(update) if update.is_public.is_some() => "the setting public",
+            _ => return None,
+        })
+    }
+
+    /// Returns whether the operation can create its group.
+    pub fn may_create_group(&self) -> bool {
+        matches!(self, Self::Create { .. } | Self::CreateWithOptions { .. } | Self::JoinOrCreate { .. })
+    }
+
     /// Returns whether the operation changes nothing.
     pub fn is_read(&self) -> bool {
         matches!(
@@ -191,6 +215,7 @@ impl Operation {
         let peer_count = match self {
             Self::Create { members, .. } => members.len(),
             Self::CreateWithOptions { members, options } => members.len() + options.admins.len(),
+            Self::JoinOrCreate { options, .. } => options.admins.len(),
             Self::ReplaceAdmins { admins, expected_admins } => {
                 admins.len() + expected_admins.as_ref().map_or(0, Vec::len)
             }

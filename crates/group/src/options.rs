@@ -1,11 +1,11 @@
 //! The optional parameters of operations.
 
 use crate::Sequence;
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, implement_extended_serde};
 use serde::{Deserialize, Serialize};
 
 /// The settings of a group that an admin can change.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct GroupSettings {
     /// How long a member may make no progress before its messages expire. `None` is the cluster's retention period.
     pub retention_ms: Option<u64>,
@@ -13,10 +13,14 @@ pub struct GroupSettings {
     pub max_bytes: Option<u64>,
     /// How long messages stay readable although nobody is owed them.
     pub history_ms: u64,
+    /// Whether any peer may send and read without joining. It needs protocol version 5.
+    pub is_public: bool,
 }
 
+implement_extended_serde!(GroupSettings { [retention_ms + is_public], max_bytes, history_ms });
+
 /// A change of [`GroupSettings`]. `None` keeps a setting, and `Some(None)` restores its default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct GroupUpdate {
     /// The new [`GroupSettings::retention_ms`].
     pub retention_ms: Option<Option<u64>>,
@@ -24,7 +28,11 @@ pub struct GroupUpdate {
     pub max_bytes: Option<Option<u64>>,
     /// The new [`GroupSettings::history_ms`].
     pub history_ms: Option<u64>,
+    /// The new [`GroupSettings::is_public`].
+    pub is_public: Option<bool>,
 }
+
+implement_extended_serde!(GroupUpdate { [retention_ms + is_public], max_bytes, history_ms });
 
 impl GroupSettings {
     /// Returns the settings after `update`.
@@ -34,6 +42,7 @@ impl GroupSettings {
             retention_ms: update.retention_ms.unwrap_or(self.retention_ms),
             max_bytes: update.max_bytes.unwrap_or(self.max_bytes),
             history_ms: update.history_ms.unwrap_or(self.history_ms),
+            is_public: update.is_public.unwrap_or(self.is_public),
         }
     }
 }

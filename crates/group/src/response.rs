@@ -1,7 +1,7 @@
 //! The results of operations.
 
 use crate::{GroupName, GroupOrder, GroupSortKey, Sequence};
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, implement_extended_serde};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -65,7 +65,7 @@ pub enum Response {
 }
 
 /// The summary of a group.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupInfo {
     /// The number of current members.
     pub member_count: u32,
@@ -93,7 +93,14 @@ pub struct GroupInfo {
     /// The current and former members that are owed the most messages, at most 16. Only
     /// [`Operation::DescribeBacklog`](crate::Operation::DescribeBacklog) is sure to consider those that are down.
     pub backlog_holders: Vec<BacklogHolder>,
+    /// See [`GroupSettings::is_public`](crate::GroupSettings::is_public).
+    pub is_public: bool,
 }
+
+implement_extended_serde!(GroupInfo {
+    member_count, last_sequence, retained_message_count, is_open, admins, retained_bytes, retention_ms,
+    [max_bytes + is_public], history_ms, is_compact, absent_member_count, backlog_holders
+});
 
 /// A peer for which a group retains messages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

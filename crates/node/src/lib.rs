@@ -87,8 +87,9 @@ pub use listcast_edge::{
     get_device_id,
 };
 pub use listcast_group::{
-    ErrorCode, Event, GapReason, GroupInfo, GroupName, MemberInfo, MemberPage, Operation, OperationError,
-    OperationFuture, Outcome, Request, Response, Sequence, SessionId, SubscribeOptions,
+    CreateOptions, ErrorCode, Event, GapReason, GroupInfo, GroupName, GroupSettings, GroupUpdate, MemberInfo,
+    MemberPage, MessageInfo, MessagePage, Operation, OperationError, OperationFuture, Outcome, Request, Response,
+    Sequence, SessionId, SubscribeOptions,
 };
 pub use listcast_peer::{
     ClusterStatus, DrainProgress, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop,

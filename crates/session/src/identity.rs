@@ -58,6 +58,7 @@ fn get_operation_rule(operation: &Operation, local_id: PeerId) -> Rule {
         | Operation::Leave { .. }
         | Operation::Create { .. }
         | Operation::CreateWithOptions { .. }
+        | Operation::JoinOrCreate { .. }
         | Operation::Delete
         | Operation::Update(_)
         | Operation::Purge

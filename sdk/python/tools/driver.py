@@ -11,6 +11,10 @@ import listcast
 from msgspec import json
 
 
+def rename_flags(fields):
+    return {f"is_{name}" if name in ("open", "compact", "public") else name: value for name, value in fields.items()}
+
+
 class Operations:
     """One method for each `op`, with the command's fields as parameters."""
 
@@ -27,12 +31,12 @@ class Operations:
         self.events = []
         return self.client.peer_id
 
-    def create(self, group, members, open, compact=False, **options):
-        return self.client.create_group(group, members=members, is_open=open, is_compact=compact, **options)
+    def create(self, **fields):
+        return self.client.create_group(**rename_flags(fields))
 
     def update(self, group, **settings):
         return self.client.update_group(
-            group, **{name: "default" if value is None else value for name, value in settings.items()}
+            group, **{name: "default" if value is None else value for name, value in rename_flags(settings).items()}
         )
 
     def purge(self, group):
@@ -56,8 +60,8 @@ class Operations:
     def delete(self, group):
         return self.client.delete_group(group)
 
-    def join(self, group, peer=None):
-        return self.client.join(group, peer=peer)
+    def join(self, **fields):
+        return self.client.join(**rename_flags(fields))
 
     def leave(self, group, peer=None):
         return self.client.leave(group, peer=peer)

@@ -15,6 +15,7 @@ import type {
   GroupInfo,
   GroupPage,
   HistoryOptions,
+  JoinOptions,
   ListOptions,
   MemberPage,
   MembershipOptions,
@@ -40,10 +41,10 @@ const UPDATE_TYPES = {
   retentionMs: "an integer or null",
   maxBytes: "an integer or null",
   historyMs: "an integer",
+  public: "a boolean",
 } as const;
 const CREATE_TYPES = {
   ...UPDATE_TYPES,
-  members: "an array of strings",
   admins: "an array of strings",
   open: "a boolean",
   compact: "a boolean",
@@ -103,7 +104,8 @@ export class Client {
 
   /** Creates a group and returns the sequence of its first message. */
   createGroup(group: string, options: CreateOptions = {}): Promise<number> {
-    return this.#startCall("write", { op: "create", group }, options, CREATE_TYPES, frames.decodeFirstSequence);
+    const types = { ...CREATE_TYPES, members: "an array of strings" } as const;
+    return this.#startCall("write", { op: "create", group }, options, types, frames.decodeFirstSequence);
   }
 
   /** Changes the settings that `options` has. */
@@ -122,8 +124,9 @@ export class Client {
   }
 
   /** Adds a member and returns the first sequence that it receives. */
-  join(group: string, options: MembershipOptions = {}): Promise<number> {
-    return this.#startCall("write", { op: "join", group }, options, { peer: "a string" }, frames.decodeFirstSequence);
+  join(group: string, options: JoinOptions = {}): Promise<number> {
+    const types = { ...CREATE_TYPES, peer: "a string", create: "a boolean" } as const;
+    return this.#startCall("write", { op: "join", group }, options, types, frames.decodeFirstSequence);
   }
 
   /** Removes a member and returns the last sequence that it receives. */

@@ -74,6 +74,7 @@ export interface GroupInfo {
   readonly maxBytes: number | null;
   readonly historyMs: number;
   readonly compact: boolean;
+  readonly public: boolean;
   /** The members that are offline and have missed messages. They are not in `backlogHolders`. */
   readonly absentMemberCount: number;
   /** The current and former members that are owed the most messages. */
@@ -184,10 +185,12 @@ export interface UpdateOptions extends CallOptions {
   maxBytes?: number | null;
   /** How long messages stay readable although nobody is owed them. Default: 0. */
   historyMs?: number;
+  /** Whether any peer may send and read without joining. Default: false. */
+  public?: boolean;
 }
 
 export interface CreateOptions extends UpdateOptions {
-  /** Peer IDs. The creator is a member only if it is listed. */
+  /** Peer IDs or `self`. The creator is a member only if it is listed. */
   members?: readonly string[];
   /** Whether any peer may join by itself. Default: false. */
   open?: boolean;
@@ -205,6 +208,11 @@ export interface AdminOptions extends CallOptions {
 export interface MembershipOptions extends CallOptions {
   /** The peer ID. Default: the node's own peer. */
   peer?: string;
+}
+
+export interface JoinOptions extends MembershipOptions, Omit<CreateOptions, "members"> {
+  /** Whether to create a group that does not exist, with the other options. It is open by default. */
+  create?: boolean;
 }
 
 export interface PageOptions extends CallOptions {

@@ -30,7 +30,7 @@ const operations: Record<string, (command: Command) => unknown> = {
   receipts: ({ group, sequence, ...fields }) => client.getReceipts(group, sequence, convertOptions(fields)),
   groups: (fields) => client.listGroups(convertOptions(fields)),
   delete: ({ group }) => client.deleteGroup(group),
-  join: ({ group, peer }) => client.join(group, { peer }),
+  join: ({ group, ...fields }) => client.join(group, convertOptions(fields)),
   leave: ({ group, peer }) => client.leave(group, { peer }),
   set_admin: ({ group, peer, admin }) => client.setAdmin(group, peer, admin),
   show: ({ group }) => client.describeGroup(group),

@@ -236,7 +236,7 @@ impl Simulation {
             Action::Describe => Operation::Describe,
             Action::ListMembers => Operation::ListMembers { after: None, limit: MAX_PAGE_MEMBERS },
             Action::Update { retention_ms, max_bytes } => {
-                Operation::Update(GroupUpdate { retention_ms, max_bytes, history_ms: None })
+                Operation::Update(GroupUpdate { retention_ms, max_bytes, ..GroupUpdate::default() })
             }
             Action::GetReceipts { sequence, wait } => {
                 Operation::GetReceipts { sequence, after: None, limit: 100, wait }

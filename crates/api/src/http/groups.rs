@@ -14,7 +14,7 @@ use listcast_frames::{
     Command,
     json::{
         DEFAULT_PAGE_MEMBERS, EmptyBody, ErrorBody, FirstSequenceBody, GroupBody, LastSequenceBody, MemberPageBody,
-        ResponseBody, SequenceBody, TraceBody, create_send, deserialize_nullable,
+        PeerList, ResponseBody, SequenceBody, TraceBody, create_send, deserialize_nullable,
     },
     refuse_invalid,
 };
@@ -26,25 +26,39 @@ use utoipa::{IntoParams, ToSchema};
 pub(super) type OperationResult = Result<Json<ResponseBody>, ApiError>;
 
 /// A new group.
-#[derive(Default, Deserialize, ToSchema)]
+#[derive(Default, PartialEq, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 struct CreateBody {
-    /// The peer IDs of the first members. The creator is a member only if it is listed.
-    #[schema(value_type = Vec<String>)]
-    members: Vec<PeerId>,
-    /// Whether any peer may join by itself.
-    open: bool,
+    /// The first members: peer IDs or `self`. The creator is a member only if it is listed. A join takes none.
+    #[schema(value_type = Option<Vec<String>>)]
+    members: Option<PeerList>,
+    /// Whether any peer may join by itself. Default: false, and true for a join.
+    open: Option<bool>,
+    /// Whether any peer may send and read without joining.
+    public: bool,
     /// Whether each send has a `key`, and replaces that key's earlier value.
     compact: bool,
-    /// The peer IDs of the admins besides the creator.
+    /// The admins besides the creator.
     #[schema(value_type = Vec<String>)]
-    admins: Vec<PeerId>,
+    admins: PeerList,
     /// How long a member may make no progress before it gets a gap. Default: the cluster's retention period.
     retention_ms: Option<u64>,
     /// The retained bytes at which sends are refused. Default: a fair share of the disk.
     max_bytes: Option<u64>,
     /// How long messages stay readable although nobody is owed them.
     history_ms: u64,
+}
+
+impl CreateBody {
+    fn into_options(self, is_open_by_default: bool, local_id: PeerId) -> Box<CreateOptions> {
+        let Self { open, public, compact, admins, retention_ms, max_bytes, history_ms, .. } = self;
+        Box::new(CreateOptions {
+            is_open: open.unwrap_or(is_open_by_default),
+            is_compact: compact,
+            admins: admins.resolve(local_id),
+            settings: GroupSettings { retention_ms, max_bytes, history_ms, is_public: public },
+        })
+    }
 }
 
 /// The settings to change. Null restores a default.
@@ -57,18 +71,19 @@ struct UpdateBody {
     max_bytes: Option<Option<u64>>,
     #[serde(deserialize_with = "deserialize_nullable")]
     history_ms: Option<Option<u64>>,
+    public: Option<bool>,
 }
 
 /// The new admins.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct AdminsBody {
-    /// At least one peer ID.
+    /// At least one peer ID or `self`.
     #[schema(value_type = Vec<String>)]
-    admins: Vec<PeerId>,
+    admins: PeerList,
     /// If given, the request is refused as `admins_conflict` unless these are the current admins.
     #[schema(value_type = Option<Vec<String>>)]
-    expected_admins: Option<Vec<PeerId>>,
+    expected_admins: Option<PeerList>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -88,6 +103,14 @@ struct SendQuery {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+struct JoinQuery {
+    /// Whether to create the group if it does not exist, with this peer as its admin. Default: false.
+    #[serde(default)]
+    create: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 struct PageQuery {
     /// The `next_after` of the previous page.
     #[param(value_type = Option<String>)]
@@ -100,10 +123,9 @@ struct PageQuery {
 #[utoipa::path(put, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery), request_body = CreateBody,
     responses((status = OK, body = FirstSequenceBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn create_group(state: SharedState, target: GroupTarget, body: Body) -> OperationResult {
-    let CreateBody { members, open, compact, admins, retention_ms, max_bytes, history_ms } =
-        read_json_body(body).await?;
-    let settings = GroupSettings { retention_ms, max_bytes, history_ms };
-    let options = CreateOptions { is_open: open, is_compact: compact, admins, settings }.into();
+    let (mut body, local_id): (CreateBody, _) = (read_json_body(body).await?, state.node.peer_id());
+    let members = body.members.take().unwrap_or_default().resolve(local_id);
+    let options = body.into_options(false, local_id);
     submit_operation(&state, target, Operation::CreateWithOptions { members, options }).await
 }
 
@@ -111,8 +133,13 @@ pub(super) async fn create_group(state: SharedState, target: GroupTarget, body: 
 #[utoipa::path(patch, path = "/v1/groups/{name}", params(GroupPath, TimeoutQuery), request_body = UpdateBody,
     responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn update_group(state: SharedState, target: GroupTarget, body: Body) -> OperationResult {
-    let UpdateBody { retention_ms, max_bytes, history_ms } = read_json_body(body).await?;
-    let update = GroupUpdate { retention_ms, max_bytes, history_ms: history_ms.map(Option::unwrap_or_default) };
+    let UpdateBody { retention_ms, max_bytes, history_ms, public } = read_json_body(body).await?;
+    let update = GroupUpdate {
+        retention_ms,
+        max_bytes,
+        history_ms: history_ms.map(Option::unwrap_or_default),
+        is_public: public,
+    };
     submit_operation(&state, target, Operation::Update(update)).await
 }
 
@@ -128,6 +155,8 @@ pub(super) async fn purge_group(state: SharedState, target: GroupTarget) -> Oper
     responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn replace_admins(state: SharedState, target: GroupTarget, body: Body) -> OperationResult {
     let AdminsBody { admins, expected_admins } = read_json_body(body).await?;
+    let resolve_peers = |peers: PeerList| peers.resolve(state.node.peer_id());
+    let (admins, expected_admins) = (resolve_peers(admins), expected_admins.map(resolve_peers));
     submit_operation(&state, target, Operation::ReplaceAdmins { admins, expected_admins }).await
 }
 
@@ -163,11 +192,24 @@ pub(super) async fn list_members(state: SharedState, target: GroupTarget, uri: U
 
 /// Adds a member. Adding it twice changes nothing.
 #[utoipa::path(put, path = "/v1/groups/{name}/members/{peer}",
-    params(GroupPath, ("peer" = String, Path, description = "A peer ID or `self`."), TimeoutQuery),
+    params(GroupPath, ("peer" = String, Path, description = "A peer ID or `self`."), JoinQuery, TimeoutQuery),
+    request_body(content = Option<CreateBody>, description = "With `create`, the options of a new group."),
     responses((status = OK, body = FirstSequenceBody), (status = "default", body = ErrorBody)))]
-pub(super) async fn add_member(state: SharedState, target: GroupTarget) -> OperationResult {
-    let peer = target.peer;
-    submit_operation(&state, target, Operation::Join { peer }).await
+pub(super) async fn add_member(state: SharedState, target: GroupTarget, uri: Uri, body: Body) -> OperationResult {
+    let (peer, JoinQuery { create }) = (target.peer, parse_query(&uri)?);
+    let body: CreateBody = read_json_body(body).await?;
+    let operation = match create {
+        true if body.members.is_none() => {
+            Operation::JoinOrCreate { peer, options: body.into_options(true, state.node.peer_id()) }
+        }
+        false if body == CreateBody::default() => Operation::Join { peer },
+        _ => {
+            return Err(
+                refuse_invalid("a join takes no members, and the options of a group only with create=true").into()
+            );
+        }
+    };
+    submit_operation(&state, target, operation).await
 }
 
 /// Removes a member. Removing it twice changes nothing.

@@ -47,6 +47,7 @@ const FRAMES: &[(&str, &str)] = &[
     (r#""op":"members","id":1,"group":"{name}""#, "read admin"),
     (r#""op":"join","id":1,"group":"{name}""#, "join admin"),
     (r#""op":"join","id":1,"group":"{name}","peer":"OTHER""#, "admin"),
+    (r#""op":"join","id":1,"group":"{name}","create":true"#, "admin"),
     (r#""op":"leave","id":1,"group":"{name}""#, "join admin"),
     (r#""op":"leave","id":1,"group":"{name}","peer":"OTHER""#, "admin"),
     (r#""op":"set_admin","id":1,"group":"{name}","peer":"self","admin":true"#, "admin"),

@@ -21,8 +21,12 @@ const PHASES: [&str; 2] = ["checkpointed", "logged"];
 /// Above the count from which a group archives its absent members.
 const ABSENT_PEER_COUNT: u32 = 300;
 const YEAR_MILLIS: u64 = 365 * 86_400_000;
-const SETTINGS: GroupSettings =
-    GroupSettings { retention_ms: Some(YEAR_MILLIS), max_bytes: Some(1 << 20), history_ms: YEAR_MILLIS };
+const SETTINGS: GroupSettings = GroupSettings {
+    retention_ms: Some(YEAR_MILLIS),
+    max_bytes: Some(1 << 20),
+    history_ms: YEAR_MILLIS,
+    is_public: false,
+};
 
 fn get_archive_path(release: &str) -> PathBuf {
     get_fixture_directory().join(format!("{release}-features.tar.xz"))

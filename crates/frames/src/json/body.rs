@@ -76,6 +76,8 @@ pub struct GroupBody {
     pub history_ms: u64,
     /// Whether each send has a key, and replaces that key's earlier value.
     pub compact: bool,
+    /// Whether any peer may send and read without joining.
+    pub public: bool,
     /// The members that are offline and have missed messages.
     pub absent_member_count: u32,
     /// The current and former members that are owed the most messages, at most 16.
@@ -190,6 +192,7 @@ impl From<Response> for ResponseBody {
                 max_bytes: group.max_bytes,
                 history_ms: group.history_ms,
                 compact: group.is_compact,
+                public: group.is_public,
                 absent_member_count: group.absent_member_count,
                 backlog_holders: group.backlog_holders.into_iter().map(BacklogHolderBody::from).collect(),
             }),

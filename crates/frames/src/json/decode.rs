@@ -151,8 +151,12 @@ impl Fields<'_> {
                 Operation::Ack { sequence, event_id }
             }
             OperationName::Send => self.take_send()?,
-            OperationName::Create => self.take_create(),
+            OperationName::Create => self.take_create(local_id),
             OperationName::Delete => Operation::Delete,
+            OperationName::Join if self.create.take().unwrap_or(false) => Operation::JoinOrCreate {
+                peer: self.take_peer()?,
+                options: self.take_create_options(true, local_id).into(),
+            },
             OperationName::Join => Operation::Join { peer: self.take_peer()? },
             OperationName::Leave => Operation::Leave { peer: self.take_peer()? },
             OperationName::SetAdmin => Operation::SetAdmin {
@@ -165,8 +169,8 @@ impl Fields<'_> {
             OperationName::Update => Operation::Update(self.take_update()),
             OperationName::Purge => Operation::Purge,
             OperationName::ReplaceAdmins => Operation::ReplaceAdmins {
-                admins: take_field(&mut self.admins, "admins")?,
-                expected_admins: self.expected_admins.take(),
+                admins: take_field(&mut self.admins, "admins")?.resolve(local_id),
+                expected_admins: self.expected_admins.take().map(|peers| peers.resolve(local_id)),
             },
             OperationName::Messages => Operation::ReadMessages {
                 after: self.take_after()?.unwrap_or(0),
@@ -220,14 +224,18 @@ impl Fields<'_> {
         create_send(payload.into(), options, self.leased.take().unwrap_or(false), self.durable.take().unwrap_or(true))
     }
 
-    fn take_create(&mut self) -> Operation {
-        let (members, is_open) = (self.members.take().unwrap_or_default(), self.open.take().unwrap_or(false));
-        let options = CreateOptions {
-            is_open,
+    fn take_create_options(&mut self, is_open_by_default: bool, local_id: PeerId) -> CreateOptions {
+        CreateOptions {
+            is_open: self.open.take().unwrap_or(is_open_by_default),
             is_compact: self.compact.take().unwrap_or(false),
-            admins: self.admins.take().unwrap_or_default(),
+            admins: self.admins.take().unwrap_or_default().resolve(local_id),
             settings: GroupSettings::default().apply_update(&self.take_update()),
-        };
+        }
+    }
+
+    fn take_create(&mut self, local_id: PeerId) -> Operation {
+        let members = self.members.take().unwrap_or_default().resolve(local_id);
+        let options @ CreateOptions { is_open, .. } = self.take_create_options(false, local_id);
         if options == (CreateOptions { is_open, ..CreateOptions::default() }) {
             return Operation::Create { members, is_open };
         }
@@ -239,6 +247,7 @@ impl Fields<'_> {
             retention_ms: self.retention_ms.take(),
             max_bytes: self.max_bytes.take(),
             history_ms: self.history_ms.take().map(Option::unwrap_or_default),
+            is_public: self.public.take(),
         }
     }
 

@@ -1,8 +1,8 @@
 //! The fields of a text frame.
 
+use super::PeerList;
 use crate::cursors::Cursors;
 use listcast_group::{GroupName, GroupOrder, Sequence};
-use listcast_wire::PeerId;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
@@ -70,7 +70,9 @@ declare_fields! {
     idempotency_key: String,
     sequence: Sequence,
     event_id: u64,
-    members: Vec<PeerId>,
+    members: PeerList,
+    create: bool,
+    public: bool,
     open: bool,
     peer: String,
     admin: bool,
@@ -81,8 +83,8 @@ declare_fields! {
     leased: bool,
     durable: bool,
     compact: bool,
-    admins: Vec<PeerId>,
-    expected_admins: Vec<PeerId>,
+    admins: PeerList,
+    expected_admins: PeerList,
     #[serde(default, deserialize_with = "deserialize_nullable")]
     retention_ms: Option<u64>,
     #[serde(default, deserialize_with = "deserialize_nullable")]

@@ -7,6 +7,8 @@ mod fields;
 mod operator;
 mod pages;
 mod payload;
+mod peers;
+pub use peers::PeerList;
 mod tenancy;
 mod trace;
 

@@ -589,7 +589,7 @@ fn check_isolation(context: &Context, shard: ShardId) -> Result<(), OperationErr
 /// Returns whether overload may refuse `request`. Other operations are rare or reduce the load, and a retry could not be
 /// reported as refused.
 fn is_new_load(request: &Request) -> bool {
-    let is_create = matches!(request.operation, Operation::Create { .. } | Operation::CreateWithOptions { .. });
+    let is_create = request.operation.may_create_group();
     (is_create || request.operation.as_send().is_some()) && request.session.is_none_or(|tag| !tag.is_retry)
 }
 

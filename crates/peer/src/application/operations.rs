@@ -19,12 +19,10 @@ impl Peer {
             |phase: DrainPhase| if is_ack { DrainPhase::Serving } else { phase.get_phase_for_requests() };
         match self.open_serving_roles(now, select_phase) {
             Ok((_, context))
-                if matches!(
-                    request.operation,
-                    listcast_group::Operation::SendLeased { .. } | listcast_group::Operation::SendTransient { .. }
-                ) && !context.directory.is_version_5_active() =>
+                if let Some(feature) = request.operation.find_version_5_feature()
+                    && !context.directory.is_version_5_active() =>
             {
-                let message = "a leased or transient send needs protocol version 5; see `listcast cluster upgrade`";
+                let message = format!("{feature} needs protocol version 5; see `listcast cluster upgrade`");
                 // The earlier attempt of a retry may have reached a peer whose directory was newer.
                 let is_retry = request.session.is_some_and(|session| session.is_retry);
                 let create_error = if is_retry { OperationError::unknown } else { OperationError::refused };

@@ -166,6 +166,7 @@ impl Server<'_> {
             }
             Operation::Leave { .. } | Operation::Delete | Operation::Purge => true,
             Operation::Update(_) | Operation::CreateWithOptions { .. } => self.can_expire(group),
+            Operation::JoinOrCreate { .. } => group.needs_trim() || self.can_expire(group),
             _ => group.needs_trim(),
         };
         if needs_review {

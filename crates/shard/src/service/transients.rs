@@ -111,7 +111,9 @@ impl Server<'_> {
                 let members = ConfirmedMembers {
                     destinations: share_relays(destinations, name, now),
                     log_index: self.log.get_last_index(),
-                    may_send: group.admins.contains(caller) || group.find_member(caller).is_some(),
+                    may_send: group.get_settings().is_public
+                        || group.admins.contains(caller)
+                        || group.find_member(caller).is_some(),
                 };
                 (MemberAnswer::Confirmed(members), group.get_member_count())
             }

@@ -83,6 +83,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
         retention_ms: (variety % 3 == 0).then_some(700),
         max_bytes: (variety % 5 == 0).then_some(9000),
         history_ms: u64::from(number / 2) * 300,
+        is_public: index > ENTRY_COUNT / 2 && variety % 2 == 0,
     };
     let (payload, key) = (Bytes::from(vec![7; index as usize % 3]), (number == 1).then(|| (variety % 4).to_string()));
     let send =

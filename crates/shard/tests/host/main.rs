@@ -12,6 +12,7 @@ mod lifetime;
 mod memberships;
 mod operations;
 mod primary;
+mod public_groups;
 mod quotas;
 mod reads;
 mod reconciler;

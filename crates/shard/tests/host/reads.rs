@@ -117,7 +117,8 @@ fn new_group_can_neither_read_nor_drop_what_a_deleted_one_of_its_name_owes() {
         (1..=10).for_each(|sequence| _ = harness.send_text("chat", &sequence.to_string()));
         harness.call_group("chat", Operation::Delete).unwrap();
         for sequence in [11, 12] {
-            let settings = GroupSettings { retention_ms: Some(100), max_bytes: Some(100), history_ms: 60_000 };
+            let settings =
+                GroupSettings { retention_ms: Some(100), max_bytes: Some(100), history_ms: 60_000, is_public: false };
             let options = CreateOptions { settings, is_compact, ..CreateOptions::default() }.into();
             harness
                 .call_as_peer(creator, "chat", Operation::CreateWithOptions { members: Vec::new(), options })

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 /// A Unix time in 2027.
 const WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
-const HISTORY: GroupSettings = GroupSettings { retention_ms: None, max_bytes: None, history_ms: 3_600_000 };
+const HISTORY: GroupSettings =
+    GroupSettings { retention_ms: None, max_bytes: None, history_ms: 3_600_000, is_public: false };
 
 impl Harness {
     fn start_without_marker(&mut self, image: DiskImage) {

@@ -10,7 +10,7 @@ FIELD_TYPES: dict[str, type] = {
     **dict.fromkeys(
         ["sequence", "limit", "expected_sequence", "retention_ms", "max_bytes", "history_ms", "wait_ms"], int
     ),
-    **dict.fromkeys(["open", "admin", "takeover", "compact", "shared", "leased"], bool),
+    **dict.fromkeys(["open", "admin", "takeover", "compact", "shared", "create", "public", "leased"], bool),
 }
 
 

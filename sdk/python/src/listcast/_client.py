@@ -122,6 +122,7 @@ class Client:
         members: Iterable[str] = (),
         is_open: bool = False,
         is_compact: bool = False,
+        is_public: bool = False,
         admins: Iterable[str] = (),
         retention_ms: int | None = None,
         max_bytes: int | None = None,
@@ -130,9 +131,9 @@ class Client:
     ) -> OperationFuture[int]:
         """Creates a group and returns the sequence of its first message. This peer is a member only if it is listed.
 
-        `admins` are those besides this peer. See `update_group` for the settings.
+        A peer is an ID or `"self"`. `admins` are those besides this peer. See `update_group` for the settings.
         """
-        command = create_command(op="create", group=group, open=is_open, compact=is_compact)
+        command = create_command(op="create", group=group, open=is_open, compact=is_compact, public=is_public or None)
         command |= create_command(retention_ms=retention_ms, max_bytes=max_bytes, history_ms=history_ms)
         command |= {"members": list_peers("members", members), "admins": list_peers("admins", admins)}
         return self._driver.start_call("write", command, timeout, _frames.decode_first_sequence)
@@ -144,14 +145,16 @@ class Client:
         retention_ms: int | Literal["default"] | None = None,
         max_bytes: int | Literal["default"] | None = None,
         history_ms: int | None = None,
+        is_public: bool | None = None,
         timeout: float | None = None,
     ) -> OperationFuture[None]:
         """Changes the settings that are not None.
 
         A member that makes no progress for `retention_ms` gets a gap. Sends are refused at `max_bytes` retained bytes.
-        Messages stay readable for `history_ms` although nobody is owed them.
+        Messages stay readable for `history_ms` although nobody is owed them. With `is_public`, any peer may send and
+        read without joining.
         """
-        command = create_command(op="update", group=group, history_ms=history_ms)
+        command = create_command(op="update", group=group, history_ms=history_ms, public=is_public)
         for name, value in {"retention_ms": retention_ms, "max_bytes": max_bytes}.items():
             command |= {name: None} if value == "default" else create_command(**{name: value})
         return self._driver.start_call("write", command, timeout, _frames.decode_nothing)
@@ -167,9 +170,27 @@ class Client:
             "write", create_command(op="delete", group=group), timeout, _frames.decode_last_sequence
         )
 
-    def join(self, group: str, *, peer: str | None = None, timeout: float | None = None) -> OperationFuture[int]:
-        """Adds `peer`, by default this peer, and returns the first sequence that it receives."""
-        command = create_command(op="join", group=group, peer=peer)
+    def join(
+        self,
+        group: str,
+        *,
+        peer: str | None = None,
+        create: bool = False,
+        is_open: bool | None = None,
+        is_compact: bool | None = None,
+        is_public: bool | None = None,
+        retention_ms: int | None = None,
+        max_bytes: int | None = None,
+        history_ms: int | None = None,
+        timeout: float | None = None,
+    ) -> OperationFuture[int]:
+        """Adds `peer`, by default this peer, and returns the first sequence that it receives.
+
+        With `create`, a group that does not exist is first created with the other options. It is open by default.
+        """
+        command = create_command(op="join", group=group, peer=peer, create=create or None)
+        command |= create_command(open=is_open, compact=is_compact, public=is_public)
+        command |= create_command(retention_ms=retention_ms, max_bytes=max_bytes, history_ms=history_ms)
         return self._driver.start_call("write", command, timeout, _frames.decode_first_sequence)
 
     def leave(self, group: str, *, peer: str | None = None, timeout: float | None = None) -> OperationFuture[int]:

@@ -84,7 +84,7 @@ class BacklogHolder(Struct, frozen=True):
     is_live: bool = True
 
 
-class GroupInfo(Struct, frozen=True, rename={"is_open": "open", "is_compact": "compact"}):
+class GroupInfo(Struct, frozen=True, rename={"is_open": "open", "is_compact": "compact", "is_public": "public"}):
     """The summary of a group. It retains the messages that are owed, its history, and its keys' values."""
 
     member_count: int
@@ -99,6 +99,7 @@ class GroupInfo(Struct, frozen=True, rename={"is_open": "open", "is_compact": "c
     is_compact: bool = False
     absent_member_count: int = 0
     backlog_holders: list[BacklogHolder] = []
+    is_public: bool = False
 
 
 class MemberInfo(Struct, frozen=True):

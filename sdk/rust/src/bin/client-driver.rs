@@ -39,7 +39,7 @@ struct Command {
     window_bytes: u64,
     acks_membership_events: Option<bool>,
     group: Option<GroupName>,
-    members: Vec<PeerId>,
+    members: listcast_frames::json::PeerList,
     open: bool,
     peer: Option<PeerId>,
     admin: bool,
@@ -73,7 +73,9 @@ async fn main() -> anyhow::Result<()> {
                 box_answer(ready(result.map(|client| client.peer_id())))
             }
             Some(_) if command.op == "exit" => break,
-            Some(client) if let Some(request) = decode_generic_request(&line) => start_request(client, request),
+            Some(client) if let Some(request) = decode_generic_request(&line, client.peer_id()) => {
+                start_request(client, request)
+            }
             Some(client) if command.group.is_some() => start_group_command(client, command)?,
             Some(client) => start_client_command(client.clone(), subscription.clone(), command)?,
         };
@@ -99,9 +101,9 @@ async fn connect_client(command: Command) -> Result<Client, OperationError> {
 }
 
 /// Returns the request of a command whose fields [`Command`] does not have.
-fn decode_generic_request(line: &str) -> Option<(GroupName, Operation)> {
+fn decode_generic_request(line: &str, local_id: PeerId) -> Option<(GroupName, Operation)> {
     use Operation::*;
-    let (_, listcast_frames::Command::Request { request, .. }) = decode_command(line, PeerId([0; 16])).ok()? else {
+    let (_, listcast_frames::Command::Request { request, .. }) = decode_command(line, local_id).ok()? else {
         return None;
     };
     let has_typed_command = matches!(
@@ -137,7 +139,9 @@ fn start_group_command(client: &Client, command: Command) -> anyhow::Result<Answ
             let response = client.submit_with_timeout(group, operation, Duration::from_millis(timeout_ms));
             box_answer(response.map_ok(|response| json!(ResponseBody::from(response))["sequence"].take()))
         }
-        ("create", ..) => box_answer(client.create_group(&group, command.members, command.open)),
+        ("create", ..) => {
+            box_answer(client.create_group(&group, command.members.resolve(client.peer_id()), command.open))
+        }
         ("delete", ..) => box_answer(client.delete_group(&group)),
         ("join", ..) => box_answer(client.join(&group, command.peer)),
         ("leave", ..) => box_answer(client.leave(&group, command.peer)),

@@ -66,11 +66,15 @@ pub struct SettingArguments {
     /// How long messages stay readable although nobody is owed them
     #[arg(long, env = "LISTCAST_HISTORY", value_name = "DURATION", value_parser = parse_milliseconds)]
     history: Option<u64>,
+    /// Let any peer send and read without joining; `--public=false` ends that
+    #[arg(long, env = "LISTCAST_PUBLIC", value_name = "BOOL", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "true", value_parser = clap::builder::BoolishValueParser::new())]
+    public: Option<bool>,
 }
 
 impl From<SettingArguments> for GroupUpdate {
-    fn from(SettingArguments { retention, max_bytes, history }: SettingArguments) -> Self {
-        Self { retention_ms: retention, max_bytes, history_ms: history }
+    fn from(SettingArguments { retention, max_bytes, history, public }: SettingArguments) -> Self {
+        Self { retention_ms: retention, max_bytes, history_ms: history, is_public: public }
     }
 }
 

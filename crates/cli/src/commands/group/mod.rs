@@ -29,7 +29,7 @@ pub enum GroupCommand {
         target: GroupArguments,
     },
     /// Add a member
-    Join(MemberArguments),
+    Join(JoinArguments),
     /// Remove a member
     Leave(MemberArguments),
     /// Make the members equal to those of a file
@@ -91,6 +91,17 @@ pub struct MemberArguments {
 }
 
 #[derive(clap::Args)]
+pub struct JoinArguments {
+    /// Create an open group if none of that name exists; the settings apply only to that group
+    #[arg(long, env = "LISTCAST_CREATE", value_parser = FalseyValueParser::new())]
+    create: bool,
+    #[command(flatten)]
+    settings: SettingArguments,
+    #[command(flatten)]
+    member: MemberArguments,
+}
+
+#[derive(clap::Args)]
 pub struct AdminArguments {
     /// A new admin: a peer ID or `self`; repeat the option or separate admins with commas
     #[arg(long = "admin", env = "LISTCAST_ADMIN", value_name = "PEER", value_delimiter = ',', required = true)]
@@ -108,11 +119,19 @@ pub async fn run_group(command: GroupCommand, output: Output) -> anyhow::Result<
         GroupCommand::Create(arguments) => create_group(arguments, output).await,
         GroupCommand::Update { settings, target } => {
             let update = GroupUpdate::from(settings);
-            ensure!(update != GroupUpdate::default(), "expected --retention, --max-bytes or --history");
+            ensure!(update != GroupUpdate::default(), "expected --retention, --max-bytes, --history or --public");
             run_operation(target.prefer_operator(), output, |_| Operation::Update(update)).await
         }
-        GroupCommand::Join(MemberArguments { peer, target }) => {
-            run_operation(target, output, |_| Operation::Join { peer: peer.0 }).await
+        GroupCommand::Join(JoinArguments {
+            create,
+            settings,
+            member: MemberArguments { peer: PeerArgument(peer), target },
+        }) => {
+            let settings = GroupSettings::default().apply_update(&settings.into());
+            ensure!(create || settings == GroupSettings::default(), "the settings of a group need --create");
+            let options = CreateOptions { is_open: true, settings, ..CreateOptions::default() }.into();
+            let operation = if create { Operation::JoinOrCreate { peer, options } } else { Operation::Join { peer } };
+            run_operation(target, output, |_| operation).await
         }
         GroupCommand::Leave(MemberArguments { peer, target }) => {
             run_operation(target, output, |_| Operation::Leave { peer: peer.0 }).await
@@ -199,6 +218,7 @@ fn format_summary(group: &GroupName, info: &GroupInfo) -> String {
     let rows = [
         ("group", format!("{group:?}")),
         ("open", info.is_open.to_string()),
+        ("public", info.is_public.to_string()),
         ("compact", info.is_compact.to_string()),
         ("members", info.member_count.to_string()),
         ("absent members", info.absent_member_count.to_string()),

@@ -23,6 +23,11 @@ pub(super) fn is_admin(group: &Group, caller: PeerId, call: &Call) -> bool {
     call.is_operator || group.admins.contains(caller)
 }
 
+/// Returns whether `caller` may send to `group`, and read all that it retains, without being a member.
+pub(super) fn has_full_access(group: &Group, caller: PeerId, call: &Call) -> bool {
+    group.get_settings().is_public || is_admin(group, caller, call)
+}
+
 /// Returns the last sequence of the predecessors that a purge by `caller` must spare, or 0.
 pub(super) fn get_protected_sequence(group: &Group, caller: PeerId, call: &Call) -> Sequence {
     let protected = group.get_predecessor().filter(|next| !call.is_operator && !next.admins.contains(caller));
@@ -53,6 +58,12 @@ impl Server<'_> {
             }
             // A correct member makes no call of it.
             Operation::SendTransient { .. } => Err(OutsideLimits.into()),
+            Operation::JoinOrCreate { peer, options } => {
+                match (self.state.find_live_group(name), peer.unwrap_or(caller)) {
+                    (Some(group), peer) => self.decide_join(name, group, peer, caller, is_admin(group, caller, call)),
+                    (None, peer) => self.decide_create(name, &[peer], options.clone(), row),
+                }
+            }
             Operation::DeviceAcks(acks) => self.decide_device_acks(name, acks),
             &Operation::Ack { sequence, event_id } => self.decide_ack(call, caller, (sequence, event_id), row),
             operation => {
@@ -113,7 +124,10 @@ impl Server<'_> {
         let earlier_sends = if let StoredRow::KeyedSend(earlier) = row { earlier } else { Vec::new() };
         let group = self.state.find_live_group(&call.group).ok_or(GroupNotFound)?;
         let is_leased = matches!(call.operation, Operation::SendLeased { .. });
-        require((is_admin(group, caller, call) && !is_leased) || group.find_member(caller).is_some(), NotMember)?;
+        require(
+            group.find_member(caller).is_some() || (has_full_access(group, caller, call) && !is_leased),
+            NotMember,
+        )?;
         require(group.is_compact || !is_leased, NotCompact)?;
         let is_retained_value = caller.is_device() && send.key.is_some();
         require(

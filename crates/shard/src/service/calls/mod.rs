@@ -280,7 +280,9 @@ impl Server<'_> {
                 Ok(Response::Created { first_sequence })
             }
             (Operation::Delete, Ok(last_sequence)) => Ok(Response::Deleted { last_sequence }),
-            (Operation::Join { .. }, Ok(first_sequence)) => Ok(Response::Joined { first_sequence }),
+            (Operation::Join { .. } | Operation::JoinOrCreate { .. }, Ok(first_sequence)) => {
+                Ok(Response::Joined { first_sequence })
+            }
             (Operation::Leave { .. }, Ok(last_sequence)) => Ok(Response::Left { last_sequence }),
             (Operation::SetAdmin { .. } | Operation::ReplaceAdmins { .. }, _) => Ok(Response::AdminSet),
             (Operation::SendTransient { .. }, _) => Err(RefusalReason::OutsideLimits.into()),

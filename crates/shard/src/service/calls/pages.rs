@@ -1,6 +1,6 @@
 //! Reads pages of a group's messages or of a compact group's values.
 
-use super::decisions::is_admin;
+use super::decisions::has_full_access;
 use super::queries::take_page;
 use super::{ReceivedCall, require};
 use crate::service::Server;
@@ -119,8 +119,8 @@ impl Server<'_> {
         let ReceivedCall { from, caller, ref call, .. } = *received;
         let group = self.find_existing_group(&call.group)?;
         let interval = group.find_member(caller).and_then(|member| member.get_open_interval());
-        let is_admin = is_admin(group, caller, call);
-        require(is_admin || interval.is_some(), NotMember)?;
+        let has_full_access = has_full_access(group, caller, call);
+        require(has_full_access || interval.is_some(), NotMember)?;
         let max_count = (MAX_READ_BYTES / self.context.directory.settings().max_payload_bytes.max(1) as usize).max(1);
         let (kind, (sequences, has_more)) = match call.operation {
             Operation::ReadState { ref after, limit } => {
@@ -132,7 +132,8 @@ impl Server<'_> {
                 )
             }
             Operation::ReadMessages { after, limit } => {
-                let joined_after = interval.filter(|_| !is_admin).map(|next| next.first_sequence.saturating_sub(1));
+                let joined_after =
+                    interval.filter(|_| !has_full_access).map(|next| next.first_sequence.saturating_sub(1));
                 plan_messages(group, joined_after, after, max_count.min(limit as usize))
             }
             _ => unreachable!("answer_call passes only reads of messages"),

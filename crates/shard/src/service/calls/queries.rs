@@ -70,6 +70,7 @@ impl Server<'_> {
             is_compact: group.is_compact,
             absent_member_count: absent_member_count as u32,
             backlog_holders: holders.collect(),
+            is_public: settings.is_public,
         }))
     }
 

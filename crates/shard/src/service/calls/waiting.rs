@@ -147,7 +147,7 @@ impl Server<'_> {
         let (state, name) = (&*self.state, &call.group);
         let peers = match &call.operation {
             Operation::Create { members, .. } | Operation::CreateWithOptions { members, .. } => members,
-            Operation::Join { peer } | Operation::Leave { peer } => {
+            Operation::Join { peer } | Operation::JoinOrCreate { peer, .. } | Operation::Leave { peer } => {
                 std::slice::from_ref(peer.as_ref().unwrap_or(caller))
             }
             Operation::Delete | Operation::ListMembers { .. } => return state.list_archived(name, Sequence::MAX),
@@ -183,10 +183,8 @@ impl Server<'_> {
     pub(super) fn poll_row(&mut self, received: &mut ReceivedCall) -> Option<Result<StoredRow, RowUnavailable>> {
         let name = &received.call.group;
         let needs_name = (needs_last_sequence(&received.call.operation)
-            || matches!(
-                received.call.operation,
-                Operation::Create { .. } | Operation::CreateWithOptions { .. } | Operation::Ack { .. }
-            ))
+            || received.call.operation.may_create_group()
+            || matches!(received.call.operation, Operation::Ack { .. }))
             && self.state.find_last_sequence(name).is_none()
             && self.state.header.generations.get_name_bytes() > 0;
         let name_key = needs_name.then(|| rows::get_deleted_name_key(name).into());

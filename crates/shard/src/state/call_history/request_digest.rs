@@ -25,6 +25,13 @@ fn hash_fields(operation_number: u8, fields: impl Serialize) -> u64 {
     xxh3_64_with_seed(&encode(&(operation_number, fields)), 1)
 }
 
+fn hash_creation(operation_number: u8, members: impl Serialize, options: &CreateOptions) -> u64 {
+    let CreateOptions { is_open, is_compact, admins, settings } = options;
+    let GroupSettings { retention_ms, max_bytes, history_ms, is_public } = settings;
+    hash_fields(operation_number, (members, is_open, is_compact, admins, retention_ms, max_bytes, history_ms))
+        ^ (u64::from(*is_public) << 1)
+}
+
 /// A new operation takes the next number. A new field may add to the input only if it differs from its default.
 fn hash_operation(operation: &Operation) -> u64 {
     match operation {
@@ -37,17 +44,14 @@ fn hash_operation(operation: &Operation) -> u64 {
         Operation::Ack { sequence, event_id } => hash_fields(6, (sequence, event_id)),
         Operation::Describe => hash_fields(7, ()),
         Operation::ListMembers { after, limit } => hash_fields(8, (after, limit)),
-        Operation::CreateWithOptions { members, options } => {
-            let CreateOptions { is_open, is_compact, admins, settings } = &**options;
-            let GroupSettings { retention_ms, max_bytes, history_ms } = settings;
-            hash_fields(9, (members, is_open, is_compact, admins, retention_ms, max_bytes, history_ms))
-        }
+        Operation::CreateWithOptions { members, options } => hash_creation(9, members, options),
+        Operation::JoinOrCreate { peer, options } => hash_creation(30, peer, options),
         Operation::SendWithOptions { payload, options } => {
             let SendOptions { idempotency_key, key, expected_sequence } = &**options;
             hash_send(payload, (idempotency_key.as_deref(), key.as_deref(), *expected_sequence))
         }
-        Operation::Update(GroupUpdate { retention_ms, max_bytes, history_ms }) => {
-            hash_fields(11, (retention_ms, max_bytes, history_ms))
+        Operation::Update(GroupUpdate { retention_ms, max_bytes, history_ms, is_public }) => {
+            hash_fields(11, (retention_ms, max_bytes, history_ms)) ^ is_public.map_or(0, |next| 2 << u8::from(next))
         }
         Operation::Purge => hash_fields(12, ()),
         Operation::ReplaceAdmins { admins, expected_admins } => hash_fields(13, (admins, expected_admins)),
@@ -81,7 +85,7 @@ mod tests {
     fn each_operation_keeps_its_golden_digest_of_release_0_3_0() {
         let (peer, payload, text) =
             (PeerId([1; 16]), bytes::Bytes::from("payload"), |text: &str| Some(text.to_owned()));
-        let settings = GroupSettings { retention_ms: Some(2), max_bytes: Some(3), history_ms: 4 };
+        let settings = GroupSettings { retention_ms: Some(2), max_bytes: Some(3), history_ms: 4, is_public: false };
         let options = CreateOptions { is_open: true, is_compact: false, admins: vec![peer], settings }.into();
         let send_options =
             SendOptions { idempotency_key: text("a"), key: text("b"), expected_sequence: Some(5) }.into();
@@ -101,6 +105,7 @@ mod tests {
             Operation::CreateWithOptions { members: vec![peer; 2], options },
             Operation::SendWithOptions { payload, options: send_options },
             Operation::Update(GroupUpdate {
+                is_public: None,
                 retention_ms: Some(None),
                 max_bytes: Some(Some(10)),
                 history_ms: Some(11),
