@@ -2,7 +2,7 @@
 
 import time
 
-from harness import get_error
+from harness import get_error, get_result
 from test_scenarios import send_messages
 
 HOUR_MS = 3_600_000
@@ -44,3 +44,39 @@ def test_public_group_serves_a_peer_that_is_neither_member_nor_admin(environment
     assert send_messages(client, group, 1) == [1]
     assert [message["sequence"] for message in client.call("messages", group=group)["messages"]] == [1]
     assert get_error(client.start_call("join", group=group)) == ("refused", "forbidden")
+
+
+def test_history_is_read_backward(environment):
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 5)
+
+    def read_page(**bounds):
+        page = client.call("messages", group=group, limit=2, **bounds)
+        return [message["sequence"] for message in page["messages"]], page["next_before"], page["remaining_count"]
+
+    assert read_page(before="latest") == ([4, 5], 4, 3)
+    assert read_page(before=4) == ([2, 3], 2, 1)
+    assert read_page(before=2) == ([1], None, 0)
+    assert read_page(after=3, before=5) == ([4], None, 0)
+
+
+def test_unread_counts_of_300_groups_take_one_call(environment):
+    client = environment.connect_client()
+    names = [f"{environment.group}/{index:03}" for index in range(300)]
+    futures = [client.start_call("join", group=name, create=True) for name in names[1:]]
+    futures += [client.start_send(name, "text") for index, name in enumerate(names) for _ in range(index % 4)]
+    assert all(map(get_result, futures))
+    client.call("ack_durably", group=names[-1], sequence=2)
+    counts = client.call("unread_counts", cursors=dict.fromkeys(names[:-1], 1), groups=names[-1:])
+    expected = [
+        {"name": name, "unread_count": max(index % 4 - 1, 0), "last_sequence": index % 4, "error": None}
+        for index, name in enumerate(names)
+    ]
+    expected[0]["error"], expected[-1]["unread_count"] = "group_not_found", 1
+    assert counts == expected
+    assert client.call("unread_counts", cursors={}) == []
+    excessive_cursors = dict.fromkeys(map(str, range(2001)), 0)
+    assert get_error(client.start_call("unread_counts", cursors=excessive_cursors)) == ("refused", "invalid_request")
+    for future in [client.start_call("purge", group=name) for name in names[1:]]:
+        get_result(future)
+    assert not any(count["unread_count"] for count in client.call("unread_counts", cursors=dict.fromkeys(names, 0)))

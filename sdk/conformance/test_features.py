@@ -42,6 +42,7 @@ def test_history_is_read_in_pages_after_the_ack(environment):
     client.call("ack_durably", group=group, sequence=3)
     message = {"sequence": 2, "sender": environment.node.peer_id, "payload": encode_payload("1"), "saved_at_ms": ANY}
     expected_page = {"messages": [message], "first_available_sequence": 1, "next_after": 2}
+    expected_page |= {"next_before": None, "remaining_count": 1}
     assert client.call("messages", group=group, after=1, limit=1) == expected_page
     assert client.call("messages", group=group, after=2)["next_after"] is None
 

@@ -47,7 +47,7 @@ pub use listcast_frames::json::{TraceBody, TraceHopBody};
 pub use listcast_group::{
     BacklogHolder, CreateOptions, ErrorCode, Event, GapReason, GroupInfo, GroupName, GroupOrder, GroupPage, GroupQuery,
     GroupSettings, GroupSummary, GroupUpdate, MemberInfo, MemberPage, MessageInfo, MessagePage, Operation,
-    OperationError, Outcome, Receipts, Response, SendOptions, Sequence, StatePage, SubscribeOptions,
+    OperationError, Outcome, Receipts, Response, SendOptions, Sequence, StatePage, SubscribeOptions, UnreadCount,
 };
 pub use listcast_wire::PeerId;
 pub use options::{ClientOptions, Credentials};

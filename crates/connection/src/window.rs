@@ -99,7 +99,9 @@ pub(crate) fn estimate_bytes(operation: &Operation) -> usize {
         Operation::ListMembers { limit, .. } | Operation::GetReceipts { limit, .. } => {
             estimate_page(limit, size_of::<MemberInfo>())
         }
-        Operation::ReadMessages { limit, .. } | Operation::ReadState { limit, .. } => estimate_page(limit, 4 << 10),
+        Operation::ReadMessages { limit, .. }
+        | Operation::ReadMessagesBefore { limit, .. }
+        | Operation::ReadState { limit, .. } => estimate_page(limit, 4 << 10),
         Operation::ListGroups(ref query) => estimate_page(query.limit, GroupName::MAX_BYTES),
         _ => 0,
     };

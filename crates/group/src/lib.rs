@@ -24,7 +24,7 @@ pub use event::{Event, GapReason, SubscribeOptions};
 pub use limits::{
     MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_BYTES, MAX_PAGE_BYTES,
     MAX_PAGE_LENGTH, MAX_PAGE_MEMBERS, MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT, MAX_UNCONFIRMED_MEMBERSHIPS,
-    MESSAGE_OVERHEAD_BYTES,
+    MAX_UNREAD_GROUPS, MESSAGE_OVERHEAD_BYTES,
 };
 pub use methods::{OperationFuture, extract_value};
 pub use name::GroupName;
@@ -34,7 +34,7 @@ pub use position::{EventId, Position, get_head_position};
 pub use refusal::{Refusal, RefusalReason};
 pub use response::{
     BacklogHolder, GroupInfo, GroupPage, GroupSummary, MemberInfo, MemberPage, MessageInfo, MessagePage, Receipts,
-    Response, StatePage,
+    Response, StatePage, UnreadCount,
 };
 pub use sink::{EventRef, EventSink, SubscriberId};
 

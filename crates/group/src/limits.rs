@@ -25,6 +25,8 @@ pub const MAX_COMPACT_MESSAGES: usize = 1_000_000;
 pub const MAX_PAGE_LENGTH: u32 = 10_000;
 /// The largest page of [`Operation::ListMembers`].
 pub const MAX_PAGE_MEMBERS: u32 = MAX_PAGE_LENGTH;
+/// The largest number of groups of one [`Operation::CountUnread`].
+pub const MAX_UNREAD_GROUPS: usize = 2000;
 /// A page of messages ends with the one that reaches this size.
 pub const MAX_PAGE_BYTES: usize = 1 << 20;
 /// What a message adds to its group's retained bytes, besides its key and payload.
@@ -97,7 +99,16 @@ impl Operation {
                 check_range("the admin count", admins.len(), 1..=MAX_GROUP_MEMBERS)?;
                 check_range("the expected admin count", expected_count, 0..=MAX_GROUP_MEMBERS)
             }
-            Self::ListMembers { limit, .. } | Self::ReadMessages { limit, .. } => check_page_limit(*limit),
+            Self::ListMembers { limit, .. }
+            | Self::ReadMessages { limit, .. }
+            | Self::ReadMessagesBefore { limit, .. } => check_page_limit(*limit),
+            Self::CountUnread(cursors) => {
+                check_range("the group count", cursors.len(), 0..=MAX_UNREAD_GROUPS)?;
+                let mut names = std::collections::BTreeSet::new();
+                cursors.iter().find(|(name, _)| !names.insert(name)).map_or(Ok(()), |(name, _)| {
+                    Err(OperationError::refused(ErrorCode::InvalidRequest, format!("group {name:?} is listed twice")))
+                })
+            }
             Self::ReadState { after, limit } => {
                 check_length("the length of after", after.as_deref(), 0..=MAX_KEY_BYTES)?;
                 check_page_limit(*limit)

@@ -232,6 +232,29 @@ macro_rules! implement_operation_methods {
                     methods!(@extract response, Response::Messages(page) => *page)
                 }
 
+                /// Returns the newest `limit` retained messages whose sequences are between `after` and `before`, in
+                /// ascending order. `0` and `Sequence::MAX` select the end of the history.
+                pub fn read_messages_before(
+                    &self,
+                    group: &GroupName,
+                    after: Sequence,
+                    before: Sequence,
+                    limit: u32,
+                ) -> impl OperationFuture<MessagePage> + use<> {
+                    let response = self.$submit(group.clone(), Operation::ReadMessagesBefore { after, before, limit });
+                    methods!(@extract response, Response::Messages(page) => *page)
+                }
+
+                /// Returns, in name order, how many messages each group has after its cursor. `None` stands for this
+                /// peer's last replicated ack.
+                pub fn count_unread(
+                    &self,
+                    cursors: Vec<(GroupName, Option<Sequence>)>,
+                ) -> impl OperationFuture<Vec<$crate::UnreadCount>> + use<> {
+                    let $crate::Request { group, operation, .. } = $crate::Request::count_unread(cursors);
+                    methods!(@extract self.$submit(group, operation), Response::UnreadCounts(counts) => counts)
+                }
+
                 /// Returns the latest values of up to `limit` keys of a compact group that are greater than `after`.
                 pub fn read_state(
                     &self,

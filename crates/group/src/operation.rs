@@ -140,6 +140,18 @@ pub enum Operation {
         /// The options of a new group. They do not change one that exists.
         options: Box<CreateOptions>,
     },
+    /// Like [`Self::ReadMessages`], for the newest messages of a range. They are in ascending order too.
+    ReadMessagesBefore {
+        /// No message of the page has this sequence or a lower one.
+        after: Sequence,
+        /// The page ends with the last retained message before this one.
+        before: Sequence,
+        /// The largest page size.
+        limit: u32,
+    },
+    /// Counts each group's readable messages after a cursor, or after the caller's last ack for `None`. See
+    /// [`Request::count_unread`].
+    CountUnread(Vec<(GroupName, Option<Sequence>)>),
 }
 
 /// The fields of any kind of send.
@@ -177,6 +189,8 @@ impl Operation {
             Self::SendLeased { .. } => "a leased send",
             Self::SendTransient { .. } => "a transient send",
             Self::JoinOrCreate { .. } => "a join with create",
+            Self::ReadMessagesBefore { .. } => "a page with before",
+            Self::CountUnread(_) => "an unread count",
             Self::CreateWithOptions { options, .. } if options.settings.is_public => "the setting public",
             Self::Update(update) if update.is_public.is_some() => "the setting public",
             _ => return None,
@@ -196,6 +210,8 @@ impl Operation {
                 | Self::DescribeBacklog
                 | Self::ListMembers { .. }
                 | Self::ReadMessages { .. }
+                | Self::ReadMessagesBefore { .. }
+                | Self::CountUnread(_)
                 | Self::ReadState { .. }
                 | Self::GetReceipts { .. }
                 | Self::ListGroups(_)
@@ -223,6 +239,9 @@ impl Operation {
             Self::SendTransient { payload } => return payload.len(),
             Self::DeviceAcks(acks) => return size_of_val(&acks[..]),
             Self::ReadState { after, .. } => return after.as_ref().map_or(0, String::len),
+            Self::CountUnread(cursors) => {
+                return cursors.iter().map(|next| size_of_val(next) + next.0.as_str().len()).sum();
+            }
             Self::ListGroups(query) => return query.prefix.len() + query.after.as_ref().map_or(0, String::len),
             _ => 0,
         };
@@ -276,6 +295,11 @@ impl Request {
     pub fn new(group: GroupName, operation: Operation) -> Self {
         let source = SubscriberId::default();
         Self { group, operation, session: None, timeout: DEFAULT_TIMEOUT, is_operator: false, source }
+    }
+
+    /// Creates a request for [`Operation::CountUnread`], which ignores [`Self::group`].
+    pub fn count_unread(cursors: Vec<(GroupName, Option<Sequence>)>) -> Self {
+        Self::new("*".parse().expect("the name has 1 byte"), Operation::CountUnread(cursors))
     }
 
     /// Creates a request for [`Operation::ListGroups`], which ignores [`Self::group`].

@@ -62,6 +62,8 @@ pub enum Response {
     Groups(Box<GroupPage>),
     /// The transient message is multicast.
     TransientSent,
+    /// The unread count of each requested group, in name order.
+    UnreadCounts(Vec<UnreadCount>),
 }
 
 /// The summary of a group.
@@ -141,15 +143,38 @@ pub struct MemberPage {
 pub type MessageInfo = crate::protocol::Message;
 
 /// One page of a group's retained messages.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MessagePage {
     /// The messages in sequence order.
     pub messages: Vec<MessageInfo>,
     /// The caller cannot read the messages between `after` and this one. Unless the group is compact, none is missing
     /// from this one to the end of the page.
     pub first_available_sequence: Sequence,
-    /// The `after` of the next page, if there is one.
+    /// The `after` of the next page, if there is one and the page is not backward.
     pub next_after: Option<Sequence>,
+    /// The `before` of the next page, if there is one and the page is backward.
+    pub next_before: Option<Sequence>,
+    /// Whether the page answers [`Operation::ReadMessagesBefore`](crate::Operation::ReadMessagesBefore).
+    pub is_backward: bool,
+    /// The number of messages in all further pages. It needs protocol version 5.
+    pub remaining_count: Option<u64>,
+}
+
+implement_extended_serde!(MessagePage {
+    messages, first_available_sequence, [next_after + next_before, is_backward, remaining_count]
+});
+
+/// What a reader has yet to read in one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreadCount {
+    /// The group.
+    pub name: GroupName,
+    /// The number of messages after the cursor that the caller can read, and that are not deleted.
+    pub unread_count: u64,
+    /// The sequence of the newest message, or 0.
+    pub last_sequence: Sequence,
+    /// Why the caller cannot read the group. Both numbers are then 0.
+    pub error: Option<crate::ErrorCode>,
 }
 
 /// One page of a compact group's latest values.

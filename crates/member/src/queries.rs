@@ -1,4 +1,4 @@
-//! The reads that take several calls: a list of groups asks every shard, and a wait for receipts asks repeatedly.
+//! The reads that take several calls: a list of groups and unread counts ask several shards, and a wait for receipts asks repeatedly.
 
 use crate::calls::Calls;
 use crate::outbox::Outbox;
@@ -28,6 +28,8 @@ struct Query {
     start_time: Time,
     backoff: Backoff,
     has_sampled_rates: bool,
+    /// The results of earlier calls, whose groups have been removed from `request`.
+    unread_counts: Vec<listcast_group::UnreadCount>,
     round: Round,
 }
 
@@ -102,6 +104,11 @@ impl Query {
             let names = find_routing_names(directory).into_iter();
             (self.round.unanswered_shards, self.round.names) =
                 names.map(|(shard, name)| (u32::from(shard), name)).unzip();
+        } else if let Operation::CountUnread(cursors) = &self.request.operation {
+            let names =
+                BTreeMap::from_iter(cursors.iter().map(|(name, _)| (directory.find_shard(name.get_hash()), name)));
+            self.round.names = names.into_values().cloned().collect();
+            self.round.result = Some(Ok(Response::UnreadCounts(Vec::new())));
         }
     }
 
@@ -114,7 +121,14 @@ impl Query {
         self.get_wait_end() + self.request.timeout
     }
 
-    fn merge_result(&mut self, result: Result<Response, OperationError>) {
+    fn merge_result(&mut self, mut result: Result<Response, OperationError>) {
+        if let (Ok(Response::UnreadCounts(counts)), Operation::CountUnread(cursors)) =
+            (&mut result, &mut self.request.operation)
+        {
+            let names = BTreeSet::from_iter(counts.iter().map(|count| &count.name));
+            cursors.retain(|(name, _)| !names.contains(name));
+            self.unread_counts.append(counts);
+        }
         let round = &mut self.round;
         round.call_count -= 1;
         if let Ok(Response::Groups(page)) = &result {
@@ -142,6 +156,15 @@ impl Query {
                 (receipts.acknowledged_count < receipts.owed_count && now < end_time)
                     .then_some(retry_time.min(end_time))
             }
+            // A shard answers only for its own groups, which a split may have divided.
+            (_, Operation::CountUnread(cursors)) if !cursors.is_empty() => Some(retry_time.min(self.get_deadline())),
+            (_, Operation::CountUnread(_)) => {
+                self.unread_counts.sort_by(|first, second| first.name.cmp(&second.name));
+                // The calls of a round overlap if the directory has changed between them.
+                self.unread_counts.dedup_by(|first, second| first.name == second.name);
+                self.round.result = Some(Ok(Response::UnreadCounts(std::mem::take(&mut self.unread_counts))));
+                None
+            }
             _ if !self.round.unanswered_shards.is_empty() => Some(retry_time.min(self.get_deadline())),
             (_, Operation::ListGroups(query)) if query.order == GroupOrder::Rate && !self.has_sampled_rates => {
                 self.has_sampled_rates = true;
@@ -155,17 +178,27 @@ impl Query {
 impl Queries {
     /// Returns `request` unless it needs several calls.
     pub fn submit_request(&mut self, now: Time, token: u64, request: Request) -> Option<Request> {
-        if !matches!(request.operation, Operation::ListGroups(_) | Operation::GetReceipts { .. }) {
+        if !matches!(
+            request.operation,
+            Operation::ListGroups(_) | Operation::GetReceipts { .. } | Operation::CountUnread(_)
+        ) {
             return Some(request);
         }
+        // A limit on the whole request would not show in its calls.
+        if let (Operation::CountUnread(_), Err(error)) = (&request.operation, request.operation.check_limits(0)) {
+            self.completions.push_back((token, Err(error)));
+            return None;
+        }
         if self.queries.len() >= MAX_QUERY_COUNT {
-            let message =
-                format!("this peer has {MAX_QUERY_COUNT} unanswered requests for receipts and lists of groups");
+            let message = format!(
+                "this peer has {MAX_QUERY_COUNT} unanswered requests for receipts, unread counts and lists of groups"
+            );
             self.completions.push_back((token, Err(OperationError::refused(ErrorCode::Overloaded, message))));
             return None;
         }
-        let (backoff, round) = Default::default();
-        self.queries.insert(token, Query { request, start_time: now, backoff, has_sampled_rates: false, round });
+        let (backoff, unread_counts, round) = Default::default();
+        self.queries
+            .insert(token, Query { request, start_time: now, backoff, has_sampled_rates: false, unread_counts, round });
         self.round_timers.set(token, now);
         None
     }
@@ -262,6 +295,10 @@ impl Queries {
             {
                 let shard = context.directory.find_group_shard(&request.group);
                 list.limit = get_shard_limit(context.directory, list.limit, shard);
+            }
+            if let Operation::CountUnread(cursors) = &mut request.operation {
+                let shard = context.directory.find_shard(request.group.get_hash());
+                cursors.retain(|(name, _)| context.directory.find_shard(name.get_hash()) == shard);
             }
             calls.submit_request(context, outbox, token, request);
         }

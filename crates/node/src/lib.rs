@@ -89,7 +89,7 @@ pub use listcast_edge::{
 pub use listcast_group::{
     CreateOptions, ErrorCode, Event, GapReason, GroupInfo, GroupName, GroupSettings, GroupUpdate, MemberInfo,
     MemberPage, MessageInfo, MessagePage, Operation, OperationError, OperationFuture, Outcome, Request, Response,
-    Sequence, SessionId, SubscribeOptions,
+    Sequence, SessionId, SubscribeOptions, UnreadCount,
 };
 pub use listcast_peer::{
     ClusterStatus, DrainProgress, FatalError, MulticastSource, PeerRoles, PeerStatus, Trace, TraceHop,

@@ -325,10 +325,9 @@ mod tests {
             let mut lengths = Vec::new();
             for (counter, index) in (0..495).zip((1..100).cycle()) {
                 let response = match counter % 2 {
-                    0 => Response::Messages(
-                        MessagePage { messages: messages.clone(), first_available_sequence: 1, next_after: None }
-                            .into(),
-                    ),
+                    0 => {
+                        Response::Messages(MessagePage { messages: messages.clone(), ..MessagePage::default() }.into())
+                    }
                     _ => Response::State(
                         StatePage { entries: messages.clone(), last_sequence: 256, next_after: None }.into(),
                     ),
@@ -416,7 +415,7 @@ mod tests {
                 payload: Bytes::from_static(&[0; 4096]),
                 ..Default::default()
             };
-            let page = MessagePage { messages: vec![message; 256], first_available_sequence: 1, next_after: None };
+            let page = MessagePage { messages: vec![message; 256], ..MessagePage::default() };
             let result = Ok(Response::Messages(page.into()));
             let reply = ToMember::Reply { counter: 1, result, fan_out: None, credit: Credit::INITIAL };
             assert!(network.send_to_endpoint(&context, remote, Lane::Bulk, Message::ToMember(reply)));

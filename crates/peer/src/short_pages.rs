@@ -31,9 +31,14 @@ pub(crate) fn shorten_page(
     let max_bytes = share_bytes.min(estimate_spare_bytes(MAX_TRANSFER_DURATION).unwrap_or(usize::MAX));
     match response {
         Response::Messages(page) => {
+            let (old_length, is_backward) = (page.messages.len(), page.is_backward);
+            let reverse_if_backward = |messages: &mut [MessageInfo]| is_backward.then(|| messages.reverse());
+            reverse_if_backward(&mut page.messages);
             if let Some(last) = truncate_messages(&mut page.messages, max_bytes) {
-                page.next_after = Some(last.sequence);
+                *(if is_backward { &mut page.next_before } else { &mut page.next_after }) = Some(last.sequence);
             }
+            reverse_if_backward(&mut page.messages);
+            page.remaining_count.iter_mut().for_each(|count| *count += (old_length - page.messages.len()) as u64);
         }
         Response::State(page) => {
             if let Some(last) = truncate_messages(&mut page.entries, max_bytes) {
@@ -61,6 +66,20 @@ fn truncate_messages(messages: &mut Vec<MessageInfo>, max_bytes: usize) -> Optio
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shortened_backward_page_keeps_its_newest_messages() {
+        let create_message =
+            |sequence| MessageInfo { sequence, payload: vec![0; 32 << 10].into(), ..Default::default() };
+        let messages = (5..=9).map(create_message).collect();
+        let page =
+            listcast_group::MessagePage { messages, is_backward: true, remaining_count: Some(4), ..Default::default() };
+        let mut response = Response::Messages(page.into());
+        shorten_page(&mut response, 0, || 0, |_| Some(64 << 10));
+        let Response::Messages(page) = response else { panic!("the response has changed its variant") };
+        assert_eq!(page.messages, [8, 9].map(create_message));
+        assert_eq!((page.next_after, page.next_before, page.remaining_count), (None, Some(8), Some(7)));
+    }
 
     #[test]
     fn small_page_is_never_shortened() {

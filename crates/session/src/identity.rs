@@ -46,6 +46,8 @@ fn get_operation_rule(operation: &Operation, local_id: PeerId) -> Rule {
         | Operation::SendTransient { .. } => (Role::Application, &[Send]),
         Operation::Ack { .. }
         | Operation::ReadMessages { .. }
+        | Operation::ReadMessagesBefore { .. }
+        | Operation::CountUnread(_)
         | Operation::ReadState { .. }
         | Operation::GetReceipts { .. } => (Role::Application, &[Read]),
         Operation::ListMembers { .. } => (Role::Dashboard, &[Read, Admin]),
@@ -116,6 +118,9 @@ impl Identity {
                 self.require_rule(get_operation_rule(operation, local_id))?;
                 match *operation {
                     Operation::ListGroups(ref mut query) => self.narrow_prefix(&mut query.prefix),
+                    Operation::CountUnread(ref cursors) => {
+                        cursors.iter().try_for_each(|(name, _)| self.require_name(name.as_str()))
+                    }
                     Operation::Ack { sequence, event_id } if is_absence_ack(group, (sequence, event_id)) => Ok(()),
                     _ => self.require_name(group.as_str()),
                 }

@@ -48,6 +48,9 @@ class Operations:
     def messages(self, **fields):
         return self.client.read_messages(**fields)
 
+    def unread_counts(self, cursors, groups=()):
+        return self.client.count_unread(cursors | dict.fromkeys(groups))
+
     def state(self, **fields):
         return self.client.read_state(**fields)
 

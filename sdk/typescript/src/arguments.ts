@@ -11,6 +11,7 @@ const TYPE_CHECKS = {
   "a non-negative number": (value: unknown) => typeof value === "number" && value >= 0,
   "a function": (value: unknown) => typeof value === "function",
   "an integer": Number.isSafeInteger,
+  "an integer or latest": (value: unknown) => value === "latest" || Number.isSafeInteger(value),
   "an integer or null": (value: unknown) => value === null || Number.isSafeInteger(value),
   "an array of strings": (value: unknown) => Array.isArray(value) && value.every((item) => typeof item === "string"),
   "an object": (value: unknown) => typeof value === "object" && value !== null && !Array.isArray(value),

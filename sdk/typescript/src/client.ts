@@ -27,6 +27,7 @@ import type {
   StatePage,
   SubscribeOptions,
   TransientSendOptions,
+  UnreadCount,
   UpdateOptions,
 } from "./types.js";
 
@@ -164,8 +165,24 @@ export class Client {
 
   /** Reads one page of a group's retained messages. It moves no cursor. */
   readMessages(group: string, options: HistoryOptions = {}): Promise<MessagePage> {
-    const types = { ...PAGE_TYPES, after: "an integer" } as const;
+    const types = { ...PAGE_TYPES, after: "an integer", before: "an integer or latest" } as const;
     return this.#startCall("read", { op: "messages", group }, options, types, frames.decodeObject<MessagePage>);
+  }
+
+  /** Counts the messages after each group's cursor, in name order. Null stands for this peer's replicated ack. */
+  countUnread(
+    cursors: ReadonlyMap<string, number | null> | Readonly<Record<string, number | null>>,
+    options: CallOptions = {},
+  ): Promise<UnreadCount[]> {
+    const entries = cursors instanceof Map ? [...cursors] : Object.entries(checkType("cursors", cursors, "an object"));
+    for (const [group, cursor] of entries) checkPosition(group, cursor === null ? 0 : cursor);
+    const command = {
+      op: "unread_counts",
+      cursors: Object.fromEntries(entries.filter(([, cursor]) => cursor !== null)),
+      groups: entries.filter(([, cursor]) => cursor === null).map(([group]) => group),
+    };
+    const decodeCounts = (frame: frames.ResultFrame) => frames.decodeObject<{ groups: UnreadCount[] }>(frame).groups;
+    return this.#startCall("read", command, options, {}, decodeCounts);
   }
 
   /** Reads one page of a compact group's latest values. */

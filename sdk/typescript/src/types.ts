@@ -99,6 +99,18 @@ export interface MessagePage {
   /** The oldest message that this peer can read. */
   readonly firstAvailableSequence: number;
   readonly nextAfter: number | null;
+  /** The `before` of the next older page, in a page with `before`. */
+  readonly nextBefore: number | null;
+  /** The number of messages in all further pages. */
+  readonly remainingCount: number | null;
+}
+
+/** The unread messages of a group. With an `error`, both numbers are 0. */
+export interface UnreadCount {
+  readonly name: string;
+  readonly unreadCount: number;
+  readonly lastSequence: number;
+  readonly error: "group_not_found" | "not_member" | null;
 }
 
 /** One page of a compact group's latest values, in key order. */
@@ -225,6 +237,8 @@ export interface PageOptions extends CallOptions {
 export interface HistoryOptions extends CallOptions {
   /** The page starts after this sequence. Default: 0. */
   after?: number;
+  /** The page has the newest messages before this sequence, also in ascending order. */
+  before?: number | "latest";
   /** Default: 100. */
   limit?: number;
 }

@@ -26,6 +26,8 @@ const operations: Record<string, (command: Command) => unknown> = {
   purge: ({ group }) => client.purgeGroup(group),
   replace_admins: ({ group, admins, ...fields }) => client.replaceAdmins(group, admins, convertOptions(fields)),
   messages: ({ group, ...fields }) => client.readMessages(group, convertOptions(fields)),
+  unread_counts: ({ cursors, groups = [] }) =>
+    client.countUnread({ ...cursors, ...Object.fromEntries(groups.map((group: string) => [group, null])) }),
   state: ({ group, ...fields }) => client.readState(group, convertOptions(fields)),
   receipts: ({ group, sequence, ...fields }) => client.getReceipts(group, sequence, convertOptions(fields)),
   groups: (fields) => client.listGroups(convertOptions(fields)),

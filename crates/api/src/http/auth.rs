@@ -78,7 +78,8 @@ async fn identify_client(state: &ApiState, authorization: &str) -> Result<(Ident
 
 /// Returns whether a token of the cluster may use `route`. Each operation of those routes is authorized by itself.
 fn is_open_to_teams(route: &str) -> bool {
-    route.starts_with("/v1/groups") || matches!(route, "/v1/stream" | "/v1/status" | "/v1/openapi.json")
+    route.starts_with("/v1/groups")
+        || matches!(route, "/v1/unread-counts" | "/v1/stream" | "/v1/status" | "/v1/openapi.json")
 }
 
 /// Runs only for a request that has a route. One without an identity is for a public path.

@@ -43,7 +43,7 @@ pub(super) struct GroupPath {
 #[into_params(parameter_in = Query)]
 pub(super) struct TimeoutQuery {
     /// The operation's timeout in milliseconds. Default: 10,000.
-    timeout_ms: Option<u64>,
+    pub timeout_ms: Option<u64>,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for GroupTarget {

@@ -75,6 +75,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/groups/{name}/admins", put(groups::replace_admins)),
         ("/v1/groups/{name}/purge", post(groups::purge_group)),
         ("/v1/groups", get(reads::list_groups)),
+        ("/v1/unread-counts", post(reads::count_unread)),
         ("/v1/groups/{name}/trace", get(groups::trace_group)),
         ("/v1/stream", get(stream::open_stream)),
     ];

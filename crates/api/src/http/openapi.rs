@@ -95,6 +95,7 @@ static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock
         reads::read_state,
         reads::get_receipts,
         reads::list_groups,
+        reads::count_unread,
         stream::open_stream,
     )
 )]

@@ -2,27 +2,29 @@
 
 use super::{
     SharedState,
-    extract::{GroupPath, GroupTarget, TimeoutQuery, parse_query},
+    extract::{GroupPath, GroupTarget, TimeoutQuery, parse_query, read_json_body},
     groups::{OperationResult, submit_operation},
 };
 use crate::listener::HttpConnection;
-use axum::{Extension, http::Uri};
+use axum::{Extension, body::Body, http::Uri};
 use listcast_connection::Identity;
 use listcast_frames::json::{
-    DEFAULT_PAGE_MEMBERS, DEFAULT_PAGE_MESSAGES, ErrorBody, GroupPageBody, MessagePageBody, ReceiptsBody,
-    StatePageBody, parse_peer, parse_timeout,
+    DEFAULT_PAGE_MEMBERS, ErrorBody, GroupPageBody, MessagePageBody, ReceiptsBody, StatePageBody, UnreadCountsBody,
+    create_read, create_unread_request, parse_before, parse_peer, parse_timeout,
 };
-use listcast_group::{GroupOrder, GroupQuery, Operation, Request};
+use listcast_group::{GroupName, GroupOrder, GroupQuery, Operation, Request};
 use listcast_wire::PeerId;
 use serde::Deserialize;
-use std::time::Duration;
-use utoipa::IntoParams;
+use std::{collections::BTreeMap, time::Duration};
+use utoipa::{IntoParams, ToSchema};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct MessageQuery {
     /// The page starts after this sequence. Default: 0.
     after: Option<u64>,
+    /// A sequence or `latest`. The page then has the newest messages before it, still in ascending order.
+    before: Option<String>,
     /// The largest page size, 1 to 10,000. Default: 100. A page also ends at 1 MiB.
     limit: Option<u32>,
 }
@@ -66,13 +68,24 @@ struct ListQuery {
     timeout_ms: Option<u64>,
 }
 
+/// At most 2,000 groups, each listed once.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+struct UnreadBody {
+    /// The last sequence that a user has read in each group.
+    #[schema(value_type = BTreeMap<String, u64>)]
+    cursors: BTreeMap<GroupName, u64>,
+    /// Further groups, whose cursors are this peer's replicated acks.
+    #[schema(value_type = Vec<String>)]
+    groups: Vec<GroupName>,
+}
+
 /// Reads one page of retained messages. It moves no cursor.
 #[utoipa::path(get, path = "/v1/groups/{name}/messages", params(GroupPath, MessageQuery, TimeoutQuery),
     responses((status = OK, body = MessagePageBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn read_messages(state: SharedState, target: GroupTarget, uri: Uri) -> OperationResult {
-    let MessageQuery { after, limit } = parse_query(&uri)?;
-    let operation =
-        Operation::ReadMessages { after: after.unwrap_or(0), limit: limit.unwrap_or(DEFAULT_PAGE_MESSAGES) };
+    let MessageQuery { after, before, limit } = parse_query(&uri)?;
+    let operation = create_read(after, before.as_deref().map(parse_before).transpose()?, limit);
     submit_operation(&state, target, operation).await
 }
 
@@ -115,4 +128,21 @@ pub(super) async fn list_groups(
     let target =
         GroupTarget { group, peer: None, sequence: 0, timeout: parse_timeout(timeout_ms)?, identity, connection };
     submit_operation(&state, target, operation).await
+}
+
+/// Counts the unread messages of several groups.
+#[utoipa::path(post, path = "/v1/unread-counts", params(TimeoutQuery), request_body = UnreadBody,
+    responses((status = OK, body = UnreadCountsBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn count_unread(
+    state: SharedState,
+    Extension(connection): Extension<HttpConnection>,
+    Extension(identity): Extension<Identity>,
+    uri: Uri,
+    body: Body,
+) -> OperationResult {
+    let UnreadBody { cursors, groups } = read_json_body(body).await?;
+    let Request { group, operation, .. } = create_unread_request(cursors, groups);
+    let timeout = parse_timeout(parse_query::<TimeoutQuery>(&uri)?.timeout_ms)?;
+    submit_operation(&state, GroupTarget { group, peer: None, sequence: 0, timeout, identity, connection }, operation)
+        .await
 }

@@ -172,7 +172,7 @@ fn split_cursor_list(text: &str) -> Vec<&str> {
     names
 }
 
-fn parse_cursor(text: &str) -> anyhow::Result<(GroupName, Sequence)> {
+pub fn parse_cursor(text: &str) -> anyhow::Result<(GroupName, Sequence)> {
     let (group, sequence) = text.rsplit_once('=').context("expected GROUP=SEQUENCE")?;
     Ok((group.parse()?, sequence.trim().parse().context("the sequence must be a non-negative integer")?))
 }

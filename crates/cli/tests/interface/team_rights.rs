@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 const ALL_RIGHTS: &str = "send read join admin";
 
 /// A route, its body, and the rights of which it needs one. `OTHER` is another peer. Other routes take no team's token.
-const ROUTES: [(&str, &str, &str); 22] = [
+const ROUTES: &[(&str, &str, &str)] = &[
     ("PUT /v1/groups/{name}", "", "admin"),
     ("GET /v1/groups/{name}", "", "read admin"),
     ("PATCH /v1/groups/{name}", r#"{"history_ms":1}"#, "admin"),
@@ -28,6 +28,8 @@ const ROUTES: [(&str, &str, &str); 22] = [
     ("PUT /v1/groups/{name}/admins", r#"{"admins":["OTHER"]}"#, "admin"),
     ("POST /v1/groups/{name}/messages?key=key", "payload", "send"),
     ("GET /v1/groups/{name}/messages", "", "read"),
+    ("GET /v1/groups/{name}/messages?before=latest", "", "read"),
+    ("POST /v1/unread-counts", r#"{"groups":["{name}"]}"#, "read"),
     ("GET /v1/groups/{name}/state", "", "read"),
     ("GET /v1/groups/{name}/receipts/1", "", "read"),
     ("POST /v1/groups/{name}/purge", "", "admin"),
@@ -54,6 +56,7 @@ const FRAMES: &[(&str, &str)] = &[
     (r#""op":"replace_admins","id":1,"group":"{name}","admins":["OTHER"]"#, "admin"),
     (r#""op":"send","id":1,"group":"{name}","key":"key","payload":"AA==""#, "send"),
     (r#""op":"messages","id":1,"group":"{name}""#, "read"),
+    (r#""op":"unread_counts","id":1,"cursors":{"team-a/other":0,"{name}":0}"#, "read"),
     (r#""op":"state","id":1,"group":"{name}""#, "read"),
     (r#""op":"receipts","id":1,"group":"{name}","sequence":1"#, "read"),
     (r#""op":"purge","id":1,"group":"{name}""#, "admin"),
@@ -144,7 +147,7 @@ async fn each_route_needs_its_right_and_a_name_in_the_prefix() {
     let http = &matrix.columns.last().unwrap().http;
     let normalize =
         |route: &str| route.split('?').next().unwrap().replace("self", "{peer}").replace("/1", "/{sequence}");
-    let listed_routes = BTreeSet::from(ROUTES.map(|(route, ..)| normalize(route)));
+    let listed_routes = BTreeSet::from_iter(ROUTES.iter().map(|(route, ..)| normalize(route)));
     for (path, methods) in http.call_ok("GET /v1/openapi.json", "").await["paths"].as_object().unwrap() {
         for route in methods.as_object().unwrap().keys().map(|method| format!("{} {path}", method.to_uppercase())) {
             if !listed_routes.contains(&route) && !["/livez", "/healthz", "/v1/stream"].contains(&path.as_str()) {

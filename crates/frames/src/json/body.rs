@@ -149,6 +149,8 @@ pub enum ResponseBody {
     Receipts(ReceiptsBody),
     /// Answers a list of groups.
     Groups(GroupPageBody),
+    /// Answers a request for unread counts.
+    UnreadCounts(super::UnreadCountsBody),
 }
 
 impl From<OperationError> for ErrorBody {
@@ -200,6 +202,7 @@ impl From<Response> for ResponseBody {
             Response::State(page) => Self::State((*page).into()),
             Response::Receipts(receipts) => Self::Receipts((*receipts).into()),
             Response::Groups(page) => Self::Groups((*page).into()),
+            Response::UnreadCounts(counts) => Self::UnreadCounts(counts.into()),
             Response::Members(page) => Self::Members(MemberPageBody {
                 members: page.members.into_iter().map(MemberBody::from).collect(),
                 next_after: page.next_after,

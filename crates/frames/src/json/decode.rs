@@ -7,8 +7,8 @@ use super::{
 };
 use crate::{Command, MalformedCommand, Release, Subscribe, refuse_invalid, validate_timeout};
 use listcast_group::{
-    CreateOptions, DEFAULT_TIMEOUT, GroupQuery, GroupSettings, GroupUpdate, Operation, OperationError, Request,
-    SendOptions, SessionId, SessionTag,
+    CreateOptions, DEFAULT_TIMEOUT, GroupName, GroupQuery, GroupSettings, GroupUpdate, Operation, OperationError,
+    Request, SendOptions, Sequence, SessionId, SessionTag,
 };
 use listcast_wire::PeerId;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -104,6 +104,33 @@ pub fn create_send(
     })
 }
 
+/// Parses the `before` of a page: a sequence, or `latest`.
+pub fn parse_before(text: &str) -> Result<Sequence, OperationError> {
+    match text {
+        "latest" => Ok(Sequence::MAX),
+        _ => text.parse().map_err(|_| refuse_invalid(format!("before must be a sequence or `latest`, got {text:?}"))),
+    }
+}
+
+/// Returns the read of a page of messages, which is backward if it has `before`.
+pub fn create_read(after: Option<Sequence>, before: Option<Sequence>, limit: Option<u32>) -> Operation {
+    let (after, limit) = (after.unwrap_or(0), limit.unwrap_or(DEFAULT_PAGE_MESSAGES));
+    before.map_or(Operation::ReadMessages { after, limit }, |before| Operation::ReadMessagesBefore {
+        after,
+        before,
+        limit,
+    })
+}
+
+/// Returns the request for the unread counts after `cursors`, and after the peer's own acks in `groups`.
+pub fn create_unread_request(
+    cursors: impl IntoIterator<Item = (GroupName, Sequence)>,
+    groups: Vec<GroupName>,
+) -> Request {
+    let cursors = cursors.into_iter().map(|(name, cursor)| (name, Some(cursor)));
+    Request::count_unread(cursors.chain(groups.into_iter().map(|name| (name, None))).collect())
+}
+
 impl Fields<'_> {
     fn into_command(mut self, local_id: PeerId) -> Result<Command, OperationError> {
         let command = self.take_command(local_id)?;
@@ -172,10 +199,10 @@ impl Fields<'_> {
                 admins: take_field(&mut self.admins, "admins")?.resolve(local_id),
                 expected_admins: self.expected_admins.take().map(|peers| peers.resolve(local_id)),
             },
-            OperationName::Messages => Operation::ReadMessages {
-                after: self.take_after()?.unwrap_or(0),
-                limit: self.limit.take().unwrap_or(DEFAULT_PAGE_MESSAGES),
-            },
+            OperationName::Messages => {
+                let before = self.before.take().map(|value| parse_before(value.get().trim_matches('"'))).transpose()?;
+                create_read(self.take_after()?, before, self.limit.take())
+            }
             OperationName::State => Operation::ReadState { after: self.take_after()?, limit: self.take_limit() },
             OperationName::Receipts => Operation::GetReceipts {
                 sequence: take_field(&mut self.sequence, "sequence")?,
@@ -183,8 +210,14 @@ impl Fields<'_> {
                 limit: self.take_limit(),
                 wait: Duration::from_millis(self.wait_ms.take().unwrap_or(0)),
             },
-            OperationName::Groups => {
-                let request = Request::list_groups(self.take_group_query(local_id)?);
+            OperationName::Groups | OperationName::UnreadCounts => {
+                let request = match self.op {
+                    OperationName::Groups => Request::list_groups(self.take_group_query(local_id)?),
+                    _ => create_unread_request(
+                        self.cursors.take().unwrap_or_default().0,
+                        self.groups.take().unwrap_or_default(),
+                    ),
+                };
                 let request = Request { timeout: parse_timeout(self.timeout_ms)?, ..request };
                 return Ok(Command::Request { request, deadline_us: self.deadline_us.take() });
             }

@@ -27,6 +27,7 @@ pub(super) enum OperationName {
     State,
     Receipts,
     Groups,
+    UnreadCounts,
     Cursors,
     Subscribe,
     Unsubscribe,
@@ -78,6 +79,8 @@ declare_fields! {
     admin: bool,
     #[serde(borrow)]
     after: &'a RawValue,
+#[serde(borrow)]
+before: &'a RawValue,
     key: String,
     expected_sequence: Sequence,
     leased: bool,

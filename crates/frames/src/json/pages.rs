@@ -1,7 +1,7 @@
 //! The JSON objects of pages of messages, receipts and groups.
 
 use super::payload::encode_payload;
-use listcast_group::{GroupPage, GroupSummary, MessageInfo, MessagePage, Receipts, StatePage};
+use listcast_group::{GroupPage, GroupSummary, MessageInfo, MessagePage, Receipts, StatePage, UnreadCount};
 use listcast_wire::PeerId;
 use serde::Serialize;
 
@@ -37,8 +37,47 @@ pub struct MessagePageBody {
     /// The caller cannot read the messages between `after` and this one. Unless the group is compact, none is missing
     /// from this one to the end of the page.
     pub first_available_sequence: u64,
-    /// The `after` of the next page, or null on the last page.
+    /// The `after` of the next page, or null on the last page and with `before`.
     pub next_after: Option<u64>,
+    /// The `before` of the next older page, or null on the last page and without `before`.
+    pub next_before: Option<u64>,
+    /// The number of messages in all further pages. It is null until protocol version 5 is active.
+    pub remaining_count: Option<u64>,
+}
+
+/// What a reader has yet to read in one group.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct UnreadCountBody {
+    /// The group.
+    pub name: String,
+    /// The number of messages after the cursor that this peer can read, and that are not deleted.
+    pub unread_count: u64,
+    /// The sequence of the newest message, or 0.
+    pub last_sequence: u64,
+    /// `group_not_found` or `not_member`, with which both numbers are 0, or null.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub error: Option<listcast_group::ErrorCode>,
+}
+
+/// The unread counts of several groups.
+#[derive(Debug, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct UnreadCountsBody {
+    /// One element per requested group, in name order.
+    pub groups: Vec<UnreadCountBody>,
+}
+
+impl From<Vec<UnreadCount>> for UnreadCountsBody {
+    fn from(counts: Vec<UnreadCount>) -> Self {
+        let convert_count = |UnreadCount { name, unread_count, last_sequence, error }| UnreadCountBody {
+            name: name.to_string(),
+            unread_count,
+            last_sequence,
+            error,
+        };
+        Self { groups: counts.into_iter().map(convert_count).collect() }
+    }
 }
 
 /// One page of a compact group's latest values.
@@ -117,8 +156,16 @@ fn convert_messages(messages: Vec<MessageInfo>) -> Vec<MessageBody> {
 }
 
 impl From<MessagePage> for MessagePageBody {
-    fn from(MessagePage { messages, first_available_sequence, next_after }: MessagePage) -> Self {
-        Self { messages: convert_messages(messages), first_available_sequence, next_after }
+    fn from(
+        MessagePage { messages, first_available_sequence, next_after, next_before, remaining_count, .. }: MessagePage,
+    ) -> Self {
+        Self {
+            messages: convert_messages(messages),
+            first_available_sequence,
+            next_after,
+            next_before,
+            remaining_count,
+        }
     }
 }
 

@@ -601,7 +601,9 @@ fn is_new_send(request: &Request) -> bool {
 fn estimate_page_size(context: &Context, request: &Request, has_earlier_call: bool) -> usize {
     const ITEM_BYTES: usize = 32;
     match &request.operation {
-        Operation::ReadMessages { limit, .. } | Operation::ReadState { limit, .. } => {
+        Operation::ReadMessages { limit, .. }
+        | Operation::ReadMessagesBefore { limit, .. }
+        | Operation::ReadState { limit, .. } => {
             let message_bytes = ITEM_BYTES + context.directory.settings().max_payload_bytes as usize;
             MAX_PAGE_BYTES.min(*limit as usize * message_bytes)
         }

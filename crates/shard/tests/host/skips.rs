@@ -48,6 +48,30 @@ impl Harness {
         (page.first_available_sequence, page.messages.iter().map(|message| message.sequence).collect(), page.next_after)
     }
 
+    /// Checks that the pages in both directions and the unread count of peer `number` have the sequences `expected`.
+    fn assert_readable(&mut self, number: u8, name: &str, after: Sequence, expected: &[Sequence]) {
+        for (is_backward, limit) in [(false, 2), (true, 2), (true, 100)] {
+            let (mut cursor, mut sequences) = (Some(if is_backward { Sequence::MAX } else { after }), Vec::new());
+            while let Some(sequence) = cursor {
+                let operation = match is_backward {
+                    true => Operation::ReadMessagesBefore { after, before: sequence, limit },
+                    false => Operation::ReadMessages { after: sequence, limit },
+                };
+                let result = self.call_as_peer(number, name, operation);
+                let Ok(Response::Messages(page)) = result else { panic!("{result:?}") };
+                let index = if is_backward { 0 } else { sequences.len() };
+                sequences.splice(index..index, page.messages.iter().map(|message| message.sequence));
+                assert_eq!(page.remaining_count, Some((expected.len() - sequences.len()) as u64), "{page:?}");
+                cursor = page.next_after.or(page.next_before);
+            }
+            assert_eq!(sequences, expected, "is_backward is {is_backward}");
+        }
+        let result =
+            self.call_as_peer(number, name, Operation::CountUnread(vec![(name.parse().unwrap(), Some(after))]));
+        let Ok(Response::UnreadCounts(counts)) = result else { panic!("{result:?}") };
+        assert_eq!(counts[0].unread_count, expected.len() as u64);
+    }
+
     fn count_pending_receipts(&mut self, sequence: Sequence) -> Result<usize, ErrorCode> {
         match self
             .call_group("room", Operation::GetReceipts { sequence, after: None, limit: 9, wait: Duration::ZERO })?
@@ -176,4 +200,41 @@ fn expiry_ends_at_a_message_and_never_within_a_skip() {
         let (status, sequences) = harness.fetch_backlog(OFFLINE_PEER.0[0], "chat");
         assert_eq!((status.expired_through, sequences), (old_message_count, vec![sequence]));
     }
+}
+
+#[test]
+fn pages_and_counts_cover_exactly_the_readable_messages() {
+    let (mut harness, late_number) = (Harness::new(DAY), 9);
+    let (late_id, former_id) = (listcast_wire::PeerId([late_number; 16]), crate::operations::create_absent_peer(0));
+    harness.admit_peer(late_number);
+    harness.create_group("room", &[former_id], GroupSettings::default());
+    let mut sequences = Vec::from(harness.send_texts::<3>("room"));
+    harness.call_group("room", Operation::Leave { peer: Some(former_id) }).unwrap();
+    // Nobody is owed these two.
+    harness.send_texts::<2>("room");
+    harness.call_group("room", Operation::Join { peer: Some(late_id) }).unwrap();
+    for _ in 0..2 {
+        sequences.extend(harness.send_texts::<3>("room"));
+        harness.restart_without_marker();
+    }
+    assert!(sequences[6] > sequences[5] + 1, "the group has not skipped: {sequences:?}");
+    for after in [0, 2, 4, sequences[4], sequences[5] + 1, sequences[8], Sequence::MAX] {
+        let expected = Vec::from_iter(sequences.iter().copied().filter(|&sequence| sequence > after));
+        harness.assert_readable(crate::harness::CALLER, "room", after, &expected);
+        harness.assert_readable(late_number, "room", after, &expected[expected.len().saturating_sub(6)..]);
+    }
+    harness.call_group("room", Operation::Purge).unwrap();
+    let expected = harness.send_texts::<1>("room");
+    harness.assert_readable(late_number, "room", 0, &expected);
+
+    let options = listcast_group::CreateOptions { is_compact: true, ..Default::default() }.into();
+    harness.call_group("state", Operation::CreateWithOptions { members: Vec::new(), options }).unwrap();
+    let sequences = ["a", "b", "c", "a", "d", "c"].map(|key| {
+        let options = SendOptions { key: Some(key.into()), ..SendOptions::default() };
+        let Ok(Response::Sent { sequence }) = harness.call_group("state", create_text_send("text", options)) else {
+            panic!("the send to key {key} has failed")
+        };
+        sequence
+    });
+    harness.assert_readable(crate::harness::CALLER, "state", 0, &[1, 3, 4, 5].map(|index| sequences[index]));
 }

@@ -32,6 +32,7 @@ from ._types import (
     Receipts,
     StatePage,
     Transient,
+    UnreadCount,
 )
 
 __all__ = [
@@ -60,5 +61,6 @@ __all__ = [
     "Subscription",
     "Transient",
     "UnknownOutcomeError",
+    "UnreadCount",
     "connect",
 ]

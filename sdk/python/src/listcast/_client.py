@@ -28,6 +28,7 @@ from ._types import (
     StateListener,
     StatePage,
     Transient,
+    UnreadCount,
 )
 
 
@@ -240,11 +241,35 @@ class Client:
         return self._driver.start_call("read", command, timeout, _frames.decode_member_page)
 
     def read_messages(
-        self, group: str, *, after: int = 0, limit: int = 100, timeout: float | None = None
+        self,
+        group: str,
+        *,
+        after: int = 0,
+        before: int | Literal["latest"] | None = None,
+        limit: int = 100,
+        timeout: float | None = None,
     ) -> OperationFuture[MessagePage]:
-        """Reads up to `limit` retained messages that follow the sequence `after`. It moves no cursor."""
-        command = create_command(op="messages", group=group, after=after, limit=limit)
+        """Reads up to `limit` retained messages that follow the sequence `after`. It moves no cursor.
+
+        With `before`, it reads the newest ones before that sequence, also in ascending order.
+        """
+        if before not in (None, "latest"):
+            check_type("before", before, int)
+        command = create_command(op="messages", group=group, after=after, before=before, limit=limit)
         return self._driver.start_call("read", command, timeout, _frames.decode_message_page)
+
+    def count_unread(
+        self, cursors: Mapping[str, int | None], *, timeout: float | None = None
+    ) -> OperationFuture[list[UnreadCount]]:
+        """Counts the messages after each group's cursor, in name order. None stands for this peer's replicated ack."""
+        check_type("cursors", cursors, Mapping)
+        check_cursors({group: 0 if cursor is None else cursor for group, cursor in cursors.items()})
+        command = create_command(
+            op="unread_counts",
+            cursors={group: cursor for group, cursor in cursors.items() if cursor is not None},
+            groups=[group for group, cursor in cursors.items() if cursor is None],
+        )
+        return self._driver.start_call("read", command, timeout, _frames.decode_unread_counts)
 
     def read_state(
         self, group: str, *, after: str | None = None, limit: int = 1000, timeout: float | None = None

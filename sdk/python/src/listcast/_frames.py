@@ -6,7 +6,7 @@ from typing import Any
 from msgspec import Struct, ValidationError, json
 
 from ._errors import RefusedError
-from ._types import Event, GroupInfo, GroupPage, MemberPage, MessagePage, Receipts, StatePage
+from ._types import Event, GroupInfo, GroupPage, MemberPage, MessagePage, Receipts, StatePage, UnreadCount
 
 
 class ResultFrame(Struct, tag="result", gc=False):
@@ -41,6 +41,10 @@ class Release(Struct, tag="release"):
 
 class FrameType(Struct):
     type: str
+
+
+class UnreadCounts(Struct):
+    groups: list[UnreadCount]
 
 
 class ScalarResult(Struct, gc=False):
@@ -112,6 +116,10 @@ def decode_first_sequence(text: bytes) -> int:
 
 def decode_last_sequence(text: bytes) -> int:
     return decode_scalar_result(text).last_sequence
+
+
+def decode_unread_counts(text: bytes) -> list[UnreadCount]:
+    return json.decode(text, type=UnreadCounts).groups
 
 
 def decode_document(text: bytes) -> dict[str, Any]:

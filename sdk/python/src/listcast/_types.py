@@ -130,11 +130,25 @@ class MessageInfo(Struct, frozen=True, gc=False, omit_defaults=True, rename={"is
 
 
 class MessagePage(Struct, frozen=True):
-    """One page of a group's retained messages. Those between `after` and `first_available_sequence` are gone."""
+    """One page of a group's retained messages. Those between `after` and `first_available_sequence` are gone.
+
+    A page with `before` has `next_before` in place of `next_after`. `remaining_count` covers all further pages.
+    """
 
     messages: list[MessageInfo]
     first_available_sequence: int
     next_after: int | None = None
+    next_before: int | None = None
+    remaining_count: int | None = None
+
+
+class UnreadCount(Struct, frozen=True):
+    """The unread messages of a group. If `error` is `group_not_found` or `not_member`, both numbers are 0."""
+
+    name: str
+    unread_count: int
+    last_sequence: int
+    error: str | None = None
 
 
 class StatePage(Struct, frozen=True):

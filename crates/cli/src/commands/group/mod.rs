@@ -42,6 +42,8 @@ pub enum GroupCommand {
     Members(GroupArguments),
     /// Print a group's retained messages; it acknowledges nothing
     History(reads::HistoryArguments),
+    /// Count the unread messages of several groups
+    Unread(reads::UnreadArguments),
     /// Print each key's latest value in a compact group
     State(GroupArguments),
     /// List the peers that have yet to acknowledge a message
@@ -154,6 +156,7 @@ pub async fn run_group(command: GroupCommand, output: Output) -> anyhow::Result<
         GroupCommand::Sync(arguments) => members::sync_members(arguments, output).await,
         GroupCommand::List(arguments) => reads::print_groups(arguments, output).await,
         GroupCommand::History(arguments) => reads::print_history(arguments, output).await,
+        GroupCommand::Unread(arguments) => reads::print_unread_counts(arguments, output).await,
         GroupCommand::State(target) => reads::print_state(target, output).await,
         GroupCommand::Receipts(arguments) => reads::print_receipts(arguments, output).await,
     }

@@ -1,13 +1,18 @@
-//! `listcast group list`, `history`, `state` and `receipts`.
+//! `listcast group list`, `history`, `unread`, `state` and `receipts`.
 
 use super::{GroupArguments, arguments::PeerArgument};
 use crate::{
-    commands::tail::print_messages, connection::ConnectionArguments, duration::parse_duration, output::Output,
+    commands::{listen::parse_cursor, tail::print_messages},
+    connection::ConnectionArguments,
+    duration::parse_duration,
+    output::Output,
 };
 use anyhow::ensure;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use listcast_client::{GroupOrder, GroupQuery, Sequence};
-use listcast_frames::json::{GroupPageBody, GroupSummaryBody, ReceiptsBody};
+use listcast_client::{GroupName, GroupOrder, GroupQuery, Sequence};
+use listcast_frames::json::{
+    GroupPageBody, GroupSummaryBody, ReceiptsBody, ResponseBody, UnreadCountBody, create_unread_request, parse_before,
+};
 use listcast_group::MAX_PAGE_LENGTH;
 use std::{
     io::{self, Write},
@@ -38,6 +43,9 @@ pub struct HistoryArguments {
     /// Start after this sequence
     #[arg(long, env = "LISTCAST_AFTER", value_name = "SEQUENCE", default_value_t = 0)]
     after: Sequence,
+    /// End before this sequence, or at `latest`; --limit then selects the newest messages
+    #[arg(long, env = "LISTCAST_BEFORE", value_name = "SEQUENCE", value_parser = parse_before)]
+    before: Option<Sequence>,
     /// Print at most this many messages
     #[arg(long, env = "LISTCAST_LIMIT", value_name = "N")]
     limit: Option<usize>,
@@ -55,6 +63,18 @@ pub struct ReceiptArguments {
     wait: Option<Duration>,
     #[command(flatten)]
     target: GroupArguments,
+}
+
+#[derive(clap::Args)]
+pub struct UnreadArguments {
+    /// A group in which to count from this peer's last ack
+    #[arg(value_name = "GROUP", required_unless_present = "cursors")]
+    groups: Vec<GroupName>,
+    /// A further group, and the last sequence that was read in it; may be repeated
+    #[arg(long = "cursor", env = "LISTCAST_CURSOR", value_name = "GROUP=SEQUENCE", value_parser = parse_cursor)]
+    cursors: Vec<(GroupName, Sequence)>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
 }
 
 fn parse_order(name: String) -> serde_json::Result<GroupOrder> {
@@ -93,15 +113,42 @@ pub async fn print_groups(arguments: ListArguments, output: Output) -> anyhow::R
 }
 
 pub async fn print_history(
-    HistoryArguments { after, limit, target }: HistoryArguments,
+    HistoryArguments { after, before, limit, target }: HistoryArguments,
     output: Output,
 ) -> anyhow::Result<()> {
     let client = target.connect().await?;
+    if let (Some(before), Some(limit)) = (before, limit) {
+        let (mut next_before, mut messages) = (Some(before), Vec::new());
+        while let Some(before) = next_before.filter(|_| messages.len() < limit) {
+            let page_limit = get_page_limit(limit - messages.len());
+            let page = client.read_messages_before(&target.group, after, before, page_limit).await?;
+            next_before = page.next_before;
+            messages.extend(page.messages.into_iter().rev());
+        }
+        messages.reverse();
+        return Ok(print_messages(&target.group, messages, output)?);
+    }
     let (mut next_after, mut remaining_count) = (Some(after), limit.unwrap_or(usize::MAX));
-    while let Some(after) = next_after.filter(|_| remaining_count > 0) {
-        let page = client.read_messages(&target.group, after, get_page_limit(remaining_count)).await?;
+    let is_before = |sequence| before.is_none_or(|before| sequence < before);
+    while let Some(after) = next_after.filter(|&after| remaining_count > 0 && is_before(after)) {
+        let mut page = client.read_messages(&target.group, after, get_page_limit(remaining_count)).await?;
+        page.messages.retain(|message| is_before(message.sequence));
         (next_after, remaining_count) = (page.next_after, remaining_count.saturating_sub(page.messages.len()));
         print_messages(&target.group, page.messages, output)?;
+    }
+    Ok(())
+}
+
+pub async fn print_unread_counts(arguments: UnreadArguments, output: Output) -> anyhow::Result<()> {
+    let request = create_unread_request(arguments.cursors, arguments.groups);
+    let response = arguments.connection.connect().await?.submit(request.group, request.operation).await?;
+    let ResponseBody::UnreadCounts(counts) = response.into() else {
+        anyhow::bail!("the node's answer has no unread counts")
+    };
+    output.print_progress("       UNREAD  LAST SEQUENCE  NAME")?;
+    for count @ UnreadCountBody { name, unread_count, last_sequence, error } in &counts.groups {
+        let suffix = error.map(|code| format!(" ({})", serde_json::json!(code))).unwrap_or_default();
+        output.print_result(count, format!("{unread_count:>13}  {last_sequence:>13}  {name:?}{suffix}"))?;
     }
     Ok(())
 }

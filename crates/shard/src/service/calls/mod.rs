@@ -8,6 +8,7 @@ mod pacing;
 mod pages;
 mod queries;
 mod quota;
+mod unread;
 mod waiting;
 
 pub(super) use listing::Listing;
@@ -295,7 +296,11 @@ impl Server<'_> {
                 self.get_receipts(name, sequence, after, limit)
             }
             (Operation::ListGroups(query), _) => return self.start_listing(received, query),
-            (Operation::ReadMessages { .. } | Operation::ReadState { .. }, _) => match self.plan_page(received) {
+            (Operation::CountUnread(_), _) => Ok(self.count_unread(received)),
+            (
+                Operation::ReadMessages { .. } | Operation::ReadMessagesBefore { .. } | Operation::ReadState { .. },
+                _,
+            ) => match self.plan_page(received) {
                 Ok(page) => return self.start_page_read(page),
                 Err(refusal) => Err(refusal),
             },

@@ -5,14 +5,15 @@ use super::queries::take_page;
 use super::{ReceivedCall, require};
 use crate::service::Server;
 use crate::state::group::Group;
+use crate::state::group::backlog::SequenceRange;
 use crate::state::rows;
 use itertools::Itertools;
 use listcast_group::RefusalReason::{NotCompact, NotMember};
 use listcast_group::credit::Credit;
-use listcast_group::protocol::{Message, ToMember};
+use listcast_group::protocol::{Call, Message, ToMember};
 use listcast_group::{GroupName, MAX_PAGE_BYTES, MessagePage, Operation, Refusal, Response, Sequence, StatePage};
 use listcast_storage::{ReadId, ReadResult};
-use listcast_wire::{Endpoint, Lane};
+use listcast_wire::{Endpoint, Lane, PeerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::RangeInclusive;
 
@@ -24,8 +25,15 @@ const MAX_PAGE_COUNT: usize = 256;
 const MAX_READ_BYTES: usize = 4 << 20;
 
 enum PageKind {
-    Messages { first_available_sequence: Sequence },
-    State { last_sequence: Sequence },
+    /// `readable_count` includes the messages of further pages. The sequences of a backward page descend.
+    Messages {
+        first_available_sequence: Sequence,
+        readable_count: Option<u64>,
+        is_backward: bool,
+    },
+    State {
+        last_sequence: Sequence,
+    },
 }
 
 /// A page whose sequences were chosen at one instant, and whose messages are being read.
@@ -43,6 +51,41 @@ pub(super) struct PageRead {
     reads: FxHashMap<ReadId, RangeInclusive<Sequence>>,
 }
 
+/// Returns the `joined_after` of [`Group::iter_readable`] for `caller`, unless that may not read `group`.
+pub(super) fn find_read_start(group: &Group, caller: PeerId, call: &Call) -> Result<Option<Sequence>, Refusal> {
+    if has_full_access(group, caller, call) {
+        return Ok(None);
+    }
+    let interval = group.find_member(caller).and_then(|member| member.get_open_interval()).ok_or(NotMember)?;
+    Ok(Some(interval.first_sequence.saturating_sub(1)))
+}
+
+pub(super) fn count_messages(ranges: impl Iterator<Item = SequenceRange>) -> u64 {
+    ranges.map(|(first, last)| last - first + 1).sum()
+}
+
+/// Returns the newest `limit` readable sequences between `after` and `before`, and whether there are more. Unless the
+/// group is compact, no message is missing between them.
+fn plan_backward(
+    group: &Group,
+    joined_after: Option<Sequence>,
+    (after, before): (Sequence, Sequence),
+    limit: usize,
+) -> (PageKind, (Vec<Sequence>, bool)) {
+    let ranges = group.iter_readable(after, joined_after).take_while(|range| range.0 < before);
+    let mut ranges = ranges.map(|(first, last)| (first, last.min(before - 1))).collect_vec();
+    let readable_count = count_messages(ranges.iter().copied());
+    let has_hole = |pair: &[SequenceRange]| group.iter_unskipped((pair[0].1 + 1, pair[1].0 - 1)).next().is_some();
+    let first_index = ranges.windows(2).rposition(has_hole).filter(|_| !group.is_compact).map_or(0, |index| index + 1);
+    ranges.drain(..first_index);
+    let first = ranges.first().map_or(before.min(group.last_sequence + 1), |range| range.0);
+    let first_available_sequence = group.find_skipped_range(first.saturating_sub(1)).map_or(first, |skip| skip.0);
+    let sequences = ranges.into_iter().flat_map(|(first, last)| first..=last).rev().take(limit).collect_vec();
+    let has_more = (sequences.len() as u64) < readable_count;
+    let kind = PageKind::Messages { first_available_sequence, readable_count: Some(readable_count), is_backward: true };
+    (kind, (sequences, has_more))
+}
+
 /// Returns up to `limit` readable sequences after `after`, and whether there are more. Unless the group is compact, they
 /// end before the first one that is missing, so that the `first_available_sequence` of the next page shows it.
 fn plan_messages(
@@ -50,6 +93,7 @@ fn plan_messages(
     joined_after: Option<Sequence>,
     after: Sequence,
     limit: usize,
+    has_count: bool,
 ) -> (PageKind, (Vec<Sequence>, bool)) {
     let last_read = after.min(group.last_sequence.saturating_sub(1));
     let ranges = group.iter_readable(if group.is_compact { last_read } else { 0 }, joined_after);
@@ -67,18 +111,27 @@ fn plan_messages(
     let ranges = ranges.flat_map(|(first, last)| group.iter_unskipped((first.max(after.saturating_add(1)), last)));
     let (sequences, has_more) = take_page(ranges.flat_map(|(first, last)| first..=last), limit);
     let precedes_hole = !group.is_compact && last < group.last_sequence;
-    (PageKind::Messages { first_available_sequence }, (sequences, has_more || precedes_hole))
+    let readable_count = has_count.then(|| count_messages(group.iter_readable(after, joined_after)));
+    (
+        PageKind::Messages { first_available_sequence, readable_count, is_backward: false },
+        (sequences, has_more || precedes_hole),
+    )
 }
 
 impl PageRead {
     /// Makes a page of messages start after the lost ones that it starts with, and end before any other.
     fn omit_lost_messages(&mut self) {
         let is_lost = |sequence: &Sequence| self.lost_sequences.contains(sequence);
-        if let PageKind::Messages { first_available_sequence } = &mut self.kind {
+        if let PageKind::Messages { first_available_sequence, readable_count, is_backward } = &mut self.kind {
             let lost_count = self.sequences.iter().take_while(|next| is_lost(next)).count();
-            *first_available_sequence =
-                self.sequences.drain(..lost_count).next_back().map_or(*first_available_sequence, |last| last + 1);
+            readable_count.iter_mut().for_each(|count| *count -= lost_count as u64);
+            if let Some(last) = self.sequences.drain(..lost_count).next_back().filter(|_| !*is_backward) {
+                *first_available_sequence = last + 1;
+            }
             if let Some(index) = self.sequences.iter().position(is_lost) {
+                if *is_backward {
+                    *first_available_sequence = self.sequences[index] + 1;
+                }
                 self.sequences.truncate(index);
                 self.has_more = true;
             }
@@ -96,7 +149,7 @@ impl PageRead {
             byte_count += message.payload.len();
             byte_count < MAX_PAGE_BYTES
         });
-        let messages = messages.collect_vec();
+        let mut messages = messages.collect_vec();
         let (next_sequence, next_key) = match (messages.last(), &self.kind) {
             _ if !self.has_more && messages.len() == self.sequences.len() => (None, None),
             (Some(last), _) => (Some(last.sequence), last.key.clone()),
@@ -104,8 +157,24 @@ impl PageRead {
             (None, PageKind::State { .. }) => (None, Some(group?.get_compaction()?.find_key(last_planned?)?.into())),
         };
         (messages.is_empty() == self.sequences.is_empty()).then(|| match self.kind {
-            PageKind::Messages { first_available_sequence } => {
-                Response::Messages(MessagePage { messages, first_available_sequence, next_after: next_sequence }.into())
+            PageKind::Messages { first_available_sequence, readable_count, is_backward } => {
+                let remaining_count = readable_count.map(|count| count - messages.len() as u64);
+                let (mut next_after, mut next_before) = (next_sequence, None);
+                if is_backward {
+                    messages.reverse();
+                    std::mem::swap(&mut next_after, &mut next_before);
+                }
+                Response::Messages(
+                    MessagePage {
+                        messages,
+                        first_available_sequence,
+                        next_after,
+                        next_before,
+                        is_backward,
+                        remaining_count,
+                    }
+                    .into(),
+                )
             }
             PageKind::State { last_sequence } => {
                 Response::State(StatePage { entries: messages, last_sequence, next_after: next_key }.into())
@@ -118,9 +187,7 @@ impl Server<'_> {
     pub(super) fn plan_page(&self, received: &ReceivedCall) -> Result<PageRead, Refusal> {
         let ReceivedCall { from, caller, ref call, .. } = *received;
         let group = self.find_existing_group(&call.group)?;
-        let interval = group.find_member(caller).and_then(|member| member.get_open_interval());
-        let has_full_access = has_full_access(group, caller, call);
-        require(has_full_access || interval.is_some(), NotMember)?;
+        let joined_after = find_read_start(group, caller, call)?;
         let max_count = (MAX_READ_BYTES / self.context.directory.settings().max_payload_bytes.max(1) as usize).max(1);
         let (kind, (sequences, has_more)) = match call.operation {
             Operation::ReadState { ref after, limit } => {
@@ -132,9 +199,11 @@ impl Server<'_> {
                 )
             }
             Operation::ReadMessages { after, limit } => {
-                let joined_after =
-                    interval.filter(|_| !has_full_access).map(|next| next.first_sequence.saturating_sub(1));
-                plan_messages(group, joined_after, after, max_count.min(limit as usize))
+                let has_count = self.context.directory.is_version_5_active();
+                plan_messages(group, joined_after, after, max_count.min(limit as usize), has_count)
+            }
+            Operation::ReadMessagesBefore { after, before, limit } => {
+                plan_backward(group, joined_after, (after, before), max_count.min(limit as usize))
             }
             _ => unreachable!("answer_call passes only reads of messages"),
         };
@@ -204,10 +273,10 @@ impl Server<'_> {
         page.messages.extend(messages.map(|message| (message.sequence, message)));
         let missing = sequences.clone().filter(|sequence| !page.messages.contains_key(sequence));
         page.lost_sequences.extend(missing.filter(|&sequence| self.state.is_row_lost(&page.name, sequence, &result)));
-        // A read stops at its size limit, but a page of values, which is in key order, may start with any message.
+        // A read stops at its size limit, but a backward page starts with its last message, and one of values with any.
         let is_unread =
             |&sequence: &Sequence| !result.covered.keys.contains(&rows::get_message_key(&page.name, sequence));
-        if matches!(page.kind, PageKind::State { .. })
+        if matches!(page.kind, PageKind::State { .. } | PageKind::Messages { is_backward: true, .. })
             && let Some(first) = sequences.clone().find(is_unread).filter(|first| first > sequences.start())
         {
             self.read_range(&mut page, first..=*sequences.end());

@@ -170,6 +170,10 @@ impl Server<'_> {
                     .filter(|all| all.len() <= MAX_GROUP_MEMBERS)
                     .unwrap_or_default();
             }
+            Operation::CountUnread(cursors) => {
+                let names = cursors.iter().filter_map(|(name, _)| self.find_own_name(name));
+                return names.filter_map(|name| state.find_archived(&name, *caller)).collect();
+            }
             Operation::ListGroups(query) => {
                 return query.member.into_iter().flat_map(|peer| state.archive.iter_peer_locators(peer)).collect();
             }

@@ -66,6 +66,8 @@ fn hash_operation(operation: &Operation) -> u64 {
         Operation::Device(_) | Operation::DeviceAcks(_) => 0,
         // It is never a call.
         Operation::SendTransient { .. } => 0,
+        Operation::ReadMessagesBefore { after, before, limit } => hash_fields(31, (after, before, limit)),
+        Operation::CountUnread(cursors) => hash_fields(32, cursors),
         Operation::DescribeBacklog => hash_fields(18, ()),
         Operation::SendLeased { payload, options } => {
             let SendOptions { idempotency_key, key, expected_sequence } = &**options;
