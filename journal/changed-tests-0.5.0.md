@@ -83,3 +83,8 @@ Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` stil
 | Test | Change | Reason |
 |---|---|---|
 | Black-box test | It does not damage `dashboard.token` | It spares the three other tokens too. A node refuses to start with a token that is not text, and says how to replace it |
+| tests/history: `long_absence` | It may stand for a membership whose events equal those of an earlier one that could be dropped, once per such membership | The checker took the events of the second of two empty memberships for those of the first, and reported the second as skipped |
+| sim: `CallsEnd` | A deadline is also extended if the process is killed while it waits for a core | The extension happened only at its next iteration |
+| cli: `group_features`, `websocket`; node: `cluster`; conformance: `test_features`, `test_scenarios`, `test_node_failures` | They expect the fields `saved_at_ms`, `next_before`, `remaining_count` and `public`. Most accept any timestamp | Messages, pages and summaries have new fields |
+| peer: golden files | The check that a sample prints the variant in its name exempts `None`, `Some` and their extended forms | An extended field does not print its variant |
+| sim: the checker of features | It finds a state by its sequence, expects the chat group in a list, and the workload makes up to 600 calls instead of 400 | The workload has a new group and new calls |

@@ -80,3 +80,24 @@ def test_unread_counts_of_300_groups_take_one_call(environment):
     for future in [client.start_call("purge", group=name) for name in names[1:]]:
         get_result(future)
     assert not any(count["unread_count"] for count in client.call("unread_counts", cursors=dict.fromkeys(names, 0)))
+
+
+def test_deleted_message_has_no_payload_in_pages_events_and_counts(environment):
+    client, group = environment.connect_member(), environment.group
+    client.call("subscribe")
+    send_messages(client, group, 3)
+    client.call("receive", count=4)
+    expected = client.call("messages", group=group)["messages"]
+    client.call("unsubscribe")
+    # The node keeps this one for the next subscriber.
+    send_messages(client, group, 1)
+    for sequence in (2, 2, 4):
+        assert client.call("delete_message", group=group, sequence=sequence) == sequence
+    assert get_error(client.start_call("delete_message", group=group, sequence=5)) == ("refused", "invalid_request")
+    expected[1] |= {"payload": "", "deleted": True}
+    messages = client.call("messages", group=group)["messages"]
+    assert (messages[:3], messages[3]["payload"], messages[3]["deleted"]) == (expected, "", True)
+    assert client.call("unread_counts", cursors={group: 0})[0]["unread_count"] == 2
+    client = environment.connect_client()
+    client.call("subscribe", cursors={group: 1})
+    assert client.call("receive", count=3) == [{"type": "message", "group": group, **next} for next in messages[1:]]

@@ -158,7 +158,7 @@ pub struct DeviceMessage {
     pub payload: Bytes,
     /// See [`Message::saved_at_ms`].
     pub saved_at_ms: Option<u64>,
-    /// Whether it has been deleted, so that it has neither a payload nor the headers of a device.
+    /// Whether it has been deleted. No device gets such a message, because its subject is gone too.
     pub is_deleted: bool,
 }
 

@@ -82,6 +82,10 @@ fn iter_from(names: &BTreeSet<(u64, GroupName)>, hash: u64) -> impl Iterator<Ite
 }
 
 impl Routes {
+    pub fn discard_cached(&mut self, name: &GroupName, through: Sequence) {
+        self.routes.get_mut(name).into_iter().for_each(|route| route.cache.remove_ranges(0, through));
+    }
+
     pub fn get_route(&self, name: &GroupName) -> Option<&Route> {
         self.routes.get(name)
     }

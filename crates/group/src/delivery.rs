@@ -19,7 +19,7 @@ pub const REPORT_MERGE_DELAY: Duration = Duration::from_millis(250);
 pub const MAX_MISSING_RANGE_COUNT: usize = 16;
 
 /// The committed state of one peer in one group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupStatus {
     /// The group.
     pub group: GroupName,
@@ -41,6 +41,8 @@ pub struct GroupStatus {
     pub skipped_ranges: Vec<(Sequence, Sequence)>,
     /// The intervals that are open, or whose leave the peer has yet to acknowledge.
     pub intervals: Intervals,
+    /// The deleted messages after `acknowledged`.
+    pub deletions: crate::deletions::Deletions,
 }
 
 /// A member's positions in one group.

@@ -1,6 +1,7 @@
 //! Group operations, their results, subscription events, and the protocol between members and shards.
 
 pub mod credit;
+pub mod deletions;
 pub mod delivery;
 pub mod device;
 pub mod edge;
@@ -22,9 +23,9 @@ pub mod transient;
 pub use error::{ErrorCode, OperationError, Outcome};
 pub use event::{Event, GapReason, SubscribeOptions};
 pub use limits::{
-    MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_BYTES, MAX_PAGE_BYTES,
-    MAX_PAGE_LENGTH, MAX_PAGE_MEMBERS, MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT, MAX_UNCONFIRMED_MEMBERSHIPS,
-    MAX_UNREAD_GROUPS, MESSAGE_OVERHEAD_BYTES,
+    MAX_COMPACT_MESSAGES, MAX_DELETED_MESSAGES, MAX_GROUP_KEYS, MAX_GROUP_MEMBERS, MAX_IDEMPOTENCY_KEY_BYTES,
+    MAX_KEY_BYTES, MAX_PAGE_BYTES, MAX_PAGE_LENGTH, MAX_PAGE_MEMBERS, MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT,
+    MAX_UNCONFIRMED_MEMBERSHIPS, MAX_UNREAD_GROUPS, MESSAGE_OVERHEAD_BYTES,
 };
 pub use methods::{OperationFuture, extract_value};
 pub use name::GroupName;

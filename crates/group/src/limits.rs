@@ -21,6 +21,8 @@ pub const MAX_KEY_BYTES: usize = 255;
 pub const MAX_GROUP_KEYS: usize = 200_000;
 /// The largest number of messages of one compact group: its values, and the removals and replaced values still owed.
 pub const MAX_COMPACT_MESSAGES: usize = 1_000_000;
+/// The largest number of deleted messages that one group retains.
+pub const MAX_DELETED_MESSAGES: usize = 100_000;
 /// The largest `limit` of a page.
 pub const MAX_PAGE_LENGTH: u32 = 10_000;
 /// The largest page of [`Operation::ListMembers`].

@@ -210,6 +210,17 @@ macro_rules! implement_operation_methods {
                     methods!(@extract response, Response::Purged { last_sequence } => last_sequence)
                 }
 
+                /// Deletes the message `sequence`, as its sender or an admin. It stays as one with `is_deleted` and no payload.
+                pub fn delete_message(
+                    &self,
+                    group: &GroupName,
+                    sequence: Sequence,
+                ) -> impl OperationFuture<()> + use<> {
+                    let response =
+                        self.$submit(group.clone(), Operation::DeleteMessage { sequence, requires_sender: false });
+                    methods!(@extract response, Response::MessageDeleted { .. } => ())
+                }
+
                 /// Replaces all admins in one step, unless `expected_admins` is given and differs from the current ones.
                 pub fn replace_admins(
                     &self,

@@ -152,6 +152,13 @@ pub enum Operation {
     /// Counts each group's readable messages after a cursor, or after the caller's last ack for `None`. See
     /// [`Request::count_unread`].
     CountUnread(Vec<(GroupName, Option<Sequence>)>),
+    /// Removes the payload of a retained message. The caller is its sender or an admin.
+    DeleteMessage {
+        /// The message.
+        sequence: Sequence,
+        /// Whether the caller's admin role does not count. The node sets it for a token without that right.
+        requires_sender: bool,
+    },
 }
 
 /// The fields of any kind of send.
@@ -191,6 +198,7 @@ impl Operation {
             Self::JoinOrCreate { .. } => "a join with create",
             Self::ReadMessagesBefore { .. } => "a page with before",
             Self::CountUnread(_) => "an unread count",
+            Self::DeleteMessage { .. } => "the deletion of a message",
             Self::CreateWithOptions { options, .. } if options.settings.is_public => "the setting public",
             Self::Update(update) if update.is_public.is_some() => "the setting public",
             _ => return None,

@@ -44,6 +44,9 @@ pub enum RefusalReason {
     NamespaceFull,
     /// The group's members receive its messages more slowly than they are sent. From version 5 on.
     FanOutBehind,
+    MessageNotRetained,
+    NotSender,
+    TooManyDeletedMessages,
 }
 
 /// A shard's refusal of a call.
@@ -159,6 +162,13 @@ impl Refusal {
                      not have stored it yet; repeat it once the shard's replicas have free space"
                 ),
             ),
+            MessageNotRetained => {
+                (Code::InvalidRequest, format!("group {group:?} retains no message with sequence {value}"))
+            }
+            NotSender => {
+                (Code::Forbidden, format!("only its sender or an admin may delete message {value} of group {group:?}"))
+            }
+            TooManyDeletedMessages => (Code::StorageFull, format!("group {group:?} retains {value} deleted messages")),
             CounterReused => (Code::InvalidRequest, "the session counter was used for another request".into()),
             Superseded => {
                 (Code::Superseded, format!("a later operation of this session on group {group:?} took effect first"))

@@ -64,6 +64,11 @@ pub enum Response {
     TransientSent,
     /// The unread count of each requested group, in name order.
     UnreadCounts(Vec<UnreadCount>),
+    /// The message is deleted.
+    MessageDeleted {
+        /// The message.
+        sequence: Sequence,
+    },
 }
 
 /// The summary of a group.

@@ -257,6 +257,7 @@ mod tests {
             acknowledged: Default::default(),
             expired_through: 0,
             purged_ranges: Vec::new(),
+            deletions: Default::default(),
             intervals: Default::default(),
         };
         let payload = vec![0; 256 << 10].into();

@@ -120,6 +120,8 @@ impl<M: StateMachine> Backup<M> {
             (ToBackup::Release, _) => {
                 if let Some(copy) = copy.take() {
                     delete_keys(environment.storage, copy.get_keys());
+                    // This peer will not learn of later deletions of the messages.
+                    environment.host.scheduler.request_discard_erasure(environment.context.now);
                     environment.host.scheduler.request_checkpoint();
                 }
             }

@@ -250,7 +250,8 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.remote_reads.run_timers(environment, table);
         self.filler.run(environment, table, &mut self.touched);
         let (mut unstaged_bytes, mut live_bytes) = (0, 0u64);
-        for copy in table.iter_copies() {
+        for copy in table.iter_copies_mut() {
+            environment.host.scheduler.request_erasure(context.now, copy.state.take_erased_keys());
             if copy.state.has_dead_unstaged_rows() {
                 environment.host.scheduler.request_checkpoint();
             }

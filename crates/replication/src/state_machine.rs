@@ -80,4 +80,9 @@ pub trait StateMachine: Sized {
 
     /// Returns whether the row can still be needed. A dead row stays dead.
     fn is_row_live(&self, key: &[u8], index: u64) -> bool;
+
+    /// Returns the keys of dead rows that must leave the disk at once, and that no earlier call has returned.
+    fn take_erased_keys(&mut self) -> Vec<Bytes> {
+        Vec::new()
+    }
 }

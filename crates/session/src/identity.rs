@@ -50,6 +50,7 @@ fn get_operation_rule(operation: &Operation, local_id: PeerId) -> Rule {
         | Operation::CountUnread(_)
         | Operation::ReadState { .. }
         | Operation::GetReceipts { .. } => (Role::Application, &[Read]),
+        Operation::DeleteMessage { .. } => (Role::Application, &[Send, Admin]),
         Operation::ListMembers { .. } => (Role::Dashboard, &[Read, Admin]),
         Operation::ListGroups(query) if query.member.is_some() => (Role::Dashboard, &[Read, Admin]),
         Operation::Describe | Operation::DescribeBacklog | Operation::ListGroups(_) => (Role::Monitor, &[Read, Admin]),
@@ -116,6 +117,10 @@ impl Identity {
         match command {
             Command::Request { request: Request { group, operation, .. }, .. } => {
                 self.require_rule(get_operation_rule(operation, local_id))?;
+                if let (Operation::DeleteMessage { requires_sender, .. }, Some(grant)) = (&mut *operation, &self.grant)
+                {
+                    *requires_sender |= !grant.token.rights.contains(Admin);
+                }
                 match *operation {
                     Operation::ListGroups(ref mut query) => self.narrow_prefix(&mut query.prefix),
                     Operation::CountUnread(ref cursors) => {

@@ -26,6 +26,7 @@ pub(crate) fn list_segments(state: &ShardState) -> SegmentList {
 /// Loads the copy of `shard` from `storage`, whose reads must complete at once, and checks that every sealed row is in a
 /// listed segment with the same bytes, and that so is every retained message without a row. `read_segment` returns a segment's data, if any holder has it.
 /// With `may_lack_rows`, an operator may have given up rows before the first segment.
+/// A segment with a deleted message must be marked for its erasure.
 ///
 /// Returns the number of compared messages. That is 0 if the copy has holes, or if it does not list `expected`.
 pub fn audit_segments(
@@ -41,6 +42,20 @@ pub fn audit_segments(
     };
     let data: BTreeMap<_, _> =
         state.segments.iter_segments().map(|(index, next)| (index, read_segment(next.id))).collect();
+    for (index, segment) in state.segments.iter_segments().filter(|(_, segment)| !segment.needs_erasure) {
+        let list = data[&index]
+            .as_ref()
+            .and_then(|data| extents::decode_extent_list(data.get(segment.list_offset as usize..)?));
+        for extent in list.iter().flatten().filter(|extent| extent.keys.is_none()) {
+            let range = (extent.first, extent.get_last_sequence());
+            if let Some(sequence) = state.groups.get(&extent.group).and_then(|group| group.iter_deleted(range).next()) {
+                return Err(format!(
+                    "segment {index} has the deleted message {sequence} of {:?}, and no mark",
+                    extent.group
+                ));
+            }
+        }
+    }
     let mut compared_count = 0;
     let groups = state.groups.iter_range(0..END_PREFIX);
     let messages = groups.flat_map(|(name, group)| {
@@ -97,8 +112,9 @@ pub fn audit_restored_shards(
         let rows = scan_rows(&mut *storage, get_shard_keys(shard).into()).ok_or(format!("shard {shard} has a hole"))?;
         for (name, group) in state.groups.iter_range(0..END_PREFIX) {
             let sequences = group.iter_retained(0, group.last_sequence).flat_map(|(first, last)| first..=last);
-            let value_keys =
-                sequences.filter(|&next| !group.is_sealable(next)).map(|next| rows::get_message_key(name, next));
+            let value_keys = sequences
+                .filter(|&next| !group.is_sealable(next) && group.find_deleted(next).is_none())
+                .map(|next| rows::get_message_key(name, next));
             let mut keys = value_keys.chain(state.list_all_archived(name).into_iter().map(rows::get_archive_key));
             if let Some(key) = keys.find(|key| !rows.contains_key(&key[..])) {
                 return Err(format!("{name:?} lacks the row {}", key.escape_ascii()));

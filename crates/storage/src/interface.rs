@@ -146,6 +146,10 @@ pub enum MaintenanceRequest {
     RewriteState,
     /// The log is truncated, or old and not verified by the scrub, or a lost block is replaced. Start a checkpoint.
     StartCheckpoint,
+    /// A compaction has kept rows of these keys. Pass them to [`Storage::erase_rows`] again.
+    RepeatErasure(Vec<Bytes>),
+    /// The files have rows that an earlier run has discarded. Call [`Storage::erase_rows`].
+    EraseDiscardedRows,
 }
 
 /// A write-ahead log, a *state* that is read only at start, and *rows* that are read at any time. Only the two methods
@@ -201,6 +205,10 @@ pub trait Storage: Send {
     /// Stages the removal of the rows and holes in `region`, in order with [`Storage::put_row`]. It is for a copy that
     /// is dropped or replaced; single rows are removed by compactions.
     fn discard_rows(&mut self, region: Region);
+
+    /// Must directly precede [`Storage::start_checkpoint`]. After that checkpoint, each segment is rewritten that has a row
+    /// of `keys`, or of a key that was discarded at every index. Two further checkpoints remove the earlier records from the log's files.
+    fn erase_rows(&mut self, keys: Vec<Bytes>);
 
     /// Stages a hole: rows of `region` may exist that this storage lacks.
     fn add_hole(&mut self, region: Region);

@@ -44,6 +44,8 @@ pub trait Backend: Send {
     fn append_record_parts(&mut self, parts: &[&[u8]]) -> u64;
     /// With `is_checkpoint`, also sends [`Command::SetFirstFrame`] once the sync is complete.
     fn start_sync(&mut self, is_checkpoint: bool);
+    /// Makes the next checkpoints empty the files that they recycle.
+    fn erase_log(&mut self) {}
     fn send_command(&mut self, command: Command);
     fn poll_event(&mut self) -> Option<Event>;
     fn get_progress(&self) -> Progress;
@@ -250,6 +252,11 @@ impl<B: Backend> Storage for Store<B> {
         self.is_liveness_stale = self.is_liveness_stale.and(Some(true));
         self.staged.row_bytes += ROW_OVERHEAD_BYTES as u64;
         self.send_in_order(Command::Discard(Table::Rows, region));
+    }
+
+    fn erase_rows(&mut self, keys: Vec<Bytes>) {
+        self.send_in_order(Command::Erase(keys));
+        self.backend.erase_log();
     }
 
     fn add_hole(&mut self, region: Region) {

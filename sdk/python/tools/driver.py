@@ -60,6 +60,10 @@ class Operations:
     def groups(self, **fields):
         return self.client.list_groups(**fields)
 
+    async def delete_message(self, group, sequence):
+        await self.client.delete_message(group, sequence)
+        return sequence
+
     def delete(self, group):
         return self.client.delete_group(group)
 

@@ -119,6 +119,12 @@ export class Client {
     return this.#startCall("write", { op: "purge", group }, options, {}, frames.decodeLastSequence);
   }
 
+  /** Deletes a retained message, as its sender or an admin. It stays as one with `deleted` and no payload. */
+  deleteMessage(group: string, sequence: number, options: CallOptions = {}): Promise<void> {
+    const command = { op: "delete_message", group, sequence: checkType("sequence", sequence, "an integer") };
+    return this.#startCall("write", command, options, {}, frames.decodeNothing);
+  }
+
   /** Deletes a group and returns the sequence of its last message. */
   deleteGroup(group: string, options: CallOptions = {}): Promise<number> {
     return this.#startCall("write", { op: "delete", group }, options, {}, frames.decodeLastSequence);

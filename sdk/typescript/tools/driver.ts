@@ -31,6 +31,7 @@ const operations: Record<string, (command: Command) => unknown> = {
   state: ({ group, ...fields }) => client.readState(group, convertOptions(fields)),
   receipts: ({ group, sequence, ...fields }) => client.getReceipts(group, sequence, convertOptions(fields)),
   groups: (fields) => client.listGroups(convertOptions(fields)),
+  delete_message: ({ group, sequence }) => client.deleteMessage(group, sequence).then(() => sequence),
   delete: ({ group }) => client.deleteGroup(group),
   join: ({ group, ...fields }) => client.join(group, convertOptions(fields)),
   leave: ({ group, peer }) => client.leave(group, { peer }),

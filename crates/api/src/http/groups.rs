@@ -264,6 +264,15 @@ pub(super) async fn send_message(
     submit_operation(&state, target, operation).await
 }
 
+/// Deletes a retained message, as its sender or an admin. It stays as one with `deleted` and no payload.
+#[utoipa::path(delete, path = "/v1/groups/{name}/messages/{sequence}",
+    params(GroupPath, ("sequence" = u64, Path, description = "The message."), TimeoutQuery),
+    responses((status = OK, body = SequenceBody), (status = "default", body = ErrorBody)))]
+pub(super) async fn delete_message(state: SharedState, target: GroupTarget) -> OperationResult {
+    let operation = Operation::DeleteMessage { sequence: target.sequence, requires_sender: false };
+    submit_operation(&state, target, operation).await
+}
+
 /// Sends a probe along the paths of a send from this peer, and returns its tree. No application receives the probe.
 #[utoipa::path(get, path = "/v1/groups/{name}/trace", params(GroupPath),
     responses((status = OK, body = TraceBody), (status = "default", body = ErrorBody)))]

@@ -70,6 +70,7 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/groups/{name}/members/{peer}", put(groups::add_member).delete(groups::remove_member)),
         ("/v1/groups/{name}/admins/{peer}", put(groups::add_admin).delete(groups::remove_admin)),
         ("/v1/groups/{name}/messages", post(groups::send_message).get(reads::read_messages)),
+        ("/v1/groups/{name}/messages/{sequence}", delete(groups::delete_message)),
         ("/v1/groups/{name}/state", get(reads::read_state)),
         ("/v1/groups/{name}/receipts/{sequence}", get(reads::get_receipts)),
         ("/v1/groups/{name}/admins", put(groups::replace_admins)),

@@ -87,6 +87,7 @@ static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock
         groups::add_admin,
         groups::remove_admin,
         groups::send_message,
+        groups::delete_message,
         groups::trace_group,
         groups::update_group,
         groups::purge_group,

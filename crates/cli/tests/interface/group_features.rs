@@ -60,6 +60,27 @@ async fn operator_acts_as_an_admin_of_any_group() {
 }
 
 #[tokio::test]
+async fn commands_create_on_join_page_backward_count_unread_and_delete_a_message() {
+    let cluster = start_cluster(1).await;
+    run_json(&cluster, &["group", "join", "room", "--create", "--public", "--history", "1h"]).await;
+    assert_eq!(run_json(&cluster, &["group", "show", "room"]).await[0]["public"], true);
+    for _ in 0..4 {
+        run_json(&cluster, &["send", "room", "text"]).await;
+    }
+    run_json(&cluster, &["group", "delete-message", "room", "4"]).await;
+    let history = run_json(&cluster, &["group", "history", "room", "--before", "latest", "--limit", "2"]).await;
+    assert_eq!(
+        [list_fields(&history, "sequence"), list_fields(&history, "deleted")],
+        [json!([3, 4]), json!([null, true])]
+    );
+    let history = run_json(&cluster, &["group", "history", "room", "--before", "3"]).await;
+    assert_eq!(list_fields(&history, "sequence"), json!([1, 2]));
+    let counts = run_json(&cluster, &["group", "unread", "absent", "--cursor", "room=1"]).await;
+    assert_eq!(list_fields(&counts, "unread_count"), json!([0, 2]));
+    assert_eq!(list_fields(&counts, "error"), json!(["group_not_found", null]));
+}
+
+#[tokio::test]
 async fn commands_read_history_state_receipts_and_lists() {
     let cluster = start_cluster(1).await;
     run_json(&cluster, &["group", "create", "presence", "--compact", "--member", "self"]).await;

@@ -33,6 +33,9 @@ impl Stream {
     }
 
     fn adopt_status(&mut self, status: GroupStatus) {
+        let outdated_sequence =
+            status.deletions.find_outdated_sequence(self.status.as_ref().map(|known| &known.deletions));
+        self.outdated_sequence = self.outdated_sequence.max(outdated_sequence);
         for sequence in [&mut self.delivered, &mut self.acknowledged, &mut self.saved] {
             *sequence = status.acknowledged.sequence.max(*sequence);
         }
@@ -67,6 +70,9 @@ impl Stream {
         if route.zip(self.status.as_ref()).is_none_or(|(route, status)| !route.is_current(status.log_index)) {
             self.attach_id = self.attach_id.or_else(|| Some(link.attach(&self.group, false)));
             return;
+        }
+        if let through @ 1.. = std::mem::take(&mut self.outdated_sequence) {
+            link.shared.routes.discard_cached(&self.group, through);
         }
         while let Some((through, delivery)) = self.find_next_delivery(link, limit) {
             if delivery.is_some() && !link.window.has_room() {
@@ -109,7 +115,8 @@ impl Stream {
         let limit = Some(limit.min(head_sequence)).filter(|&limit| after < limit)?;
         match (route.cache.find_next(after), find_gap(status, after)) {
             (Some((through, Content::Message(message))), _) if through <= limit => {
-                Some((through, self.select_message(message)))
+                let is_deleted = message.is_deleted || status.deletions.contains(message.sequence);
+                Some((through, self.select_message(message).filter(|_| !is_deleted)))
             }
             (_, Some((through, reason))) => create_gap(through.min(limit), reason),
             (Some((through, Content::Lost)), _) => create_gap(through.min(limit), GapReason::Lost),

@@ -47,6 +47,8 @@ pub(crate) struct Stream {
     call: Option<StreamCall>,
     attach_id: Option<u64>,
     status: Option<Box<GroupStatus>>,
+    /// The cached messages up to this one must be dropped, because they may have been deleted.
+    outdated_sequence: Sequence,
     /// The last sequence that is delivered or matches no filter, the last that needs no further ack, and the last of
     /// those that the shard has confirmed.
     delivered: Sequence,
@@ -68,6 +70,7 @@ impl Stream {
             call: None,
             attach_id: None,
             status: None,
+            outdated_sequence: 0,
             delivered: 0,
             acknowledged: 0,
             saved: 0,

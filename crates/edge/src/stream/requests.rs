@@ -169,8 +169,11 @@ impl Stream {
         let prefix = get_key_prefix(&request.pattern);
         values.after = page.next_after.filter(|key| key.as_str() < prefix || key.starts_with(prefix));
         values.is_last_page = values.after.is_none();
-        let messages =
-            page.entries.into_iter().filter(|entry| Some(entry.sequence) < *boundary).map(DeviceMessage::from);
+        let messages = page
+            .entries
+            .into_iter()
+            .filter(|entry| Some(entry.sequence) < *boundary && !entry.is_deleted)
+            .map(DeviceMessage::from);
         values.page = messages.filter(|message| matches_subject(&request.pattern, &message.headers.subject)).collect();
     }
 }

@@ -181,7 +181,9 @@ impl From<Response> for ResponseBody {
             Response::Deleted { last_sequence }
             | Response::Left { last_sequence }
             | Response::Purged { last_sequence } => Self::LastSequence(LastSequenceBody { last_sequence }),
-            Response::Sent { sequence } | Response::Acked { sequence } => Self::Sequence(SequenceBody { sequence }),
+            Response::Sent { sequence } | Response::Acked { sequence } | Response::MessageDeleted { sequence } => {
+                Self::Sequence(SequenceBody { sequence })
+            }
             Response::AdminSet | Response::Updated | Response::TransientSent => Self::Empty(EmptyBody {}),
             Response::Group(group) => Self::Group(GroupBody {
                 member_count: group.member_count,

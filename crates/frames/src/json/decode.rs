@@ -194,6 +194,10 @@ impl Fields<'_> {
             OperationName::Backlog => Operation::DescribeBacklog,
             OperationName::Members => Operation::ListMembers { after: self.take_after()?, limit: self.take_limit() },
             OperationName::Update => Operation::Update(self.take_update()),
+            OperationName::DeleteMessage => Operation::DeleteMessage {
+                sequence: take_field(&mut self.sequence, "sequence")?,
+                requires_sender: false,
+            },
             OperationName::Purge => Operation::Purge,
             OperationName::ReplaceAdmins => Operation::ReplaceAdmins {
                 admins: take_field(&mut self.admins, "admins")?.resolve(local_id),

@@ -22,6 +22,7 @@ pub(super) enum OperationName {
     Members,
     Update,
     Purge,
+    DeleteMessage,
     ReplaceAdmins,
     Messages,
     State,

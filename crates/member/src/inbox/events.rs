@@ -2,7 +2,7 @@
 
 use super::Inbox;
 use super::buffers::Lookup;
-use super::membership::Step;
+use super::membership::{RareFields, Step};
 use super::table::Key;
 use crate::outbox::Outbox;
 use listcast_directory::Context;
@@ -199,6 +199,11 @@ impl Inbox {
         else {
             return false;
         };
+        let RareFields { deletions, outdated_sequence, .. } = membership.get_rare_fields();
+        if outdated_sequence > 0 {
+            self.buffers.discard_through(key, outdated_sequence);
+            membership.update_rare_fields(|fields| fields.outdated_sequence = 0);
+        }
         let mut push_event = |event: EventRef| {
             if max_event_count == 0 || subscriber.is_full {
                 return false;
@@ -220,7 +225,13 @@ impl Inbox {
                     Lookup::Found(&Message { sequence, sender, ref key, ref payload, saved_at_ms, is_deleted })
                         if sequence <= last =>
                     {
-                        let payload = listcast_group::headers::strip_headers(sender, payload);
+                        let is_deleted =
+                            is_deleted || deletions.as_ref().is_some_and(|deletions| deletions.contains(sequence));
+                        let payload = if is_deleted {
+                            &payload[..0]
+                        } else {
+                            listcast_group::headers::strip_headers(sender, payload)
+                        };
                         let event = EventRef::Message {
                             group,
                             sequence,

@@ -161,6 +161,20 @@ fn messages_are_kept_between_subscriptions_but_not_past_a_purge_of_which_no_stat
 }
 
 #[test]
+fn kept_message_is_delivered_as_deleted_and_fetched_again_if_the_status_may_omit_it() {
+    for (unlisted_version, expected_count) in [(0, 0), (7, 2)] {
+        let mut harness = create_backlogs(1, 0, usize::MAX);
+        harness.call_member(|member, _, _| member.unsubscribe(SUBSCRIBER));
+        send_live_messages(&mut harness, 0, 1..=4);
+        let deletions = listcast_group::deletions::Deletions { sequences: vec![3], unlisted_version };
+        harness.set_status(0, 4, &[Interval::open(1, 1)]).deletions = deletions;
+        harness.subscribe(None);
+        assert_eq!(run_until_delivered(&mut harness, 4).1, expected_count);
+        assert_eq!(harness.read_events(), ["1", "2", "deleted 3", "4"]);
+    }
+}
+
+#[test]
 fn values_of_a_compact_group_are_neither_spooled_nor_kept_between_subscriptions() {
     let mut harness = create_backlogs(1, 0, 0);
     harness.member.set_spool(Box::new(MemorySpool::new(1 << 30, None)));

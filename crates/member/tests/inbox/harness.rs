@@ -30,6 +30,9 @@ impl EventSink for Sink {
     fn push_event(&mut self, _: SubscriberId, event: EventRef<'_>) -> bool {
         let (group, description) = match event {
             EventRef::Transient { group, payload, .. } => (group, format!("transient {payload:?}")),
+            EventRef::Message { group, sequence, is_deleted: true, payload: [], .. } => {
+                (group, format!("deleted {sequence}"))
+            }
             EventRef::Message { group, sequence, .. } => (group, sequence.to_string()),
             EventRef::Gap { group, first_sequence, last_sequence, reason } => {
                 (group, format!("{reason:?} {first_sequence}..={last_sequence}"))
@@ -193,6 +196,7 @@ impl Harness {
             acknowledged: Position::default(),
             expired_through: 0,
             purged_ranges: Vec::new(),
+            deletions: Default::default(),
             intervals: intervals.into(),
         });
         (status.last_sequence, status.intervals) = (last_sequence, intervals.into());

@@ -189,7 +189,8 @@ impl Server<'_> {
         }
     }
 
-    fn deliver_read(&mut self, id: ReadId, result: ReadResult) {
+    fn deliver_read(&mut self, id: ReadId, mut result: ReadResult) {
+        self.remove_deleted_rows(&mut result);
         self.handle_batch_read(id, result)
             .and_then(|result| self.handle_call_read(id, result))
             .and_then(|result| self.handle_prefix_read(id, result))

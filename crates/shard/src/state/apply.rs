@@ -1,5 +1,6 @@
 //! Applies log entries.
 
+mod deletions;
 mod devices;
 
 use super::archive::{ArchivedRecipient, Locator};
@@ -214,6 +215,9 @@ impl ShardState {
             Effect::SendWithReusedKey { payload, key, idempotency_key, predecessor_sends } => {
                 (Effect::Send { payload, key, idempotency_key }, predecessor_sends)
             }
+            Effect::DeleteMessage { tombstone, row_index } => {
+                return self.apply_deletion((storage, index), &name, *tombstone, row_index);
+            }
             effect => (effect, Box::default()),
         };
         match &effect {
@@ -394,6 +398,7 @@ fn apply_effect(
         Effect::Send { .. }
         | Effect::SendWithReusedKey { .. }
         | Effect::SendLeased { .. }
+        | Effect::DeleteMessage { .. }
         | Effect::Create { .. }
         | Effect::Delete
         | Effect::Join(_) => {}

@@ -198,6 +198,11 @@ pub(crate) enum Effect {
         idempotency_key: Option<String>,
         predecessor_sends: Box<[IndexedSend]>,
     },
+    /// Replaces a retained message by `tombstone`, and marks the segments whose regions have its key and `row_index`.
+    DeleteMessage {
+        tombstone: Box<listcast_group::protocol::Message>,
+        row_index: u64,
+    },
 }
 
 impl Entry {

@@ -15,6 +15,7 @@ use super::{ShardState, rows};
 use bytes::Bytes;
 use listcast_directory::{LogPosition, ShardId};
 use listcast_golden::{Line, assert_all_variants, read_files};
+use listcast_group::protocol::Message;
 use listcast_group::{
     CreateOptions, GroupName, GroupSettings, Operation, Position, Refusal, RefusalReason, SessionId, SessionTag,
 };
@@ -63,7 +64,7 @@ fn create_segment_entry(state: &ShardState, index: u64, peer: PeerId, variety: u
             let PackedSegment { data, list_offset, extents } = pack_segment();
             let id = SegmentId { origin: id, data_bytes: data.len() as u32 };
             let region = Region { keys: KeyRange::all(), indexes: 1..=index - 1 };
-            let segment = Segment { id, region, list_offset, placements }.into();
+            let segment = Segment { id, region, list_offset, placements, needs_erasure: false }.into();
             SegmentEntry::AddSegment {
                 segment,
                 extents,
@@ -137,6 +138,11 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
                 sequence: last_sequence + 1,
                 saved_at_ms: Some(index),
             };
+        }
+        62 if index > ENTRY_COUNT / 2 => {
+            let tombstone =
+                Message { sequence: last_sequence, sender: peer, key, is_deleted: true, ..Message::default() };
+            Some(Effect::DeleteMessage { tombstone: tombstone.into(), row_index: index / 2 })
         }
         33 => None,
         _ if state.find_live_group(&group).is_none() => {

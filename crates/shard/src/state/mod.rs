@@ -86,6 +86,9 @@ pub(crate) struct Header {
     pub skip_index: u64,
     #[cbor(n(13), default)]
     pub sealing: segments::Sealing,
+    /// The last deleted messages. A replica that loads the state erases their rows, even if they are no longer retained.
+    #[cbor(n(14), with = "as_positional", default)]
+    recent_deletions: VecDeque<(GroupName, Sequence)>,
 }
 
 impl Header {
@@ -138,6 +141,8 @@ pub(crate) struct ShardState {
     pub namespace_sizes: namespace_sizes::NamespaceSizes,
     /// The groups and callers that were changed or removed since they were last stored.
     dirty_keys: VecDeque<RecordKey>,
+    /// The keys of the deleted messages whose rows this replica may have, until the storage is told.
+    erased_keys: Vec<bytes::Bytes>,
     /// Messages without a row, each with the index of the uncommitted entry that has trimmed it.
     trimmed_messages: VecDeque<(u64, GroupName, group::StoredMessage)>,
 }

@@ -119,6 +119,7 @@ impl StateMachine for ShardState {
             sizes,
             namespace_sizes: Default::default(),
             dirty_keys,
+            erased_keys: Vec::new(),
             trimmed_messages,
         }
     }
@@ -209,6 +210,9 @@ impl StateMachine for ShardState {
         {
             return Err(StorageError(format!("the header of shard {} has a value out of range", self.shard)));
         }
+        self.erased_keys.extend(
+            header.recent_deletions.iter().map(|(name, sequence)| rows::get_message_key(name, *sequence).into()),
+        );
         self.header = header;
         Ok(())
     }
@@ -259,7 +263,11 @@ impl StateMachine for ShardState {
                     Some(group) if !group.is_valid() => {
                         return Err(StorageError(format!("the record of group {name:?} is inconsistent")));
                     }
-                    group => self.replace_group(name, group),
+                    group => {
+                        let deleted = group.iter().flat_map(|group| group.iter_deleted((0, u64::MAX)));
+                        self.erased_keys.extend(deleted.map(|sequence| rows::get_message_key(&name, sequence).into()));
+                        self.replace_group(name, group)
+                    }
                 }
             }
             RecordKey::Device(key) => {
@@ -362,6 +370,10 @@ impl StateMachine for ShardState {
                 + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),
         )
+    }
+
+    fn take_erased_keys(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.erased_keys)
     }
 
     fn is_row_live(&self, key: &[u8], index: u64) -> bool {

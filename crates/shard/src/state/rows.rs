@@ -216,7 +216,10 @@ impl ShardState {
         result.is_complete
             && result.covered.keys.contains(&key)
             && result.rows.iter().all(|row| row.key != key)
-            && self.groups.get(name).is_some_and(|group| group.is_retained(sequence))
+            && self
+                .groups
+                .get(name)
+                .is_some_and(|group| group.is_retained(sequence) && group.find_deleted(sequence).is_none())
     }
 
     /// Names with the same hash can only keep each other's rows for longer.
@@ -239,7 +242,7 @@ impl ShardState {
         let is_needed = |(name, sequence)| {
             self.groups.get(&name).is_some_and(|group| match group.is_sealable(sequence) {
                 true => !self.header.sealing.is_dropped(key, index),
-                false => group.is_retained(sequence),
+                false => group.is_retained(sequence) && group.find_deleted(sequence).is_none(),
             })
         };
         parse_key(key).is_some_and(|(hash, kind, suffix)| match kind {

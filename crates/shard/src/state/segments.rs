@@ -93,6 +93,9 @@ pub(crate) struct Segment {
     /// Oldest first.
     #[n(3)]
     pub placements: Vec<Placement>,
+    /// Whether it may have the payload of a deleted message.
+    #[cbor(n(4), default)]
+    pub needs_erasure: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -191,11 +194,11 @@ impl Sealing {
 }
 
 impl Group {
-    /// Returns whether `sequence` is retained and belongs in a segment. The values of a compact group stay in rows, because
+    /// Returns whether `sequence` is retained, is not deleted, and belongs in a segment. The values of a compact group stay in rows, because
     /// they are replaced at random.
     pub fn is_sealable(&self, sequence: Sequence) -> bool {
         let span = self.backlog.get_spans_after(sequence.saturating_sub(1)).first();
-        span.is_some_and(|span| span.first <= sequence && span.byte_count > 0)
+        span.is_some_and(|span| span.first <= sequence && span.byte_count > 0) && self.find_deleted(sequence).is_none()
     }
 }
 
@@ -265,6 +268,14 @@ impl SegmentTable {
         self.segments.extend(segment.map(|segment| (index, segment)));
         self.change_count += 1;
         previous
+    }
+
+    /// Marks the segments that may have the row with `key` and `row_index`.
+    pub(super) fn mark_for_erasure(&mut self, shard: ShardId, key: &[u8], row_index: u64) {
+        for (&index, segment) in self.segments.iter_mut().filter(|(_, next)| next.region.contains(key, row_index)) {
+            segment.needs_erasure = true;
+            self.dirty_keys.insert((segment.get_record_hash(shard), index));
+        }
     }
 
     pub(super) fn mark_all_dirty(&mut self, shard: ShardId) {

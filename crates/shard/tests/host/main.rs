@@ -3,6 +3,7 @@
 mod absences;
 mod backlogs;
 mod calls;
+mod deletions;
 mod disk_pressure;
 mod harness;
 mod key_leases;

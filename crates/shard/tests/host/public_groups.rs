@@ -11,22 +11,22 @@ const OUTSIDER: u8 = 9;
 fn outsider_sends_and_reads_only_while_the_group_is_public() {
     let mut harness = Harness::new(DAY);
     harness.admit_peer(OUTSIDER);
-    harness.create_group("room", &[CALLER_ID], GroupSettings::default());
+    harness.create_group("chat", &[CALLER_ID], GroupSettings::default());
     for (is_public, sequence) in [(true, 1), (false, 0), (true, 2)] {
         let update = GroupUpdate { is_public: Some(is_public), ..GroupUpdate::default() };
-        assert_eq!(harness.call_as_peer(OUTSIDER, "room", Operation::Update(update)), Err(ErrorCode::Forbidden));
-        harness.call_group("room", Operation::Update(update)).unwrap();
+        assert_eq!(harness.call_as_peer(OUTSIDER, "chat", Operation::Update(update)), Err(ErrorCode::Forbidden));
+        harness.call_group("chat", Operation::Update(update)).unwrap();
         harness.restart_intact_host();
-        assert_eq!(harness.describe_group("room").is_public, is_public);
-        let sent = harness.call_as_peer(OUTSIDER, "room", create_text_send("text", SendOptions::default()));
-        match (sent, harness.call_as_peer(OUTSIDER, "room", Operation::ReadMessages { after: 0, limit: 9 })) {
+        assert_eq!(harness.describe_group("chat").is_public, is_public);
+        let sent = harness.call_as_peer(OUTSIDER, "chat", create_text_send("text", SendOptions::default()));
+        match (sent, harness.call_as_peer(OUTSIDER, "chat", Operation::ReadMessages { after: 0, limit: 9 })) {
             (Ok(sent), Ok(Response::Messages(page))) if is_public => {
                 assert_eq!((sent, page.messages.len() as u64), (Response::Sent { sequence }, sequence));
             }
             (Err(ErrorCode::NotMember), Err(ErrorCode::NotMember)) if !is_public => {}
             results => panic!("is_public is {is_public}: {results:?}"),
         }
-        assert_eq!(harness.call_as_peer(OUTSIDER, "room", Operation::Join { peer: None }), Err(ErrorCode::Forbidden));
+        assert_eq!(harness.call_as_peer(OUTSIDER, "chat", Operation::Join { peer: None }), Err(ErrorCode::Forbidden));
     }
 }
 
@@ -35,14 +35,14 @@ fn join_creates_a_deleted_name_after_its_last_sequence_and_grants_nothing_in_a_l
     let mut harness = Harness::new(DAY);
     harness.admit_peer(OUTSIDER);
     let join = Operation::JoinOrCreate { peer: None, options: CreateOptions::default().into() };
-    assert_eq!(harness.call_group("room", join.clone()), Ok(Response::Joined { first_sequence: 1 }));
-    assert_eq!(harness.call_as_peer(OUTSIDER, "room", join.clone()), Err(ErrorCode::Forbidden));
-    harness.send_text("room", "text");
-    assert_eq!(harness.call_group("room", join.clone()), Ok(Response::Joined { first_sequence: 1 }));
-    harness.call_group("room", Operation::Delete).unwrap();
-    harness.call_group("room", create_ack(1)).unwrap();
+    assert_eq!(harness.call_group("chat", join.clone()), Ok(Response::Joined { first_sequence: 1 }));
+    assert_eq!(harness.call_as_peer(OUTSIDER, "chat", join.clone()), Err(ErrorCode::Forbidden));
+    harness.send_text("chat", "text");
+    assert_eq!(harness.call_group("chat", join.clone()), Ok(Response::Joined { first_sequence: 1 }));
+    harness.call_group("chat", Operation::Delete).unwrap();
+    harness.call_group("chat", create_ack(1)).unwrap();
     harness.advance_time(SECOND);
-    assert_eq!(harness.call_as_peer(OUTSIDER, "room", join), Ok(Response::Joined { first_sequence: 2 }));
-    let info = harness.describe_group("room");
+    assert_eq!(harness.call_as_peer(OUTSIDER, "chat", join), Ok(Response::Joined { first_sequence: 2 }));
+    let info = harness.describe_group("chat");
     assert_eq!((info.admins, info.member_count), (vec![PeerId([OUTSIDER; 16])], 1));
 }

@@ -207,25 +207,25 @@ fn pages_and_counts_cover_exactly_the_readable_messages() {
     let (mut harness, late_number) = (Harness::new(DAY), 9);
     let (late_id, former_id) = (listcast_wire::PeerId([late_number; 16]), crate::operations::create_absent_peer(0));
     harness.admit_peer(late_number);
-    harness.create_group("room", &[former_id], GroupSettings::default());
-    let mut sequences = Vec::from(harness.send_texts::<3>("room"));
-    harness.call_group("room", Operation::Leave { peer: Some(former_id) }).unwrap();
+    harness.create_group("chat", &[former_id], GroupSettings::default());
+    let mut sequences = Vec::from(harness.send_texts::<3>("chat"));
+    harness.call_group("chat", Operation::Leave { peer: Some(former_id) }).unwrap();
     // Nobody is owed these two.
-    harness.send_texts::<2>("room");
-    harness.call_group("room", Operation::Join { peer: Some(late_id) }).unwrap();
+    harness.send_texts::<2>("chat");
+    harness.call_group("chat", Operation::Join { peer: Some(late_id) }).unwrap();
     for _ in 0..2 {
-        sequences.extend(harness.send_texts::<3>("room"));
+        sequences.extend(harness.send_texts::<3>("chat"));
         harness.restart_without_marker();
     }
     assert!(sequences[6] > sequences[5] + 1, "the group has not skipped: {sequences:?}");
     for after in [0, 2, 4, sequences[4], sequences[5] + 1, sequences[8], Sequence::MAX] {
         let expected = Vec::from_iter(sequences.iter().copied().filter(|&sequence| sequence > after));
-        harness.assert_readable(crate::harness::CALLER, "room", after, &expected);
-        harness.assert_readable(late_number, "room", after, &expected[expected.len().saturating_sub(6)..]);
+        harness.assert_readable(crate::harness::CALLER, "chat", after, &expected);
+        harness.assert_readable(late_number, "chat", after, &expected[expected.len().saturating_sub(6)..]);
     }
-    harness.call_group("room", Operation::Purge).unwrap();
-    let expected = harness.send_texts::<1>("room");
-    harness.assert_readable(late_number, "room", 0, &expected);
+    harness.call_group("chat", Operation::Purge).unwrap();
+    let expected = harness.send_texts::<1>("chat");
+    harness.assert_readable(late_number, "chat", 0, &expected);
 
     let options = listcast_group::CreateOptions { is_compact: true, ..Default::default() }.into();
     harness.call_group("state", Operation::CreateWithOptions { members: Vec::new(), options }).unwrap();

@@ -84,6 +84,7 @@ impl<D: Directory> Engine<D> {
         self.install_manifest(manifest)?;
         self.compaction.is_requested |= has_replaced_block;
         self.compaction.add_masks(&masks);
+        self.start_erasure();
         self.checkpoint = None;
         self.statistics.checkpoint_count += 1;
         Ok(true)

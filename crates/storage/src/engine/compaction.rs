@@ -76,7 +76,7 @@ impl<D: Directory> Engine<D> {
 
     /// Returns whether there was a step to run.
     pub fn step_compaction(&mut self) -> io::Result<bool> {
-        let Some(rewrite) = &self.compaction.rewrite else { return Ok(self.select_work()) };
+        let Some(rewrite) = &self.compaction.rewrite else { return Ok(self.check_erased_key() || self.select_work()) };
         match rewrite.phase {
             Phase::Classifying(_) | Phase::AwaitingConfirmation => return Ok(false),
             // A manifest may name the output already, so this is repeated until it succeeds.
@@ -200,6 +200,7 @@ impl<D: Directory> Engine<D> {
         let masks: Vec<_> =
             layers.flat_map(|layers| &layers[Table::Rows as usize].masks).chain(&rewrite.masks).collect();
         for (row, liveness) in rows.iter().zip(liveness) {
+            self.events.extend(self.erasure.review_row(row, liveness));
             if liveness != Liveness::Dead && rewrite.live_key.as_ref() != Some(&row.key) {
                 rewrite.writer.add_row(&mut self.next_segment_id, &row.key, row.index, &row.value);
                 // A row that has been discarded since the start is of another log, and replaces nothing.

@@ -25,9 +25,10 @@ pub(crate) struct TableSegment {
     pub segment: Arc<Segment>,
     /// Its rows in these regions have been discarded.
     pub masks: Vec<Region>,
-    /// The last estimate of the size that a rewrite would have. This field and the next one are not stored.
+    /// The last estimate of the size that a rewrite would have. This field and the next two are not stored.
     pub live_bytes: u64,
     pub is_damaged: bool,
+    pub needs_erasure: bool,
     /// The blocks whose loss has been reported. Those of the state are not stored.
     pub lost_blocks: Vec<LostBlock>,
 }
@@ -35,7 +36,14 @@ pub(crate) struct TableSegment {
 impl TableSegment {
     pub fn new(segment: Arc<Segment>, masks: &[Region]) -> Self {
         let live_bytes = segment.get_file_bytes();
-        let mut this = Self { segment, masks: Vec::new(), live_bytes, is_damaged: false, lost_blocks: Vec::new() };
+        let mut this = Self {
+            segment,
+            masks: Vec::new(),
+            live_bytes,
+            is_damaged: false,
+            needs_erasure: false,
+            lost_blocks: Vec::new(),
+        };
         this.add_masks(masks);
         this
     }

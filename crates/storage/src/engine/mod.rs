@@ -6,6 +6,7 @@
 mod batch;
 mod checkpoint;
 mod compaction;
+mod erasure;
 mod losses;
 mod manifest;
 mod policy;
@@ -50,6 +51,8 @@ pub enum Command {
     /// Puts those of the sorted rows of the region that the storage lacks.
     Merge(Region, Vec<Row>),
     Discard(Table, Region),
+    /// See [`crate::Storage::erase_rows`].
+    Erase(Vec<Bytes>),
     Read(Read, usize),
     StartCheckpoint {
         holes: Vec<Region>,
@@ -142,6 +145,7 @@ pub(crate) struct Engine<D> {
     staged: [Layer; 2],
     checkpoint: Option<Box<Checkpoint>>,
     compaction: Compaction,
+    erasure: erasure::Erasure,
     loss_counters: LossCounters,
     scrub_pass: Option<ScrubPass>,
 }
@@ -161,6 +165,7 @@ impl<D: Directory> Engine<D> {
             staged: Default::default(),
             checkpoint: None,
             compaction: Compaction::default(),
+            erasure: Default::default(),
             loss_counters: LossCounters::default(),
             scrub_pass: None,
         };
@@ -174,6 +179,9 @@ impl<D: Directory> Engine<D> {
         (self.manifest, findings) = self.manifest_files.read_manifest(&self.directory, &mut self.loss_counters)?;
         self.update_sizes();
         self.report_findings(&findings);
+        if self.manifest.tables[Table::Rows as usize].iter().any(|next| erasure::has_dropped_keys(&next.masks)) {
+            self.events.push_back(Event::Maintenance(MaintenanceRequest::EraseDiscardedRows));
+        }
         let used_names = self.get_segment_names();
         for name in self.directory.list_names()? {
             if name.starts_with(FILE_PREFIX) && !used_names.contains(&name) {
@@ -238,6 +246,7 @@ impl<D: Directory> Engine<D> {
                     layer.rows.retain(|SortKey { key, index, .. }, _| !region.contains(key, index.0));
                     layer.masks.push(region);
                 }
+                Command::Erase(keys) => self.erasure.staged_keys = Some(keys),
                 Command::Read(read, max_bytes) => {
                     if let Err(error) = self.execute_read(&read, max_bytes, &mut cache) {
                         self.commands.push_front(Command::Read(read, max_bytes));

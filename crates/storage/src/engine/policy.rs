@@ -65,13 +65,13 @@ pub(super) fn select_state_inputs(segments: &[TableSegment], space: Space, segme
     find_mergeable_suffix(segments.iter().collect(), segment_bytes)
 }
 
-/// Returns the damaged or sparse segment whose rewrite needs the least space, or else small ones. A segment stays while
+/// Returns the damaged, marked or sparse segment whose rewrite needs the least space, or else small ones. A segment stays while
 /// it may have the only copy of a lost block.
 pub(super) fn select_row_inputs(segments: &[TableSegment], space: Space, segment_bytes: u64) -> Vec<&TableSegment> {
     let min_live_percent = if space.is_scarce() { 90 } else { 72 };
     let is_sparse = |next: &TableSegment| next.live_bytes * 100 < next.segment.get_file_bytes() * min_live_percent;
     let mut segments: Vec<_> = segments.iter().filter(|next| next.iter_unreplaced_blocks().next().is_none()).collect();
-    let candidates = segments.iter().filter(|next| next.is_damaged || is_sparse(next));
+    let candidates = segments.iter().filter(|next| next.is_damaged || next.needs_erasure || is_sparse(next));
     if let Some(input) = candidates.min_by_key(|next| next.live_bytes) {
         return vec![input];
     }

@@ -45,6 +45,9 @@ impl LogThread {
             let mut queue = shared.queue.lock();
             std::mem::swap(&mut batch, &mut queue.batch);
             let earlier_batch = queue.batch_before_checkpoint.take();
+            if earlier_batch.is_some() && std::mem::take(&mut queue.erases_log) {
+                writer.unerased_files = [true; 2];
+            }
             drop(queue);
 
             if let Some(mut earlier_batch) = earlier_batch {

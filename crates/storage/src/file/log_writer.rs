@@ -95,6 +95,8 @@ pub(super) struct LogWriter {
     disk: Arc<dyn Disk>,
     files: [LogFile; 2],
     pub(super) end: LogEnd,
+    /// The files that are emptied when they are next recycled.
+    pub(super) unerased_files: [bool; 2],
     buffer: Vec<u8>,
 }
 
@@ -103,7 +105,13 @@ impl LogWriter {
     pub(super) fn open(directory: &Path, disk: &Arc<dyn Disk>, end: &LogEnd) -> io::Result<Self> {
         let [first, second] = LOG_NAMES.map(|name| LogFile::open(directory.join(name), disk.as_ref()));
         sync_directory(directory)?;
-        Ok(Self { disk: disk.clone(), files: [first?, second?], end: end.clone(), buffer: Vec::new() })
+        Ok(Self {
+            disk: disk.clone(),
+            files: [first?, second?],
+            end: end.clone(),
+            unerased_files: [false; 2],
+            buffer: Vec::new(),
+        })
     }
 
     pub(super) fn get_identities(&self) -> [&FileIdentity; 2] {
@@ -120,10 +128,13 @@ impl LogWriter {
         (location.file_index, location.offset) = (1 - location.file_index, BLOCK_BYTES as u64);
         self.end.partial_block.clear();
         let LogFile { file, identity, length } = &mut self.files[location.file_index];
+        let is_unerased = &mut self.unerased_files[location.file_index];
+        let cut_bytes = if *is_unerased { BLOCK_BYTES as u64 } else { cut_bytes };
         identity.synced_length.fetch_min(cut_bytes, Ordering::AcqRel);
         if *length > cut_bytes && file.set_len(cut_bytes).is_ok() {
             *length = cut_bytes;
         }
+        *is_unerased &= *length > cut_bytes;
     }
 
     /// Restores the headers and lengths of truncated files. It must follow a frame, whose number shows the loss to an open.

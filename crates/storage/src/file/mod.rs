@@ -203,6 +203,10 @@ impl Backend for FileBackend {
         self.start_threads().inspect(|threads| threads.log_thread.thread().unpark());
     }
 
+    fn erase_log(&mut self) {
+        self.shared.queue.lock().erases_log = true;
+    }
+
     fn send_command(&mut self, command: Command) {
         match &mut self.opened {
             // Staged changes need no thread, and the replay stages some while it still reads through the engine.

@@ -31,6 +31,8 @@ pub(super) struct Queue {
     /// Requests a checkpoint, and holds the records that precede it.
     pub(super) batch_before_checkpoint: Option<LogBatch>,
     pub(super) batch: LogBatch,
+    /// Whether the requested checkpoint starts an erasure.
+    pub(super) erases_log: bool,
 }
 
 #[derive(Default, DocumentedFieldsOpt, Serialize)]

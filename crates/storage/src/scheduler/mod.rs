@@ -1,5 +1,6 @@
 //! Decides when a storage checkpoints and compacts, for all the partitions that share it.
 
+mod erasure;
 mod liveness;
 mod staging;
 mod turnover;
@@ -68,6 +69,7 @@ pub struct Scheduler {
     deferral_end: Option<Time>,
     staging: Option<Staging>,
     classifier: Classifier,
+    erasure: erasure::Erasure,
     turnover: Turnover,
     /// The log's size, the used space and the completed count when `compaction_time` was last considered.
     observed_progress: Option<(u64, u64, u64)>,
@@ -83,6 +85,16 @@ impl Scheduler {
         self.started_count + 1
     }
 
+    /// Has the rows of `keys`, which are dead or about to be, removed from the files within seconds.
+    pub fn request_erasure(&mut self, now: Time, keys: Vec<bytes::Bytes>) {
+        self.erasure.add_keys(now, keys);
+    }
+
+    /// Has the rows and the log records of a deleted partition removed from the files.
+    pub fn request_discard_erasure(&mut self, now: Time) {
+        self.erasure.schedule_start(now + erasure::DISCARD_DELAY);
+    }
+
     /// Returns the number of completed checkpoints.
     pub fn get_completed_count(&self, storage: &dyn Storage) -> u64 {
         self.started_count - u64::from(storage.is_checkpoint_running())
@@ -91,7 +103,10 @@ impl Scheduler {
     /// Returns when [`Scheduler::run`] must be called next.
     pub fn poll_timeout(&self) -> Option<Time> {
         let step_time = self.staging.as_ref().map(|staging| staging.next_step_time);
-        [self.deferral_end, step_time, self.compaction_time, self.classifier.deadline].into_iter().flatten().min()
+        [self.deferral_end, step_time, self.compaction_time, self.classifier.deadline, self.erasure.start_time]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Does the work that is due, and returns whether a checkpoint has started. `seed` must differ between hosts and
@@ -110,6 +125,7 @@ impl Scheduler {
         let needs_space = self.schedule_compaction(now, storage)
             && (storage.get_health() == StorageHealth::Full
                 || (self.is_refusing_data && self.has_storage_shrunk(storage, unstaged_bytes)));
+        self.is_checkpoint_requested |= self.erasure.poll_checkpoint(now);
         let request = storage.poll_maintenance();
         let is_staging_due = self.poll_staging_due(now, seed, storage, unstaged_bytes);
         if request.is_none() && self.classifier.deadline.is_none() && !is_staging_due && !needs_space {
@@ -127,6 +143,7 @@ impl Scheduler {
         }
         partitions.iter_mut().for_each(|partition| partition.stage_header(storage));
         storage.set_unstaged_bytes(0);
+        self.erasure.stage_erasure(now, storage, partitions);
         storage.start_checkpoint();
         self.started_count += 1;
         self.turnover.record_checkpoint();
@@ -193,6 +210,8 @@ impl Scheduler {
                     partitions.iter_mut().for_each(|partition| partition.mark_all_dirty());
                     (self.is_checkpoint_requested, self.staging) = (true, None);
                 }
+                Some(MaintenanceRequest::RepeatErasure(keys)) => self.erasure.add_keys(now, keys),
+                Some(MaintenanceRequest::EraseDiscardedRows) => self.request_discard_erasure(now),
                 Some(MaintenanceRequest::StartCheckpoint) => self.is_checkpoint_requested = true,
             }
         }

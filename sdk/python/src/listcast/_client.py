@@ -165,6 +165,11 @@ class Client:
         command = create_command(op="purge", group=group)
         return self._driver.start_call("write", command, timeout, _frames.decode_last_sequence)
 
+    def delete_message(self, group: str, sequence: int, *, timeout: float | None = None) -> OperationFuture[None]:
+        """Deletes a retained message, as its sender or an admin. It stays as one with `is_deleted` and no payload."""
+        command = create_command(op="delete_message", group=group, sequence=sequence)
+        return self._driver.start_call("write", command, timeout, _frames.decode_nothing)
+
     def delete_group(self, group: str, *, timeout: float | None = None) -> OperationFuture[int]:
         """Deletes a group and returns the sequence of its last message."""
         return self._driver.start_call(

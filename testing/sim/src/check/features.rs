@@ -10,26 +10,29 @@ use listcast_wire::PeerId;
 
 use super::skips::SkipFloors;
 use super::{Promise, Violation};
-use crate::features::{FeatureCall, FeatureHistory, HOST_GROUP, MATCH_GROUP, PRESENCE_GROUP};
+use crate::features::{CHAT_GROUP, FeatureCall, FeatureHistory, HOST_GROUP, MATCH_GROUP, PRESENCE_GROUP};
 use crate::history::{History, PeerNumber, Stamp};
 
 /// The messages of one group that results and events have shown, and when each was first shown.
 type KnownMessages = BTreeMap<Sequence, (Stamp, MessageInfo)>;
 
-fn require(promise: Promise, condition: bool, problem: &str, call: &FeatureCall) -> Result<(), Violation> {
+pub(super) fn require(promise: Promise, condition: bool, problem: &str, call: &FeatureCall) -> Result<(), Violation> {
     if condition { Ok(()) } else { promise.fail(format!("{problem}: {call:?}")) }
 }
 
-fn get_refusal(call: &FeatureCall) -> Option<&OperationError> {
+pub(super) fn get_refusal(call: &FeatureCall) -> Option<&OperationError> {
     call.end.as_ref()?.1.as_ref().err().filter(|error| error.outcome == Outcome::Refused)
 }
 
-fn iter_calls<'a>(history: &'a FeatureHistory, name: &str) -> impl Iterator<Item = &'a FeatureCall> {
+pub(super) fn iter_calls<'a>(history: &'a FeatureHistory, name: &str) -> impl Iterator<Item = &'a FeatureCall> {
     history.calls.iter().filter(move |call| call.request.group.as_str() == name)
 }
 
 /// Returns the sends to `name` that were not refused.
-fn iter_sends<'a>(history: &'a FeatureHistory, name: &str) -> impl Iterator<Item = (&'a FeatureCall, SendRef<'a>)> {
+pub(super) fn iter_sends<'a>(
+    history: &'a FeatureHistory,
+    name: &str,
+) -> impl Iterator<Item = (&'a FeatureCall, SendRef<'a>)> {
     let calls = iter_calls(history, name).filter(|call| get_refusal(call).is_none());
     calls.filter_map(|call| Some((call, call.request.operation.as_send()?)))
 }
@@ -38,7 +41,7 @@ fn get_last_known(known: &KnownMessages, before: Stamp) -> Sequence {
     known.iter().rev().find(|(_, (stamp, _))| *stamp < before).map_or(0, |(sequence, _)| *sequence)
 }
 
-fn get_unix_millis(stamp: Stamp) -> u64 {
+pub(super) fn get_unix_millis(stamp: Stamp) -> u64 {
     (crate::operator::START_WALL_TIME + (stamp.time - listcast_wire::Time(0))).as_millis() as u64
 }
 
@@ -316,11 +319,15 @@ fn check_lists(history: &FeatureHistory) -> Result<(), Violation> {
         if let (Operation::ListGroups(query), Some((_, Response::Groups(page)))) =
             (&call.request.operation, call.get_response())
         {
-            let expected = [HOST_GROUP, MATCH_GROUP, PRESENCE_GROUP].into_iter().take(query.limit as usize);
-            let is_exact = page.groups.iter().map(|group| group.name.as_str()).eq(expected);
+            let has_chat = page.groups.first().is_some_and(|group| group.name.as_str() == CHAT_GROUP);
+            let is_created = |other: &FeatureCall| matches!(other.get_response(), Some((end, Response::Joined { .. })) if end < call.start);
+            let names = &[CHAT_GROUP, HOST_GROUP, MATCH_GROUP, PRESENCE_GROUP][usize::from(!has_chat)..];
+            let expected = names.iter().copied().take(query.limit as usize);
+            let is_exact = page.groups.iter().map(|group| group.name.as_str()).eq(expected)
+                && (has_chat || !iter_calls(history, CHAT_GROUP).any(is_created));
             require(
                 Promise::ExactReads,
-                is_exact && page.next_after.is_some() == (query.limit < 3),
+                is_exact && page.next_after.is_some() == ((query.limit as usize) < names.len()),
                 "the list is wrong",
                 call,
             )?;
@@ -337,5 +344,6 @@ pub(super) fn check_features(
     check_match(history, floors)?;
     check_presence(&history.features, floors, complete_peers)?;
     check_host(history)?;
+    super::chat::check_chat(&history.features)?;
     check_lists(&history.features)
 }

@@ -5,6 +5,7 @@
 //! from the direct ones.
 
 mod calls;
+mod chat;
 mod devices;
 mod features;
 mod group_model;

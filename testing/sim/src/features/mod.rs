@@ -1,6 +1,7 @@
 //! Calls and events of the groups whose names start with [`NAME_PREFIX`]. They use the product's own types, have no
 //! session, and are acknowledged as soon as they are read.
 
+mod chat;
 mod transients;
 mod workload;
 
@@ -22,6 +23,8 @@ pub const MATCH_GROUP: &str = "feature/match";
 pub const PRESENCE_GROUP: &str = "feature/presence";
 /// Is a compare-and-swap register: its admins are the first peers, and one more ID that stands for the value.
 pub const HOST_GROUP: &str = "feature/host";
+/// Is public, is created by a join, and has a history whose messages are deleted.
+pub const CHAT_GROUP: &str = "feature/chat";
 /// Is added to the index of a call to give its token.
 pub(crate) const FIRST_TOKEN: u64 = 1 << 32;
 

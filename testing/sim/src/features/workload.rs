@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use super::{FeatureCall, FeatureHistory, HOST_GROUP, MATCH_GROUP, NAME_PREFIX, PRESENCE_GROUP};
 use crate::{Random, RunConfiguration, Simulation};
 
-const MAX_CALL_COUNT: usize = 400;
+const MAX_CALL_COUNT: usize = 600;
 
 /// Has its own generator, so that the other calls and the faults of a seed do not depend on it.
 pub(crate) struct FeatureWorkload(Random);
@@ -107,6 +107,7 @@ impl Simulation {
         let (configuration, history) = (&self.cluster.configuration, &mut self.history.features);
         let random = &mut self.feature_workload.0;
         let is_enabled = configuration.settings.retention >= RunConfiguration::LONG_RETENTION;
+        let has_version_5 = !configuration.starts_with_previous_version;
         if !is_enabled
             || history.calls.len() >= MAX_CALL_COUNT + self.transient_workload.call_count
             || random.random_bool(0.6)
@@ -121,6 +122,11 @@ impl Simulation {
             let (peer, operation) = (call.peer, call.request.operation.clone());
             return self.start_feature_call(peer, MATCH_GROUP, operation);
         }
+        for _ in 0..if has_version_5 { random.random_range(0..3) } else { 0 } {
+            let (peer, operation) = super::chat::draw_chat_call(&mut self.feature_workload.0, &self.history.features);
+            self.start_feature_call(peer, super::CHAT_GROUP, operation);
+        }
+        let random = &mut self.feature_workload.0;
         let action = random.random_range(0..100);
         for _ in 0..random.random_range(1..=3) {
             let peer = self.feature_workload.0.random_range(0..self.history.features.peer_ids.len());

@@ -56,6 +56,14 @@ pub enum GroupCommand {
     Admins(AdminArguments),
     /// Drop a group's backlog, with operator.token if it is readable; members that were owed some get a gap
     Purge(GroupArguments),
+    /// Delete one message, as its sender or an admin; it stays without its payload
+    DeleteMessage {
+        /// The message
+        #[arg(index = 2)]
+        sequence: u64,
+        #[command(flatten)]
+        target: GroupArguments,
+    },
     /// Delete a group; saved messages are still delivered
     Delete(GroupArguments),
 }
@@ -152,6 +160,9 @@ pub async fn run_group(command: GroupCommand, output: Output) -> anyhow::Result<
         GroupCommand::Show(target) => show_group(target, output).await,
         GroupCommand::Purge(target) => run_operation(target.prefer_operator(), output, |_| Operation::Purge).await,
         GroupCommand::Delete(target) => run_operation(target, output, |_| Operation::Delete).await,
+        GroupCommand::DeleteMessage { sequence, target } => {
+            run_operation(target, output, |_| Operation::DeleteMessage { sequence, requires_sender: false }).await
+        }
         GroupCommand::Members(target) => members::print_members(target, output).await,
         GroupCommand::Sync(arguments) => members::sync_members(arguments, output).await,
         GroupCommand::List(arguments) => reads::print_groups(arguments, output).await,
@@ -208,6 +219,7 @@ fn format_response(group: &GroupName, response: &Response) -> String {
     match response {
         Response::Created { first_sequence } => format!("created {group:?}; first sequence {first_sequence}"),
         Response::Deleted { last_sequence } => format!("deleted {group:?}; last sequence {last_sequence}"),
+        Response::MessageDeleted { sequence } => format!("deleted message {sequence} of {group:?}"),
         Response::Purged { last_sequence } => format!("purged {group:?} up to sequence {last_sequence}"),
         Response::Joined { first_sequence } => format!("joined {group:?}; first sequence {first_sequence}"),
         Response::Left { last_sequence } => format!("left {group:?}; last sequence {last_sequence}"),

@@ -64,6 +64,9 @@ impl Server<'_> {
                     (None, peer) => self.decide_create(name, &[peer], options.clone(), row),
                 }
             }
+            &Operation::DeleteMessage { sequence, requires_sender } => {
+                self.decide_deletion(caller, call, (sequence, requires_sender), row)
+            }
             Operation::DeviceAcks(acks) => self.decide_device_acks(name, acks),
             &Operation::Ack { sequence, event_id } => self.decide_ack(call, caller, (sequence, event_id), row),
             operation => {

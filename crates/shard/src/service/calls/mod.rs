@@ -1,6 +1,7 @@
 //! Executes each call of a member once and in order, logs its verdict and answers it.
 
 mod decisions;
+mod deletions;
 mod devices;
 mod keys;
 mod listing;
@@ -182,15 +183,17 @@ impl Server<'_> {
             self.discard_row(&rows::get_deleted_name_key(name));
         }
         let changed_recipients = match effect {
-            Some(Effect::Create { .. } | Effect::Delete | Effect::Purge { .. }) => Some(None),
+            Some(Effect::Create { .. } | Effect::Delete | Effect::Purge { .. } | Effect::DeleteMessage { .. }) => {
+                Some(None)
+            }
             Some(Effect::Join(peer) | Effect::Leave(peer)) => Some(Some(peer)),
             _ => None,
         };
         // These say nothing about the request that the session's counter stands for.
         let is_foreign = |reason| matches!(reason, RefusalReason::CounterReused | RefusalReason::SessionExpired);
         let session = call.session.filter(|_| !verdict.is_err_and(|refusal| is_foreign(refusal.reason)));
-        let removes_device =
-            matches!(effect, Some(Effect::Delete)) || matches!(effect, Some(Effect::Leave(peer)) if peer.is_device());
+        let outdates_edges = matches!(effect, Some(Effect::Delete | Effect::DeleteMessage { .. }))
+            || matches!(effect, Some(Effect::Leave(peer)) if peer.is_device());
         let saved_at_ms = (is_effective && call.operation.as_send().is_some()).then(|| self.read_save_time()).flatten();
         let entry = CallEntry {
             caller,
@@ -209,7 +212,7 @@ impl Server<'_> {
         } else {
             Entry::Call(entry)
         });
-        if removes_device {
+        if outdates_edges {
             self.raise_status_floor(name);
         }
         self.measure_load(name);
@@ -289,6 +292,7 @@ impl Server<'_> {
             (Operation::SendTransient { .. }, _) => Err(RefusalReason::OutsideLimits.into()),
             (Operation::Update(_), _) => Ok(Response::Updated),
             (Operation::Purge, Ok(last_sequence)) => Ok(Response::Purged { last_sequence }),
+            (Operation::DeleteMessage { .. }, Ok(sequence)) => Ok(Response::MessageDeleted { sequence }),
             (Operation::Describe, _) => self.describe_group(name),
             (Operation::DescribeBacklog, _) => self.describe_backlog(name),
             (&Operation::ListMembers { after, limit }, _) => self.list_members(name, after, limit),

@@ -60,7 +60,7 @@ pub(super) fn find_read_start(group: &Group, caller: PeerId, call: &Call) -> Res
     Ok(Some(interval.first_sequence.saturating_sub(1)))
 }
 
-pub(super) fn count_messages(ranges: impl Iterator<Item = SequenceRange>) -> u64 {
+fn count_messages(ranges: impl Iterator<Item = SequenceRange>) -> u64 {
     ranges.map(|(first, last)| last - first + 1).sum()
 }
 
@@ -144,7 +144,9 @@ impl PageRead {
         let mut byte_count = 0;
         let last_planned = self.sequences.last().copied();
         self.omit_lost_messages();
-        let found = self.sequences.iter().map_while(|sequence| self.messages.remove(sequence));
+        let find_deleted = |sequence| group?.find_deleted(sequence).cloned();
+        let found =
+            self.sequences.iter().map_while(|sequence| find_deleted(*sequence).or(self.messages.remove(sequence)));
         let messages = found.take_while_inclusive(|message| {
             byte_count += message.payload.len();
             byte_count < MAX_PAGE_BYTES

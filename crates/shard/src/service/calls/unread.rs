@@ -1,7 +1,7 @@
 //! Counts the unread messages of several groups. It reads no row.
 
 use super::ReceivedCall;
-use super::pages::{count_messages, find_read_start};
+use super::pages::find_read_start;
 use crate::service::Server;
 use listcast_group::{GroupName, Operation, Response, UnreadCount};
 
@@ -22,7 +22,8 @@ impl Server<'_> {
                 let joined_after = find_read_start(group, *caller, call)?;
                 let cursor = cursor.or_else(|| Some(group.find_member(*caller)?.acknowledged.sequence));
                 let ranges = group.iter_readable(cursor.unwrap_or(0), joined_after);
-                Ok((count_messages(ranges), group.last_sequence))
+                let counts = ranges.map(|range| range.1 - range.0 + 1 - group.iter_deleted(range).count() as u64);
+                Ok((counts.sum(), group.last_sequence))
             });
             let (unread_count, last_sequence) = result.unwrap_or_default();
             let error = result.err().map(|refusal| refusal.into_error(name).code);

@@ -32,6 +32,8 @@ pub(super) enum StoredRow {
     /// The unexpired sends under the call's idempotency key, newest first.
     KeyedSend(Vec<IndexedSend>),
     DeletedName(Sequence),
+    /// The message that the call deletes, and the index of its row.
+    Message(Box<listcast_group::protocol::Message>, u64),
 }
 
 /// The row may exist only on a replica that has not answered.
@@ -185,6 +187,15 @@ impl Server<'_> {
 
     /// Returns the row that the call's verdict depends on, unless that is being read.
     pub(super) fn poll_row(&mut self, received: &mut ReceivedCall) -> Option<Result<StoredRow, RowUnavailable>> {
+        if let Some(row_key) = self.find_deleted_row_key(&received.call) {
+            self.join_lookup(received, row_key.clone());
+            let result = self.service.calls.waiting.lookups[&row_key].result.as_ref()?;
+            let row = result
+                .rows
+                .last()
+                .and_then(|row| Some(StoredRow::Message(rows::decode_message(row)?.into(), row.index)));
+            return Some(row.or(result.is_complete.then_some(StoredRow::Absent)).ok_or(RowUnavailable));
+        }
         let name = &received.call.group;
         let needs_name = (needs_last_sequence(&received.call.operation)
             || received.call.operation.may_create_group()

@@ -161,7 +161,13 @@ impl Server<'_> {
         reads.running_bytes -= read.max_bytes;
         let results: Vec<_> = read.lookups.drain(..).filter_map(|(_, result)| result).collect();
         let (previous_through, rows) = (read.batch.through, results.iter().flat_map(|result| &result.rows));
-        rows.filter_map(rows::decode_message).for_each(|message| read.push_message(message));
+        let group = self.state.groups.get(&read.name);
+        for message in rows.filter_map(rows::decode_message).map(Some).chain([None]) {
+            while let Some(deleted) = read.get_next_sequence().and_then(|sequence| group?.find_deleted(sequence)) {
+                read.push_message(deleted.clone());
+            }
+            message.into_iter().for_each(|message| read.push_message(message));
+        }
         if read.batch.through > previous_through {
             self.continue_read(read);
         } else {

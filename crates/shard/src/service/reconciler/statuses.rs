@@ -63,6 +63,10 @@ impl Server<'_> {
             skipped_ranges: skipped_ranges.filter(|range| range.1 > acknowledged.sequence).collect(),
             expired_through: recipient.map_or(0, |recipient| recipient.expired_through),
             purged_ranges: purged_ranges.unwrap_or_default(),
+            deletions: group
+                .zip(recipient)
+                .map(|(group, _)| group.list_deletions(acknowledged.sequence))
+                .unwrap_or_default(),
             intervals: recipient.map(|recipient| recipient.intervals.clone()).unwrap_or_default(),
         }
     }

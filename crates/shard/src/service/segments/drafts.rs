@@ -50,6 +50,8 @@ pub(super) struct Draft {
     pub purpose: Purpose,
     pub region: Region,
     pub replaced: Vec<SegmentIndex>,
+    /// Whether a message of `region` has been deleted since the start.
+    needs_erasure: bool,
     pub phase: Phase,
 }
 
@@ -139,7 +141,14 @@ impl Server<'_> {
 
     pub(super) fn start_draft(&mut self, purpose: Purpose, region: Region, replaced: Vec<SegmentIndex>, phase: Phase) {
         let _permit = self.environment.sealing_permit.clone();
-        self.service.segments.drafts.current = Some(Draft { _permit, purpose, region, replaced, phase }.into());
+        self.service.segments.drafts.current =
+            Some(Draft { _permit, purpose, region, replaced, needs_erasure: false, phase }.into());
+    }
+
+    /// Must accompany the deletion of the message whose row has `key` and `row_index`.
+    pub(in crate::service) fn mark_draft_for_erasure(&mut self, key: &[u8], row_index: u64) {
+        let drafts = self.service.segments.drafts.current.iter_mut();
+        drafts.for_each(|draft| draft.needs_erasure |= draft.region.contains(key, row_index));
     }
 
     /// Returns the number of copies with which a draft is logged if no further host takes one.
@@ -289,13 +298,19 @@ impl Server<'_> {
     }
 
     fn log_draft(&mut self) {
-        let Draft { purpose, region, replaced, phase: Phase::Placing(Placing { id, packed, copies, .. }), .. } =
-            self.take_finished_draft()
+        let Draft {
+            purpose,
+            region,
+            replaced,
+            needs_erasure,
+            phase: Phase::Placing(Placing { id, packed, copies, .. }),
+            ..
+        } = self.take_finished_draft()
         else {
             unreachable!("the caller's draft is being placed")
         };
         let placements = copies.iter().map(|(_, placement)| *placement).collect();
-        let segment = Segment { id, region, list_offset: packed.list_offset, placements }.into();
+        let segment = Segment { id, region, list_offset: packed.list_offset, placements, needs_erasure }.into();
         let old_segments = replaced.iter().filter_map(|&index| self.state.segments.get_segment(index));
         let old_segments = old_segments.cloned().collect_vec();
         self.append_segment_entry(SegmentEntry::AddSegment { segment, extents: packed.extents, replaced });

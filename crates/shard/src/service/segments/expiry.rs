@@ -137,9 +137,11 @@ impl Server<'_> {
         let (now, expiry) = (self.context.now, &self.service.segments.expiry);
         let is_below = |percent| live_bytes * 100 < u64::from(segment.list_offset) * percent;
         let is_urgent = expiry.purged_indexes.contains(&index) || self.is_space_scarce();
+        // After a split, this shard would not learn of the deletions in the other half.
+        let has_foreign_extent = extents.iter().any(|extent| !self.state.shard.contains_hash(extent.group.get_hash()));
         let rewrite_time = match expiry.usages.get(&index).and_then(|usage| usage.rewrite_time) {
             _ if is_urgent && is_below(MIN_URGENT_LIVE_PERCENT) => Some(now),
-            None => is_below(MIN_LIVE_PERCENT).then(|| now + self.get_read_interval()),
+            None => (is_below(MIN_LIVE_PERCENT) || has_foreign_extent).then(|| now + self.get_read_interval()),
             earlier_time => earlier_time,
         };
         let size_permille =

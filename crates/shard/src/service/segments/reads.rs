@@ -44,6 +44,8 @@ pub(super) struct ExtentRead {
     name: GroupName,
     index: SegmentIndex,
     range: Range<u32>,
+    /// An index within the region of the segment, and so of each that replaces it. A deletion finds them by it.
+    row_index: u64,
     locations: Vec<Location>,
 }
 
@@ -59,7 +61,7 @@ pub(super) struct SealedReads {
 
 impl ExtentRead {
     pub fn new(requester: Requester, name: GroupName, index: SegmentIndex, location: Location) -> Self {
-        Self { requester, name, index, range: location.range.clone(), locations: vec![location] }
+        Self { requester, name, index, row_index: 0, range: location.range.clone(), locations: vec![location] }
     }
 
     /// Returns the values in `data`, which is that of `self.range`.
@@ -103,7 +105,9 @@ impl Server<'_> {
         let has_row = |sequence: &Sequence| {
             result.rows.binary_search_by_key(&Some(&sequence.to_be_bytes()), |row| row.key.last_chunk()).is_ok()
         };
-        let missing = ranges.flat_map(|(first, last)| first..=last).filter(|sequence| !has_row(sequence));
+        let missing = ranges
+            .flat_map(|(first, last)| first..=last)
+            .filter(|sequence| !has_row(sequence) && group.find_deleted(*sequence).is_none());
         let mut key = result.covered.keys.start.to_vec();
         let is_covered = |sequence: &Sequence| {
             key.last_chunk_mut().into_iter().for_each(|suffix| *suffix = sequence.to_be_bytes());
@@ -169,12 +173,13 @@ impl Server<'_> {
     pub(super) fn queue_requests(&mut self, requests: Vec<ExtentRead>) {
         self.service.segments.reads.waiting_requests.extend(requests);
         while self.service.segments.reads.running_request_count < MAX_REQUEST_COUNT
-            && let Some(request) = self.service.segments.reads.waiting_requests.pop_front()
+            && let Some(mut request) = self.service.segments.reads.waiting_requests.pop_front()
         {
             let Some(segment) = self.state.segments.get_segment(request.index) else {
-                self.finish_request(request.requester, None);
+                self.finish_request(request, None);
                 continue;
             };
+            request.row_index = *segment.region.indexes.end();
             let (sources, range, segments) =
                 (self.list_sources(segment), request.range.clone(), &mut self.service.segments);
             let id = segments.reader.start_data_read(self.context, segment.id, range.clone(), sources);
@@ -192,18 +197,18 @@ impl Server<'_> {
             return self.start_range_read(request.index, request.range.clone(), ReadPurpose::Extents(request));
         }
         self.service.segments.reads.running_request_count -= 1;
-        self.finish_request(request.requester, values);
+        self.finish_request(request, values);
         self.queue_requests(Vec::new());
     }
 
-    fn finish_request(&mut self, requester: Requester, values: Option<Vec<(Sequence, Bytes)>>) {
-        match requester {
-            Requester::Messages(read_id) => self.add_sealed_messages(read_id, values),
+    fn finish_request(&mut self, request: ExtentRead, values: Option<Vec<(Sequence, Bytes)>>) {
+        match request.requester {
+            Requester::Messages(read_id) => self.add_sealed_messages(read_id, request.row_index, values),
             Requester::Key(read_id) => self.handle_bucket(read_id, values),
         }
     }
 
-    fn add_sealed_messages(&mut self, read_id: ReadId, messages: Option<Vec<(Sequence, Bytes)>>) {
+    fn add_sealed_messages(&mut self, read_id: ReadId, index: u64, messages: Option<Vec<(Sequence, Bytes)>>) {
         let mut read = self.service.segments.reads.running.remove(&read_id).expect("a result waits for each request");
         read.result.is_complete &= messages.is_some();
         let mut messages = messages.unwrap_or_default();
@@ -217,8 +222,7 @@ impl Server<'_> {
             keys.extend(sequence.to_be_bytes());
         }
         let mut keys = Bytes::from(keys);
-        // No reader of messages uses the index.
-        let create_row = |(_, value)| Row { key: keys.split_to(prefix.len() + size_of::<Sequence>()), index: 0, value };
+        let create_row = |(_, value)| Row { key: keys.split_to(prefix.len() + size_of::<Sequence>()), index, value };
         read.result.rows.extend(messages.into_iter().map(create_row));
         read.request_count -= 1;
         self.continue_sealed_read(read_id, read);

@@ -1,4 +1,5 @@
-//! Builds one segment from the retained messages of sparse or small ones whose rows are dropped.
+//! Builds one segment from the retained messages of sparse or small ones whose rows are dropped. One with a deleted
+//! message counts as sparse.
 //!
 //! It reads their lists, and then their live extents in key order, one paced range at a time.
 
@@ -48,8 +49,9 @@ impl Server<'_> {
     pub(super) fn start_rewrite(&mut self) {
         let (now, table) = (self.context.now, &self.state.segments);
         let candidates = self.service.segments.expiry.usages.iter().filter_map(|(&index, usage)| {
-            let is_sparse = usage.rewrite_time.is_some_and(|time| time <= now);
-            let segment = table.get_segment(index).filter(|_| is_sparse || usage.size_permille < SMALL_PERMILLE)?;
+            let segment = table.get_segment(index)?;
+            let is_sparse = segment.needs_erasure || usage.rewrite_time.is_some_and(|time| time <= now);
+            (is_sparse || usage.size_permille < SMALL_PERMILLE).then_some(())?;
             let is_readable =
                 self.state.header.sealing.has_dropped_rows_of(segment) && self.count_confirmed_copies(segment) > 0;
             is_readable.then_some((&segment.region.keys.start, index, usage.size_permille, is_sparse))

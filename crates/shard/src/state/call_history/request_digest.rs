@@ -68,6 +68,7 @@ fn hash_operation(operation: &Operation) -> u64 {
         Operation::SendTransient { .. } => 0,
         Operation::ReadMessagesBefore { after, before, limit } => hash_fields(31, (after, before, limit)),
         Operation::CountUnread(cursors) => hash_fields(32, cursors),
+        Operation::DeleteMessage { sequence, .. } => hash_fields(33, sequence),
         Operation::DescribeBacklog => hash_fields(18, ()),
         Operation::SendLeased { payload, options } => {
             let SendOptions { idempotency_key, key, expected_sequence } = &**options;

@@ -122,10 +122,12 @@ impl Group {
             || self.get_compaction().is_some_and(|compaction| compaction.sizes.contains_key(&sequence))
     }
 
-    /// Returns the retained message `sequence`, unless it is in a row.
+    /// Returns the retained message `sequence`, unless it is in a row. A deleted one never is.
     pub fn find_unstored(&self, sequence: Sequence) -> Option<&Message> {
-        let index = self.unstored.binary_search_by_key(&sequence, |stored| stored.message.sequence).ok()?;
-        Some(&self.unstored[index].message)
+        self.find_deleted(sequence).or_else(|| {
+            let index = self.unstored.binary_search_by_key(&sequence, |stored| stored.message.sequence).ok()?;
+            Some(&self.unstored[index].message)
+        })
     }
 
     /// Returns the sequence before which all retained messages are in rows.
@@ -176,6 +178,7 @@ impl Group {
             });
             extras.held_ranges.take_if(|_| extras.hold.is_none());
             self.update_predecessor();
+            self.trim_tombstones();
         }
     }
 

@@ -3,6 +3,7 @@
 mod admins;
 pub(crate) mod backlog;
 mod compaction;
+mod deletions;
 mod devices;
 mod expiry;
 mod gaps;
@@ -118,6 +119,8 @@ struct Extras {
     deferred_purges: Vec<purges::DeferredPurge>,
     #[n(19)]
     key_leases: Option<Box<key_leases::KeyLeases>>,
+    #[cbor(n(20), with = "as_positional", default)]
+    tombstones: Option<Box<deletions::Tombstones>>,
 }
 
 /// What a group adds to its shard's totals.
@@ -131,7 +134,7 @@ pub(crate) struct Sizes {
     pub compact_bytes: u64,
     /// The size of the rows of idempotency keys.
     pub key_bytes: u64,
-    /// An estimate of the size of the further admins and of the compact keys in the record.
+    /// An estimate of the size of the further admins, the compact keys and the deleted messages in the record.
     pub list_bytes: u64,
     /// The memory of the messages that have no row yet.
     pub unstored_bytes: u64,
@@ -234,7 +237,7 @@ impl Group {
             retained_bytes,
             compact_bytes: retained_bytes - self.backlog.byte_count,
             key_bytes: self.keys.get_byte_count(),
-            list_bytes: compact_key_bytes,
+            list_bytes: compact_key_bytes + self.estimate_tombstone_bytes(),
             unstored_bytes: self.unstored_bytes,
         };
         // The admins of a deleted group stay only while it has something else.

@@ -1,0 +1,26 @@
+//! Applies the deletion of a message, and lists the rows that this replica must erase.
+
+use super::Target;
+use crate::state::{ShardState, rows};
+use listcast_group::GroupName;
+use listcast_group::protocol::Message;
+
+/// The length limit of [`Header::recent_deletions`](crate::state::Header::recent_deletions).
+const MAX_RECENT_COUNT: usize = 256;
+
+impl ShardState {
+    /// `row_index` is that of the message's row, or any within the region of the segment that it was read from.
+    pub(super) fn apply_deletion(&mut self, target: Target, name: &GroupName, tombstone: Message, row_index: u64) {
+        let sequence = tombstone.sequence;
+        if !self.groups.get(name).is_some_and(|group| group.is_retained(sequence)) {
+            return;
+        }
+        self.update_group(target, name, |group, _| group.add_tombstone(tombstone));
+        let key = rows::get_message_key(name, sequence);
+        self.segments.mark_for_erasure(self.shard, &key, row_index);
+        self.erased_keys.push(key.into());
+        let recent = &mut self.header.recent_deletions;
+        recent.push_back((name.clone(), sequence));
+        recent.drain(..recent.len().saturating_sub(MAX_RECENT_COUNT));
+    }
+}

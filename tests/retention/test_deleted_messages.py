@@ -1,0 +1,90 @@
+"""A deleted message is hidden from every reader at once, and its payload leaves every running node's files."""
+
+import base64
+import contextlib
+import random
+import time
+
+from harness import get_messages, poll_until, require
+
+ERASURE_TIMEOUT_S = 60
+
+
+def find_payloads(nodes, payloads):
+    """Returns each file of `nodes` that has one of `payloads`. A block boundary may divide one, so a part suffices."""
+    paths = []
+    for path in (path for node in nodes for path in node.data_directory.rglob("*")):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            content = path.read_bytes()
+            if any(payload[:32] in content for payload in payloads):
+                paths.append(path)
+    return paths
+
+
+def read_history(node):
+    """Returns the messages of `room` by sequence, from its backward pages."""
+    messages, before = {}, "latest"
+    while before is not None:
+        page = node.get_json(f"/v1/groups/room/messages?before={before}&limit=1000")
+        messages |= {message["sequence"]: message for message in page["messages"]}
+        assert page["remaining_count"] == page["messages"][0]["sequence"] - 1
+        before = page["next_before"]
+    return messages
+
+
+def test_deleted_payloads_leave_logs_rows_and_sealed_segments(start_cluster):
+    arguments = ["--shards=1", "--seal-size=4MiB", "--segment-copies=3", "--replicas=3", "--write-quorum=2"]
+    cluster = start_cluster(5, 2, init_arguments=arguments)
+    sender, member = cluster.member_nodes
+    sender.create_group("room", [member], public=True, history_ms=3_600_000)
+    generator, payloads = random.Random(1), {}
+
+    def save_payload(node=sender):
+        payload = generator.randbytes(16).hex().encode() * 8
+        payloads[node.save_message("room", payload)] = payload
+
+    def count_segments():
+        return sum(node.get_metric("shard_segments") for node in cluster.storage_nodes)
+
+    for _ in range(3):
+        save_payload()
+        sender.save_messages(["room"], 400, 4096)
+    sealed_directories = [node.data_directory / "sealed" for node in cluster.storage_nodes]
+    require(poll_until(lambda: count_segments() >= 16, 90), "the backlog is not sealed")
+    # The checkpoint of the first deletion turns this one into a row.
+    save_payload()
+    save_payload(cluster.storage_nodes[0])
+    expected, (first, second, _, unsealed, foreign) = read_history(member), payloads
+
+    def delete_messages(node, *sequences):
+        for sequence in sequences:
+            assert find_payloads(cluster.nodes, [payloads[sequence]])
+            assert node.call_route("DELETE", f"/v1/groups/room/messages/{sequence}") == {"sequence": sequence}
+            expected[sequence] |= {"payload": "", "deleted": True}
+            assert read_history(member) == expected
+
+    def assert_erasure(nodes):
+        deleted = [payloads[sequence] for sequence, message in expected.items() if message.get("deleted")]
+        assert poll_until(lambda: not find_payloads(nodes, deleted), ERASURE_TIMEOUT_S), find_payloads(nodes, deleted)
+
+    assert {path.parent for path in find_payloads(cluster.nodes, [payloads[first]])} & set(sealed_directories)
+    assert member.send_http("DELETE", f"/v1/groups/room/messages/{first}")[0] == 403
+    start_time = time.monotonic()
+    delete_messages(sender, first)
+    delete_messages(cluster.storage_nodes[0], foreign)
+    assert_erasure(cluster.nodes)
+    print(f"erased after {time.monotonic() - start_time:.1f} s")
+
+    # One replica misses the deletions, and the primary is killed before it has erased anything.
+    replicas = [node for node in cluster.storage_nodes if node.get_metric("shard_groups")]
+    absent_node, *_, primary = sorted(replicas, key=lambda node: bool(node.get_field("primary_shards")))
+    cluster.kill_nodes([absent_node])
+    delete_messages(sender, second, unsealed)
+    cluster.kill_nodes([primary])
+    cluster.start_nodes([absent_node, primary])
+    cluster.wait_until_settled()
+    assert_erasure(cluster.nodes)
+
+    assert read_history(member) == expected
+    delivered = get_messages(member.receive_through(dict.fromkeys((("room", sequence) for sequence in expected), b"")))
+    assert delivered == {("room", next): base64.b64decode(message["payload"]) for next, message in expected.items()}
