@@ -105,8 +105,7 @@ impl Query {
             (self.round.unanswered_shards, self.round.names) =
                 names.map(|(shard, name)| (u32::from(shard), name)).unzip();
         } else if let Operation::CountUnread(cursors) = &self.request.operation {
-            let names =
-                BTreeMap::from_iter(cursors.iter().map(|(name, _)| (directory.find_shard(name.get_hash()), name)));
+            let names = BTreeMap::from_iter(cursors.iter().map(|(name, _)| (directory.find_group_shard(name), name)));
             self.round.names = names.into_values().cloned().collect();
             self.round.result = Some(Ok(Response::UnreadCounts(Vec::new())));
         }
@@ -297,8 +296,8 @@ impl Queries {
                 list.limit = get_shard_limit(context.directory, list.limit, shard);
             }
             if let Operation::CountUnread(cursors) = &mut request.operation {
-                let shard = context.directory.find_shard(request.group.get_hash());
-                cursors.retain(|(name, _)| context.directory.find_shard(name.get_hash()) == shard);
+                let shard = context.directory.find_group_shard(&request.group);
+                cursors.retain(|(name, _)| context.directory.find_group_shard(name) == shard);
             }
             calls.submit_request(context, outbox, token, request);
         }

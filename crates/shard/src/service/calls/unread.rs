@@ -8,7 +8,8 @@ use listcast_group::{GroupName, Operation, Response, UnreadCount};
 impl Server<'_> {
     /// Returns `name` as this shard stores it, unless it is of another shard.
     pub(super) fn find_own_name(&self, name: &GroupName) -> Option<GroupName> {
-        let name = name.clone();
+        let mut name = name.clone();
+        name.set_home(self.context.directory.find_home_index(&name));
         self.state.shard.contains_hash(name.get_hash()).then_some(name)
     }
 
