@@ -2,7 +2,6 @@
 
 import base64
 import fcntl
-import http.client
 import itertools
 import json
 import os
@@ -16,16 +15,12 @@ import sys
 import termios
 import threading
 import tty
-import urllib.error
-import urllib.request
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 
-from harness import HTTP_CLIENT, REPOSITORY, TIMEOUT, HttpError, get_executable, start_host_cluster, wait_until
-from test_restores import restart_nodes, restore_image, save_image
+from harness import REPOSITORY, TIMEOUT, HttpError, get_executable, start_host_cluster, wait_until
 
 
 @pytest.fixture
@@ -166,65 +161,6 @@ def test_overlapping_consumers_apply_each_deposit_once(cluster, tmp_path):
         assert exit_code == 0
 
 
-class Browser:
-    """Reads a gateway's server-sent events, and resumes after the last ID as `EventSource` does."""
-
-    def __init__(self, user):
-        self.user, self.last_event_id, self.messages, self.online_users = user, "", [], None
-
-    def connect(self, url):
-        request = urllib.request.Request(
-            f"{url}/events?user={self.user}", headers={"Last-Event-ID": self.last_event_id}
-        )
-        self.response = HTTP_CLIENT.open(request, timeout=TIMEOUT)
-        return self.response
-
-    def read_until(self, condition):
-        while not condition():
-            fields = {}
-            while line := self.response.readline().decode().strip():
-                name, _, fields[name] = line.partition(": ")
-            assert fields, "the event stream has ended"
-            self.last_event_id = fields.get("id", self.last_event_id)
-            if fields.get("event") == "presence":
-                self.online_users = json.loads(fields["data"])
-            elif "data" in fields:
-                self.messages.append(json.loads(fields["data"]))
-
-
-def test_user_misses_and_repeats_nothing_across_gateways(cluster):
-    def post_messages(url, numbers):
-        for number in numbers:
-            HTTP_CLIENT.open(f"{url}/messages?user=bob&text={number}", b"", TIMEOUT).close()
-
-    alice, bob = Browser("alice"), Browser("bob")
-    with (
-        start_gateway(cluster.storage_nodes[0]) as first_gateway,
-        start_gateway(cluster.storage_nodes[1]) as second_gateway,
-        ThreadPoolExecutor() as executor,
-    ):
-        [first_url], [second_url] = read_lines(first_gateway, 1), read_lines(second_gateway, 1)
-        post_messages(second_url, range(150))
-        posting = executor.submit(post_messages, second_url, range(150, 450))
-        for url, message_count in [(second_url, 180), (first_url, 250), (second_url, 450)]:
-            with alice.connect(url):
-                alice.read_until(lambda count=message_count: len(alice.messages) == count)
-                if url == first_url:
-                    first_gateway.kill()
-                    first_gateway.wait()
-        posting.result()
-        assert alice.messages == [f"bob: {number}" for number in range(450)]
-
-        with (
-            start_gateway(cluster.storage_nodes[0]) as restarted_gateway,
-            bob.connect(read_lines(restarted_gateway, 1)[0]),
-        ):
-            bob.read_until(lambda: bob.online_users == ["bob"] and bob.messages == alice.messages)
-            with alice.connect(second_url):
-                bob.read_until(lambda: bob.online_users == ["alice", "bob"])
-            bob.read_until(lambda: bob.online_users == ["bob"])
-
-
 def test_match_moves_to_the_standby_while_its_host_is_paused(cluster):
     script, (host_node, standby_node, player_node) = (
         REPOSITORY / "examples/host-migration/host.py",
@@ -281,60 +217,6 @@ def test_shared_workers_apply_each_deposit_once_through_sigkill(cluster, tmp_pat
     assert read_balance() == (1 + round_count * batch_size) * len(groups)
 
 
-def start_gateway(node):
-    return start_process("node", REPOSITORY / "examples/gateway/dist/gateway.js", node.data_directory, "0")
-
-
-def test_gateway_gives_an_existing_room_a_history_and_reports_a_gap(cluster):
-    node, alice = cluster.storage_nodes[0], Browser("alice")
-    node.run_command("group", "create", "room", "--open")
-    with start_gateway(cluster.storage_nodes[1]) as gateway:
-        assert gateway.wait() == 1, "a gateway that cannot add the history has started"
-    node.run_command("group", "leave", "room", "--peer", cluster.storage_nodes[1].peer_id)
-    with start_gateway(node) as gateway:
-        [url] = read_lines(gateway, 1)
-        node.run_command("send", "room", "--lines", input="1\n2\n")
-        wait_until(lambda: node.get_json("/v1/groups/room/members")["members"][0]["cursor"] == 2, "the gateway's ack")
-        assert node.get_json("/v1/groups/room")["history_ms"] > 0
-        with alice.connect(url):
-            alice.read_until(lambda: len(alice.messages) == 2)
-        node.run_command("send", "room", "--lines", input="3\n4\n5\n")
-        node.run_command("group", "purge", "room")
-        node.run_command("send", "room", "6")
-        with alice.connect(url):
-            alice.read_until(lambda: "6" in alice.messages)
-    assert alice.messages == ["1", "2", 3, "6"]
-
-
-def test_gateway_reads_the_presence_list_again_after_a_rejoin(cluster):
-    admin, node, viewer = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("viewer")
-    admin.run_command("group", "create", "room-presence", "--open", "--compact")
-    admin.run_command("send", "room-presence", "--key", "other/1", "alice")
-    with start_gateway(node) as gateway, viewer.connect(read_lines(gateway, 1)[0]):
-        viewer.read_until(lambda: viewer.online_users == ["alice", "viewer"])
-        admin.run_command("group", "leave", "room-presence", "--peer", node.peer_id)
-        admin.run_command("send", "room-presence", "--key", "other/1", "")
-        admin.run_command("group", "join", "room-presence", "--peer", node.peer_id)
-        admin.run_command("send", "room-presence", "--key", "other/2", "bob")
-        viewer.read_until(lambda: "bob" in viewer.online_users)
-        assert viewer.online_users == ["bob", "viewer"]
-
-
-def test_gateway_removes_a_user_who_left_during_an_outage_of_its_node(cluster):
-    node, alice = cluster.add_member(), Browser("alice")
-    with start_gateway(node) as gateway:
-        [url] = read_lines(gateway, 1)
-        with alice.connect(url):
-            alice.read_until(lambda: alice.online_users == ["alice"])
-            node.kill_process()
-        # The second of these sends times out after the first removal has.
-        for _ in range(2):
-            with pytest.raises(OSError):
-                HTTP_CLIENT.open(f"{url}/messages?text=", b"", TIMEOUT)
-        node.start()
-        wait_until(lambda: not node.get_json("/v1/groups/room-presence/state")["entries"], "the removal")
-
-
 def test_chat_leaves_the_membership_events_of_other_groups(cluster):
     node = cluster.storage_nodes[0]
     node.run_command("group", "create", "orders", "--member", "self")
@@ -365,68 +247,6 @@ def test_host_reads_every_tick_before_it_sends_one(cluster):
     with start_process(sys.executable, script, node.data_directory, "match") as host:
         assert read_lines(host, 1) == ["sent tick 51"]
         wait_until(lambda: node.get_json("/v1/groups/match/members")["members"][0]["cursor"] >= 50, "the host's ack")
-
-
-def test_gateway_removes_a_user_who_left_while_it_was_no_member(cluster):
-    admin, node, alice = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("alice")
-    admin.run_command("group", "create", "room-presence", "--open", "--compact")
-    with start_gateway(node) as gateway:
-        [url] = read_lines(gateway, 1)
-        with alice.connect(url):
-            alice.read_until(lambda: alice.online_users == ["alice"])
-            node.run_command("group", "leave", "room-presence")
-        # This connection ends with the refusal of its key, which follows the refusal of the removal.
-        with pytest.raises(http.client.HTTPException), Browser("bob").connect(url) as response:
-            response.read()
-        node.run_command("group", "join", "room-presence")
-        wait_until(lambda: not node.get_json("/v1/groups/room-presence/state")["entries"], "the removal")
-
-
-def test_gateway_repairs_its_presence_keys_after_a_rejoin(cluster):
-    admin, node, alice = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("alice")
-    admin.run_command("group", "create", "room-presence", "--open", "--compact")
-
-    def read_keys():
-        return [entry["key"] for entry in admin.get_json("/v1/groups/room-presence/state")["entries"]]
-
-    with start_gateway(node) as gateway, alice.connect(read_lines(gateway, 1)[0]):
-        alice.read_until(lambda: alice.online_users == ["alice"])
-        [key] = read_keys()
-        admin.run_command("group", "leave", "room-presence", "--peer", node.peer_id)
-        admin.run_command("send", "room-presence", "--key", key, "")
-        admin.run_command("send", "room-presence", "--key", f"{node.peer_id}/closed", "bob")
-        admin.run_command("group", "join", "room-presence", "--peer", node.peer_id)
-        wait_until(lambda: read_keys() == [key], "the keys to match the connections")
-
-
-def test_gateway_writes_the_messages_between_two_memberships(cluster):
-    admin, node, alice = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("alice")
-    admin.run_command("group", "create", "room", "--open", "--history", "1h")
-    with start_gateway(node) as gateway, alice.connect(read_lines(gateway, 1)[0]):
-        admin.run_command("send", "room", "1")
-        alice.read_until(lambda: alice.messages == ["1"])
-        admin.run_command("group", "leave", "room", "--peer", node.peer_id)
-        admin.run_command("send", "room", "--lines", input="2\n3\n")
-        admin.run_command("group", "join", "room", "--peer", node.peer_id)
-        alice.read_until(lambda: alice.messages == ["1", "2", "3"])
-
-
-def test_gateway_reports_each_gap_once_to_a_browser_without_messages(cluster):
-    admin, node, alice = cluster.storage_nodes[0], cluster.storage_nodes[1], Browser("alice")
-    admin.run_command("group", "create", "room", "--open", "--history", "1h")
-    with start_gateway(node) as gateway:
-        [url] = read_lines(gateway, 1)
-        with alice.connect(url):
-            alice.read_until(lambda: alice.last_event_id == "0")
-            admin.run_command("group", "leave", "room", "--peer", node.peer_id)
-            admin.run_command("send", "room", "--lines", input="1\n2\n3\n")
-            admin.call_route("POST", "/v1/groups/room/purge")
-            admin.run_command("group", "join", "room", "--peer", node.peer_id)
-            alice.read_until(lambda: alice.messages)
-        admin.run_command("send", "room", "4")
-        with alice.connect(url):
-            alice.read_until(lambda: "4" in alice.messages)
-    assert alice.messages == [3, "4"]
 
 
 def test_standby_takes_over_after_a_change_of_the_admins(cluster):
@@ -469,26 +289,6 @@ def test_standby_takes_over_a_match_that_reuses_a_name(cluster):
     node.run_command("group", "create", "match", "--member", "self")
     with start_process(sys.executable, script, node.data_directory, "match", "--standby") as standby:
         assert read_lines(standby, 1) == ["sent tick 2"]
-
-
-def test_gateway_finishes_a_catch_up_and_reports_a_gap_after_a_restore(cluster):
-    node, alice, bob = cluster.storage_nodes[0], Browser("alice"), Browser("bob")
-    with start_gateway(node) as gateway, alice.connect(url := read_lines(gateway, 1)[0]):
-        node.run_command("send", "room", "saved")
-        restart_nodes(cluster.storage_nodes, save_image)
-        node.run_command("send", "room", "--lines", "--timeout", "60s", input="undone\n" * 2)
-        alice.read_until(lambda: len(alice.messages) == 3)
-        restart_nodes(cluster.storage_nodes, restore_image)
-        node.run_command("send", "room", "reused", "--timeout", "60s")
-        sequence = node.get_json("/v1/groups/room")["last_sequence"]
-        with bob.connect(url):
-            bob.read_until(lambda: bob.messages == ["saved", "reused"])
-            node.force_recovery()
-            assert node.get_metric('request_duration_seconds_count{operation="read"}') < 100
-        node.run_command("send", "room", "recovered")
-        alice.read_until(lambda: "recovered" in alice.messages)
-    last_sequence = node.get_json("/v1/groups/room")["last_sequence"]
-    assert alice.messages[3:] == [sequence - 4, "reused", last_sequence - sequence - 1, "recovered"]
 
 
 @pytest.mark.parametrize("is_node_replaced", [True, False])

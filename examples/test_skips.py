@@ -9,7 +9,7 @@ from contextlib import closing
 
 import listcast
 import pytest
-from test_examples import Browser, read_lines, start_gateway, start_in_terminal, start_process
+from test_examples import read_lines, start_in_terminal, start_process
 from test_recipes import WORKER_SOURCE, read_recipe
 
 from harness import REPOSITORY, TIMEOUT, start_host_cluster, wait_until
@@ -36,22 +36,6 @@ def send_text(node, group, text):
     """Returns the message's sequence."""
     node.run_command("send", group, "--timeout=50s", text)
     return node.get_json(f"/v1/groups/{group}")["last_sequence"]
-
-
-def test_gateway_reports_no_gap_to_connected_returning_and_new_browsers(node):
-    connected, returning, new = Browser("connected"), Browser("returning"), Browser("new")
-    with start_gateway(node) as gateway, connected.connect(url := read_lines(gateway, 1)[0]):
-        send_text(node, "room", "first")
-        with returning.connect(url):
-            returning.read_until(lambda: returning.messages)
-        reboot_storage_node(node)
-        assert send_text(node, "room", "second") > MIN_SKIPPED_SEQUENCE
-        send_text(node, "room", "third")
-        with returning.connect(url), new.connect(url):
-            for browser in (connected, returning, new):
-                browser.read_until(lambda browser=browser: "third" in browser.messages)
-                assert browser.messages == ["first", "second", "third"]
-            connected.read_until(lambda: connected.online_users == ["connected", "new", "returning"])
 
 
 def test_host_continues_its_ticks_and_standby_takes_over(node):

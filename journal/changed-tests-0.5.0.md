@@ -22,6 +22,7 @@ That second model also reviewed the checker changes of 67a03603 and ef3b2350. It
 | sim: the checker of segments (93fc29ac) | Orphans and the audit, for the rest of a run with `damage_segment` or `lose_rows` | Orphans are allowed only after a command that accepts a loss. A damaged copy relaxes nothing |
 | sim: the checker of segments (c9d47a3d) | That a segment with idempotency keys is ever deleted | Each seed with a short retention period ends with that check |
 | sim: the devices' checker (2e9d6b38, 67a03603) | The order of the publication, the deletion and the purge that excuse a second save | The three must be possible in that order |
+| examples: the ten tests of the gateway | Deleted with the gateway example | examples/browser-chat replaces it, and has a test in Chromium. The rules for rejoins and restores that they checked were those of the example's own code |
 | sim: `CallsEnd` (also 67a03603) | Any missed deadline of a process with a CPU cost. It moved to the next iteration or to the kill, even if the process had set no timer | Only the time in which the process was ready and had no core is excused |
 | tests/history: `long_absence` (ef3b2350) | A lost membership after an equal one that could be dropped. The change is right where the events fit both | Events that arrived before the later join count as the earlier membership's own |
 

@@ -83,6 +83,23 @@ def test_connection_ends_with_its_token(edge, issuer):
     assert time.time() >= expiry - 0.01
 
 
+def test_kick_refuses_the_earlier_tokens_on_every_node(edge, issuer):
+    other_edge = add_edge(edge.cluster, "--mqtt-jwks", issuer.key_file, is_storage=False)
+    tokens = [issuer.create_token("a/b", iat=int(time.time())), issuer.create_token("a/b")]
+    kicked, bob = MqttClient(other_edge, "a", tokens[0]), MqttClient(other_edge, "a", issuer.create_token("bob"))
+    assert kicked.subscribe("room") == 1
+    edge.run_command("user", "kick", "a/b")
+    new_token = issuer.create_token("a/b", iat=int(time.time()))
+    assert (kicked.wait_for_disconnect(), bob.publish("room", "kept")) == (0x87, 0)
+    edge.cluster.restart_nodes([edge])
+    assert [MqttClient(edge, "a", token).code for token in tokens] == [0x87, 0x87]
+    MqttClient(edge, "a", new_token).assert_messages([("room", "kept")])
+    assert '"a/b"' in edge.run_command("user", "list")
+    edge.run_command("user", "forget", "a/b")
+    assert MqttClient(edge, "a", tokens[1]).code == 0
+    assert edge.try_command("user", "forget", "a/b")[0] != 0
+
+
 def test_each_limit_is_refused(edge, issuer):
     client = MqttClient(edge, "a", issuer.create_token())
     assert (client.subscribe("a"), client.publish("a", bytes(4096)), client.publish("a", bytes(4097))) == (1, 0, 0x80)

@@ -92,6 +92,16 @@ def test_session_without_subscriptions_is_present(edge, version):
         client.disconnect()
 
 
+def test_first_topics_get_the_aliases_of_the_client(edge):
+    client = MqttClient(edge, "client", TopicAliasMaximum=1, MaximumPacketSize=100)
+    assert client.subscribe("room/#") == 1
+    for topic, payload in [("room/large", "x" * 100), ("room/a", ""), ("room/b", ""), ("room/a", "")]:
+        assert client.publish(topic, payload) == 0
+    messages = [client.receive_message() for _ in range(3)]
+    aliases = [(message.topic, getattr(message.properties, "TopicAlias", None)) for message in messages]
+    assert aliases == [("room/a", 1), ("room/b", None), ("", 1)]
+
+
 def test_gap_is_published_or_ends_the_session(edge):
     edge.create_group("room", [])
     for client_id, filters in [("informed", ["room", "$listcast/gap"]), ("plain", ["room"])]:

@@ -23,7 +23,7 @@ mod unread_output;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, builder::FalseyValueParser};
 use commands::{
     cluster, dashboard, demo, group, init, listen, namespace, node, peer, secret, send, shard, status, tail, token,
-    trace,
+    trace, user,
 };
 use listcast_local_cluster::duration;
 use log_queue::LogQueue;
@@ -91,6 +91,9 @@ enum Command {
     /// Create, list and revoke the tokens that limit a team to a prefix of group names
     #[command(subcommand)]
     Token(token::TokenCommand),
+    /// Kick the users of MQTT clients
+    #[command(subcommand)]
+    User(user::UserCommand),
     /// Manage the quota and the settings that the groups with one prefix share
     #[command(subcommand)]
     Namespace(namespace::NamespaceCommand),
@@ -207,6 +210,7 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Trace(arguments) => ignore_broken_pipe(run_on_current_thread(trace::run_trace(arguments, output))),
         Command::Dashboard(arguments) => run_on_current_thread(dashboard::run_dashboard(arguments, output)),
         Command::Peer(command) => ignore_broken_pipe(run_on_current_thread(peer::run_peer(command, output))),
+        Command::User(command) => ignore_broken_pipe(run_on_current_thread(user::run_user(command, output))),
         Command::Token(command) => run_on_current_thread(token::run_token(command, output)),
         Command::Namespace(command) => {
             ignore_broken_pipe(run_on_current_thread(namespace::run_namespace(command, output)))

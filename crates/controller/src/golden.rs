@@ -53,7 +53,7 @@ fn list_changes() -> Vec<Change> {
     changes
 }
 
-fn list_tenancy_changes() -> [TenancyChange; 12] {
+fn list_tenancy_changes() -> [TenancyChange; 15] {
     let [prefix, other_prefix] = ["team-a/", "team-b/"].map(|prefix| prefix.parse().unwrap());
     let rights = Rights::from_slice(&[Right::Send, Right::Join]);
     let token =
@@ -78,6 +78,9 @@ fn list_tenancy_changes() -> [TenancyChange; 12] {
         TenancyChange::EndProposal(ProposalOutcome::Unanswered(ShardId::ROOT)),
         TenancyChange::SetNamespace(Namespace { id: 11, ..home_namespace }),
         TenancyChange::EndProposal(ProposalOutcome::Created(NameFloor { sequence: 12, log_index: 13 })),
+        TenancyChange::KickUser("alice".parse().unwrap(), 1 << 40),
+        TenancyChange::KickUser("bob".parse().unwrap(), 1 << 40),
+        TenancyChange::ForgetKick("bob".parse().unwrap()),
     ]
 }
 

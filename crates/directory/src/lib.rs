@@ -59,5 +59,5 @@ pub use snapshot::{SnapshotDecoder, SnapshotError};
 pub use succession::create_successor_id;
 pub use tenancy::{
     ClusterToken, Namespace, NamespaceId, NamespaceUsage, Prefix, ProposalOutcome, Right, Rights, Tenancy,
-    TenancyChange, TenancyError, TokenId,
+    TenancyChange, TenancyError, TokenId, UserName,
 };

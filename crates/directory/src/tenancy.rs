@@ -16,6 +16,8 @@ use std::sync::Arc;
 
 /// The first bytes of the group names that a token or a namespace covers.
 pub type Prefix = arrayvec::ArrayString<{ Tenancy::MAX_PREFIX_BYTES }>;
+/// The subject of the JWTs of MQTT clients.
+pub type UserName = arrayvec::ArrayString<{ Tenancy::MAX_USER_BYTES }>;
 /// The revision that has created a token.
 pub type TokenId = u64;
 /// The revision that has created a namespace.
@@ -132,6 +134,10 @@ pub enum TenancyChange {
     DeleteNamespace(Prefix),
     /// Ends the proposal. Only the controllers make this change.
     EndProposal(ProposalOutcome),
+    /// Refuses the user's JWTs from before this Unix time in milliseconds.
+    KickUser(UserName, u64),
+    /// Removes a kick.
+    ForgetKick(UserName),
 }
 
 /// What has become of a proposed namespace. The variants are stored, so new ones go last.
@@ -171,6 +177,10 @@ pub enum TenancyError {
     ReservedPrefix,
     #[error("only the controllers end a proposal")]
     ReservedChange,
+    #[error("the cluster has {} kicked users; forget those whose tokens have expired", Tenancy::MAX_KICK_COUNT)]
+    TooManyKicks,
+    #[error("the user {0:?} has not been kicked")]
+    KickNotFound(String),
 }
 
 /// The tokens and the namespaces of a cluster.
@@ -188,6 +198,8 @@ pub struct Tenancy {
     proposal: Option<Namespace>,
     #[cbor(n(5), with = "as_positional", default)]
     last_outcome: Option<(NamespaceId, ProposalOutcome)>,
+    #[cbor(n(6), with = "as_positional", default)]
+    kicks: BTreeMap<UserName, u64>,
 }
 
 impl Tenancy {
@@ -197,6 +209,10 @@ impl Tenancy {
     pub const MAX_TOKEN_COUNT: usize = 4096;
     /// The most namespaces of a cluster.
     pub const MAX_NAMESPACE_COUNT: usize = 1024;
+    /// The length limit of a [`UserName`].
+    pub const MAX_USER_BYTES: usize = 128;
+    /// The most kicked users of a cluster.
+    pub const MAX_KICK_COUNT: usize = 16_384;
 
     /// The number of changes so far.
     pub fn revision(&self) -> u64 {
@@ -211,6 +227,11 @@ impl Tenancy {
     /// The namespaces, by their prefixes.
     pub fn namespaces(&self) -> &BTreeMap<Prefix, Namespace> {
         &self.namespaces
+    }
+
+    /// The Unix time in milliseconds at which each user was last kicked.
+    pub fn kicks(&self) -> &BTreeMap<UserName, u64> {
+        &self.kicks
     }
 
     /// The home sites, and the prefixes that have one.
@@ -269,6 +290,13 @@ impl Tenancy {
                     || self.tokens.values().any(|other| other.is_expired(token.created_at_ms));
                 has_room.then_some(()).ok_or(TenancyError::TooManyTokens)
             }
+            TenancyChange::KickUser(user, _) => {
+                let has_room = self.kicks.len() < Self::MAX_KICK_COUNT || self.kicks.contains_key(user);
+                has_room.then_some(()).ok_or(TenancyError::TooManyKicks)
+            }
+            TenancyChange::ForgetKick(user) => {
+                self.kicks.get(user).map(drop).ok_or_else(|| TenancyError::KickNotFound(user.to_string()))
+            }
             TenancyChange::RevokeToken(id) => self.tokens.get(id).map(drop).ok_or(TenancyError::TokenNotFound(*id)),
             TenancyChange::SetNamespace(namespace) if namespace.id == self.revision + 1 => {
                 self.check_creation(namespace)
@@ -289,6 +317,8 @@ impl Tenancy {
     pub fn has_effect_of(&self, revision: u64, change: &TenancyChange) -> bool {
         match change {
             TenancyChange::CreateToken(token) => self.tokens.get(&(revision + 1)) == Some(token),
+            TenancyChange::KickUser(user, time_ms) => self.kicks.get(user) >= Some(time_ms),
+            TenancyChange::ForgetKick(user) => !self.kicks.contains_key(user),
             TenancyChange::RevokeToken(id) => !self.tokens.contains_key(id),
             TenancyChange::SetNamespace(namespace) => {
                 self.namespaces.get(&namespace.prefix).into_iter().chain(&self.proposal).any(|other| other == namespace)
@@ -308,6 +338,8 @@ impl Tenancy {
                 }
                 self.tokens.insert(self.revision, token);
             }
+            TenancyChange::KickUser(user, time_ms) => drop(self.kicks.insert(user, time_ms)),
+            TenancyChange::ForgetKick(user) => drop(self.kicks.remove(&user)),
             TenancyChange::RevokeToken(id) => drop(self.tokens.remove(&id)),
             TenancyChange::SetNamespace(namespace) if self.find_new_site(&namespace).is_some() => {
                 self.proposal = Some(namespace)

@@ -4,6 +4,7 @@ use crate::refusal::{Reason, Refusal};
 use crate::topic::{covers_filter, is_valid_filter, is_valid_text};
 use jsonwebtoken::jwk::{Jwk, JwkSet, PublicKeyUse};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation, errors::ErrorKind};
+use listcast_directory::Tenancy;
 use serde::Deserialize;
 use std::io;
 
@@ -11,7 +12,7 @@ const AUDIENCE: &str = "listcast";
 /// The clocks of an issuer and a node may differ by this much, for `nbf`. `exp` is exact.
 const CLOCK_TOLERANCE_SECONDS: u64 = 60;
 const MAX_KEY_COUNT: usize = 64;
-const MAX_USER_BYTES: usize = 128;
+const MAX_USER_BYTES: usize = Tenancy::MAX_USER_BYTES;
 const DEFAULT_REQUEST_RATE: u32 = 1000;
 
 /// What a client may do. These are the claims of its token.
@@ -22,6 +23,8 @@ pub struct Grant {
     pub(crate) user: Box<str>,
     #[serde(rename = "exp")]
     pub(crate) expiry_seconds: Option<f64>,
+    #[serde(rename = "iat", default)]
+    issue_seconds: f64,
     #[serde(default)]
     publish: Box<[Box<str>]>,
     #[serde(default)]
@@ -39,6 +42,13 @@ impl Grant {
     fn check_right(filters: &[Box<str>], claim: &str, topic: &str) -> Result<(), Refusal> {
         let is_covered = filters.iter().any(|filter| covers_filter(filter, topic));
         Reason::NotAuthorized.require(is_covered, format_args!("the token's claim `{claim}` does not cover {topic:?}"))
+    }
+
+    pub(crate) fn check_kick(&self, tenancy: &Tenancy) -> Result<(), Refusal> {
+        let is_later =
+            tenancy.kicks().get(&*self.user).is_none_or(|&time_ms| self.issue_seconds * 1000.0 >= time_ms as f64);
+        Reason::NotAuthorized
+            .require(is_later, format_args!("the user was kicked, and needs a token with a later `iat`"))
     }
 
     pub(crate) fn check_publish(&self, topic: &str) -> Result<(), Refusal> {
@@ -99,7 +109,14 @@ impl Authenticator {
     pub fn authenticate_client(&self, password: Option<&[u8]>, time_ms: u64) -> Result<Grant, Refusal> {
         let Self::Keys(keys) = self else {
             let (publish, subscribe) = (["#".into()].into(), ["#".into()].into());
-            return Ok(Grant { user: "".into(), expiry_seconds: None, publish, subscribe, max_rate: u32::MAX });
+            return Ok(Grant {
+                user: "".into(),
+                expiry_seconds: None,
+                issue_seconds: 0.0,
+                publish,
+                subscribe,
+                max_rate: u32::MAX,
+            });
         };
         Reason::NotAuthorized.require(!keys.is_empty(), format_args!("the node has no key; see --mqtt-jwks"))?;
         let token = password.ok_or_else(|| Reason::NotAuthorized.with_message("the password must be a JWT"))?;

@@ -4,7 +4,7 @@ use crate::Node;
 use listcast_directory::control::OperatorCommand;
 use listcast_directory::{
     ClusterToken, Directory, Namespace, Prefix, ProposalOutcome, Rights, SiteId, Tenancy, TenancyChange, TenancyError,
-    TokenId,
+    TokenId, UserName,
 };
 use listcast_frames::refuse_invalid;
 use listcast_group::{DEFAULT_TIMEOUT, ErrorCode, OperationError};
@@ -187,6 +187,24 @@ impl Node {
     /// Deletes the namespace with `prefix`. Its groups stay.
     pub async fn delete_namespace(&self, prefix: Prefix) -> Result<(), OperationError> {
         self.change_tenancy(|_| Ok((TenancyChange::DeleteNamespace(prefix), ()))).await
+    }
+
+    /// Refuses the JWTs that `user` has now, and returns the Unix time in milliseconds from which new ones are accepted.
+    pub async fn kick_user(&self, user: UserName) -> Result<u64, OperationError> {
+        // A JWT's time is in seconds. So the kick covers the present second, and the call returns after that.
+        let time_ms = (read_unix_time_ms() + 1).next_multiple_of(1000);
+        let plan_change = |tenancy: &Tenancy| {
+            let time_ms = time_ms.max(tenancy.kicks().get(&user).copied().unwrap_or(0));
+            Ok((TenancyChange::KickUser(user, time_ms), time_ms))
+        };
+        let kick_time_ms = self.change_tenancy(plan_change).await?;
+        sleep(Duration::from_millis(time_ms.saturating_sub(read_unix_time_ms()))).await;
+        Ok(kick_time_ms)
+    }
+
+    /// Accepts the earlier JWTs of the kicked `user` again.
+    pub async fn forget_kick(&self, user: UserName) -> Result<(), OperationError> {
+        self.change_tenancy(|_| Ok((TenancyChange::ForgetKick(user), ()))).await
     }
 
     /// Makes the change that `plan_change` returns, and plans it again whenever another change has come first.

@@ -15,6 +15,7 @@ mod shards;
 mod status;
 mod tenancy;
 mod upgrade;
+mod users;
 
 pub(crate) use error::ApiError;
 
@@ -50,6 +51,8 @@ pub(crate) fn build_router(state: Arc<ApiState>) -> Router {
         ("/v1/peers/{peer}/revoke", post(peers::revoke_peer)),
         ("/v1/tokens", get(tenancy::list_tokens).post(tenancy::create_token)),
         ("/v1/tokens/{id}", delete(tenancy::revoke_token)),
+        ("/v1/kicks", get(users::list_kicks)),
+        ("/v1/kicks/{user}", put(users::kick_user).delete(users::forget_kick)),
         ("/v1/namespaces", get(tenancy::list_namespaces)),
         (
             "/v1/namespaces/{prefix}",

@@ -1,6 +1,6 @@
 //! The OpenAPI description. It also determines the query parameters that each route accepts, and whether it takes a body.
 
-use super::{ApiError, cluster, extract, groups, peers, reads, secret, shards, status, tenancy};
+use super::{ApiError, cluster, extract, groups, peers, reads, secret, shards, status, tenancy, users};
 use crate::stream;
 use axum::{
     body::Body,
@@ -72,6 +72,9 @@ static ROUTE_INPUTS: LazyLock<HashMap<(Method, String), RouteInputs>> = LazyLock
         tenancy::create_token,
         tenancy::list_tokens,
         tenancy::revoke_token,
+        users::kick_user,
+        users::list_kicks,
+        users::forget_kick,
         tenancy::list_namespaces,
         tenancy::create_namespace,
         tenancy::update_namespace,

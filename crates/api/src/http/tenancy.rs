@@ -41,7 +41,7 @@ struct NamespaceRequest {
 }
 
 /// The only parameter of a route's path.
-pub(super) struct PathParameter(String);
+pub(super) struct PathParameter(pub String);
 
 impl<S: Send + Sync> FromRequestParts<S> for PathParameter {
     type Rejection = ApiError;

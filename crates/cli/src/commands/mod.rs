@@ -23,3 +23,4 @@ pub mod tail;
 pub mod token;
 pub mod trace;
 mod upgrade;
+pub mod user;

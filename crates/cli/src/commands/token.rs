@@ -41,7 +41,7 @@ fn parse_id(text: &str) -> anyhow::Result<u64> {
     id.context("expected an ID from `token list`, or a token that starts with lct_")
 }
 
-fn format_time(time_ms: u64) -> String {
+pub(super) fn format_time(time_ms: u64) -> String {
     let time = jiff::Timestamp::from_second((time_ms / 1000) as i64);
     time.map_or_else(|_| "never".to_owned(), |time| time.to_string())
 }

@@ -30,7 +30,7 @@ pub use pages::{
     GroupPageBody, GroupSummaryBody, MessageBody, MessagePageBody, ReceiptsBody, StatePageBody, UnreadCountBody,
     UnreadCountsBody,
 };
-pub use tenancy::{NamespaceBody, NamespaceListBody, TokenBody, TokenListBody};
+pub use tenancy::{KickBody, KickListBody, NamespaceBody, NamespaceListBody, TokenBody, TokenListBody};
 pub use trace::{TraceBody, TraceHopBody};
 
 /// The `id` of a command: any JSON value, which the answer repeats.

@@ -29,6 +29,24 @@ pub struct TokenListBody {
     pub tokens: Vec<TokenBody>,
 }
 
+/// A kicked user of MQTT clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct KickBody {
+    /// The claim `sub`.
+    pub user: String,
+    /// A JWT without an `iat`, or with one before this Unix time, is refused.
+    pub kicked_at_ms: u64,
+}
+
+/// All kicked users.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct KickListBody {
+    /// The kicks, by their users.
+    pub kicks: Vec<KickBody>,
+}
+
 /// A namespace.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

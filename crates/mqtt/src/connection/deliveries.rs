@@ -158,7 +158,7 @@ impl Connection {
                 (Some(packet_id), Progress::AwaitsCompletion(packet_id))
             }
         };
-        let is_sent = self.send_packet(Packet::Publish(Publish { packet_id, ..publish }.into()));
+        let is_sent = self.send_with_alias(Publish { packet_id, ..publish });
         match progress {
             Progress::AwaitsCompletion(packet_id) if !is_sent && inherited_id.is_none() => {
                 self.exchanges.complete_delivery(packet_id)
@@ -169,6 +169,21 @@ impl Connection {
             _ => {}
         }
         is_sent.then_some(progress)
+    }
+
+    /// The first topics get the client's aliases, and keep them.
+    fn send_with_alias(&mut self, mut publish: Publish) -> bool {
+        let index = self.aliased_topics.iter().take_while(|topic| **topic != publish.topic).count();
+        if index >= self.max_alias_count.into() {
+            return self.send_packet(Packet::Publish(publish.into()));
+        }
+        publish.properties.get_or_insert_default().topic_alias = NonZeroU16::new(index as u16 + 1);
+        let topic = std::mem::take(&mut publish.topic);
+        let new_topic = (index == self.aliased_topics.len()).then_some(topic);
+        let is_sent = self
+            .send_packet(Packet::Publish(Publish { topic: new_topic.clone().unwrap_or_default(), ..publish }.into()));
+        self.aliased_topics.extend(new_topic.filter(|_| is_sent));
+        is_sent
     }
 
     fn pass_deliveries(&mut self, group: &GroupName, sequence: Sequence) {

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// The window of a client that names no Receive Maximum.
 const DEFAULT_WINDOW: u32 = 128;
+/// The most topics that a connection replaces by aliases.
+const MAX_ALIAS_COUNT: u16 = 16;
 /// With this user property in its CONNECT, a client gets the group, the position and the sender of each message.
 const METADATA_PROPERTY: (&str, &str) = ("listcast-metadata", "true");
 
@@ -24,6 +26,7 @@ pub struct Handshake {
     pub(crate) grant: Grant,
     pub(super) keep_alive_seconds: u16,
     pub(super) needs_metadata: bool,
+    pub(super) max_alias_count: u16,
     pub(super) answer: Box<ConnectAck>,
 }
 
@@ -46,6 +49,7 @@ impl Handshake {
         Reason::BadAuthenticationMethod
             .require(connect.auth_method.is_none(), format_args!("enhanced authentication is not supported"))?;
         let grant = authenticator.authenticate_client(connect.password.as_deref(), time_ms)?;
+        grant.check_kick(&policy.tenancy)?;
         let assigned_client_id =
             connect.client_id.is_empty().then(|| ByteString::from(hex::encode(rand::random::<[u8; 11]>())));
         let options = ConnectOptions {
@@ -67,6 +71,7 @@ impl Handshake {
             options,
             grant,
             keep_alive_seconds: connect.keep_alive,
+            max_alias_count: connect.topic_alias_max.min(MAX_ALIAS_COUNT),
             needs_metadata: connect
                 .user_properties
                 .iter()

@@ -13,6 +13,7 @@ use crate::refusal::{Reason, Refusal};
 use crate::token::Grant;
 use crate::user::User;
 use bytes::BytesMut;
+use bytestring::ByteString;
 use deliveries::Window;
 use filters::StoredFilter;
 pub use handshake::Handshake;
@@ -91,6 +92,9 @@ pub struct Connection {
     /// Whether the session has a stored state, which shows that its client knows it.
     has_state: bool,
     needs_metadata: bool,
+    /// The topics that the client knows by the aliases from 1 on.
+    aliased_topics: Vec<ByteString>,
+    max_alias_count: u16,
     /// The longest time between two packets.
     idle_timeout: Option<Duration>,
     last_packet_time: Instant,
@@ -113,7 +117,7 @@ impl Connection {
         policy: Arc<Policy>,
         (now, time_ms): (Instant, u64),
     ) -> Self {
-        let Handshake { options, grant, keep_alive_seconds, needs_metadata, mut answer } = handshake;
+        let Handshake { options, grant, keep_alive_seconds, needs_metadata, max_alias_count, mut answer } = handshake;
         (answer.receive_max, answer.max_packet_size) = (RECEIVE_MAXIMUM, Some(codec.get_max_packet_bytes()));
         let keep_alive_seconds =
             answer.server_keepalive_sec.filter(|_| codec.is_version_5()).unwrap_or(keep_alive_seconds);
@@ -131,6 +135,8 @@ impl Connection {
             held_bytes: 0,
             has_state: false,
             needs_metadata,
+            aliased_topics: Vec::new(),
+            max_alias_count,
             idle_timeout: (keep_alive_seconds > 0).then(|| Duration::from_millis(1500) * keep_alive_seconds.into()),
             last_packet_time: now,
             start_time: (now, time_ms),
@@ -300,6 +306,7 @@ impl Connection {
     /// Applies changed settings.
     pub fn update_policy(&mut self, now: Instant, policy: Arc<Policy>) {
         self.policy = policy;
+        self.grant.check_kick(&self.policy.tenancy).unwrap_or_else(|refusal| self.close(now, Some(refusal)));
         self.verify_filters(now);
     }
 

@@ -48,7 +48,10 @@ impl Server<'_> {
         // A restore for a call does not end an absence, and no directory shows the return of a device.
         acks.iter().for_each(|ack| self.service.restores.forget_absent_clock(name, ack.device));
         let current = acks.iter().filter(|ack| ack.epoch >= self.state.devices.get_epoch((hash, ack.device)));
-        self.append_device_entry(DeviceEntry::Acks(name.clone(), current.copied().collect()));
+        let current = Vec::from_iter(current.copied());
+        // The last ack of a connection may follow the will that an adoption has sent, and must not count as saved then.
+        require(!current.is_empty(), Superseded)?;
+        self.append_device_entry(DeviceEntry::Acks(name.clone(), current));
         self.review_after_device_change(name);
         Ok((0, None))
     }
