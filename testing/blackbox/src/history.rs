@@ -74,6 +74,8 @@ pub enum Entry {
     TransientReturn { message: u64, is_refused: bool },
     /// A `transient` event of the peer's subscription.
     Transient { group: Name, sender: Name, message: u64 },
+    /// What the device in the record's `peer` did or saw.
+    Device(DeviceEntry),
     /// A shared subscriber released a group.
     Release,
     /// The nodes ran an earlier release until now, whose membership events had no ID and were not recorded.
@@ -94,6 +96,27 @@ pub enum Entry {
     PeakMemory { bytes: u64 },
     /// A violation that the recorder observed directly.
     Anomaly { promise: Promise, description: String },
+}
+
+/// A step of an MQTT client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the variants' comments cover their fields")]
+pub enum DeviceEntry {
+    /// The device exists.
+    Start,
+    /// A CONNACK.
+    Connected,
+    /// The SUBACK for all groups of the devices.
+    Subscribed,
+    /// An attempt to publish. `message` increases with each message of the device.
+    Publish { group: Name, message: u64 },
+    /// A PUBACK or a PUBREC.
+    Answer { message: u64, is_saved: bool },
+    /// A message for the application, at QoS 2 if `is_exactly_once`.
+    Delivery { group: Name, sequence: u64, sender: Name, message: u64, is_exactly_once: bool },
+    /// The device has published its last message, after all faults were removed.
+    WorkloadEnd,
 }
 
 /// The options with which a group is created. Its name determines them.

@@ -1,6 +1,6 @@
 //! A black-box test of listcast: real node processes under faults and load, checked against the documented promises.
 //!
-//! This crate depends on no other crate of the workspace. It uses the `listcast` binary, HTTP and the JSON WebSocket.
+//! This crate depends on no other crate of the workspace. It uses the `listcast` binary, HTTP, the JSON WebSocket and MQTT.
 //! [`recorder`] writes a [`history`], and [`check`] reads nothing but histories.
 //!
 //! # The promises and their checks
@@ -35,6 +35,9 @@
 //! A transient message need not arrive. One that does is checked for `Integrity`, `Refusal`, `SendOrder`, `Membership` and
 //! `ExactlyOnce`, across all subscriptions of its receiver.
 //!
+//! The devices of `run` use MQTT, and move between the nodes. They are checked for `Integrity`, `OneOrder`, `Idempotency`,
+//! `Refusal`, `SendOrder`, `Delivery`, `ExactlyOnce` and `Recovery`, in groups of their own.
+//!
 //! A subscription may skip, without a gap notice, what the application has acknowledged since it subscribed, and what it
 //! has acknowledged of a membership that has ended.
 //!
@@ -45,6 +48,7 @@
 pub mod check;
 mod client;
 mod cluster;
+mod devices;
 pub mod faults;
 pub mod history;
 pub mod recorder;

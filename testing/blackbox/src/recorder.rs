@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crate::parse_duration;
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::check::{Report, check_history};
 use crate::client::WorkloadOptions;
 use crate::cluster::{AddressPlan, Cluster, ClusterOptions, run_command};
+use crate::devices::run_devices;
 use crate::faults::{Fault, Injector};
 use crate::history::{HistoryWriter, read_history, to_microseconds};
 
@@ -140,6 +142,7 @@ impl CommonArguments {
                 has_short_retention: self.retention < SHORT_RETENTION_LIMIT,
                 is_before_upgrade: Arc::new(self.initial_binary.is_some().into()),
             },
+            has_devices: false,
             seed: self.seed,
         }
     }
@@ -185,9 +188,17 @@ pub async fn run_cluster(arguments: &RunArguments) -> Result<Report> {
     let first_address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random_range(0..240), 1);
     let addresses = AddressPlan::ConsecutiveAddresses(first_address, rand::random_range(10_000..30_000));
     let hosts = (0..arguments.hosts.unwrap_or(0)).map(|index| format!("host-{index}")).collect();
-    let (cluster, history_path) =
-        common.open_cluster(ClusterOptions { hosts, ..common.create_cluster_options("node", addresses) })?;
-    supervise_recording(&cluster, async {
+    // An earlier release has no MQTT, and with a short retention period a fault could end a session.
+    let has_devices = common.initial_binary.is_none()
+        && common.previous_binary.is_none()
+        && common.retention >= SHORT_RETENTION_LIMIT;
+    let (cluster, history_path) = common.open_cluster(ClusterOptions {
+        hosts,
+        has_devices,
+        ..common.create_cluster_options("node", addresses)
+    })?;
+    let has_workload_ended = AtomicBool::new(false);
+    let recording = async {
         cluster.initialize(common.retention, common.replicas, common.write_quorum)?;
         for _ in 0..arguments.nodes {
             cluster.add_node().await?;
@@ -197,7 +208,14 @@ pub async fn run_cluster(arguments: &RunArguments) -> Result<Report> {
             Injector::new(&cluster, common.retention, common.seed).run_schedule(&faults, end_time, true).await?;
         }
         end_workload(&cluster);
+        has_workload_ended.store(true, Ordering::Relaxed);
         wait_until_complete(&cluster, &history_path).await
+    };
+    supervise_recording(&cluster, async {
+        tokio::select! {
+            result = recording => result,
+            () = run_devices(&cluster, &has_workload_ended), if has_devices => unreachable!("the devices never end"),
+        }
     })
     .await?;
     let report = check_history(&read_history(&history_path)?, 0);

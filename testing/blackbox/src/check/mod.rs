@@ -2,6 +2,7 @@
 
 mod admins;
 mod delivery;
+mod devices;
 mod events;
 mod features;
 mod liveness;
@@ -109,6 +110,7 @@ pub fn check_history(records: &[Record], clock_error: Microseconds) -> Report {
     }
     admins::check_admins(&model, records, &mut report);
     transients::check_transients(&model, records, &mut report);
+    devices::check_devices(records, &mut report);
     liveness::check_timeouts(&model, &mut report);
     liveness::check_recovery(&model, &mut report);
     report

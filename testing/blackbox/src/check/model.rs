@@ -123,7 +123,7 @@ impl<'a> Model<'a> {
             Entry::MarkerLoss => self.marker_loss_times.push(time),
             _ => {}
         }
-        if name.is_empty() {
+        if name.is_empty() || matches!(record.entry, Entry::Device(_)) {
             return;
         }
         let peer = self.peers.entry(name).or_default();
@@ -176,7 +176,7 @@ impl<'a> Model<'a> {
             Entry::Anchor { .. } | Entry::Upgrade | Entry::MarkerLoss | Entry::Release => {}
             Entry::AdminCall { .. } | Entry::AdminReturn { .. } | Entry::AdminRead { .. } => {}
             Entry::TransientCall { .. } | Entry::TransientReturn { .. } | Entry::Transient { .. } => {}
-            Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } => {}
+            Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } | Entry::Device(_) => {}
         }
     }
 

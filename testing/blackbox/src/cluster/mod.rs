@@ -49,6 +49,7 @@ pub struct ClusterOptions {
     pub sites: Vec<String>,
     pub recovery_timeout: Duration,
     pub workload: WorkloadOptions,
+    pub has_devices: bool,
     pub seed: u64,
 }
 
@@ -141,6 +142,7 @@ impl Cluster {
             arguments: arguments.into(),
             address: self.allocate_address(),
             seeds: self.list_seeds(),
+            has_mqtt: options.has_devices,
             disk_quota: None,
             may_fail: false,
             is_draining: false,

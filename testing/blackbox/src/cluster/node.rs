@@ -18,6 +18,8 @@ pub struct NodeProcess {
     /// The UDP address for peers and the TCP address of the API.
     pub address: SocketAddr,
     pub seeds: Vec<String>,
+    /// Whether it serves anonymous MQTT clients, which needs a loopback address of its own.
+    pub has_mqtt: bool,
     pub disk_quota: Option<&'static str>,
     /// Whether the node may exit with an error, as on a full disk. It may never panic.
     pub may_fail: bool,
@@ -37,9 +39,16 @@ impl NodeProcess {
         command.arg("node").arg("--data-dir").arg(&self.data_directory).args(["--listen", &address, "--api", &address]);
         command.args(&self.arguments).args(self.seeds.iter().flat_map(|seed| ["--seed", seed]));
         command.args(self.disk_quota.iter().flat_map(|quota| ["--disk-quota", quota]));
+        command.args(
+            self.get_mqtt_address().iter().flat_map(|address| [format!("--mqtt={address}"), "--mqtt-anonymous".into()]),
+        );
         command.env("RUST_BACKTRACE", "1").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         self.child = Some(command.spawn().with_context(|| format!("cannot start {}", self.binary.display()))?);
         Ok(())
+    }
+
+    pub fn get_mqtt_address(&self) -> Option<SocketAddr> {
+        self.has_mqtt.then(|| (self.address.ip(), self.address.port() + 1).into())
     }
 
     pub fn send_signal(&self, signal: Signal) {

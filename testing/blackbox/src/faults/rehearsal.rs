@@ -34,6 +34,7 @@ impl Injector<'_> {
             let [secret_file, runtime_directory] = [&secret_file, &directory].map(|path| path.to_string_lossy());
             let arguments = ["--secret-file", &secret_file, "--runtime-dir", &runtime_directory, "--host", &node.name];
             let mut copy = NodeProcess {
+                has_mqtt: false,
                 binary: options.binary.clone(),
                 data_directory,
                 log_path: options.log_directory.join(format!("{}-rehearsal.log", node.name)),
