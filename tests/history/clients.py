@@ -94,7 +94,9 @@ class Client(abc.ABC):
             if not future.done():
                 future.set_result(record)
 
-        self.submit_request({"op": op, **({"group": group} if group else {}), **fields}, complete_call)
+        self.submit_request(
+            {"op": op, **({"group": group} if group and "cursors" not in fields else {}), **fields}, complete_call
+        )
         return future
 
     def handle_event(self, event: Item) -> None:

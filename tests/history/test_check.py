@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from history.check import check_history
-from history.records import DAMAGED_ID, load_records
+from history.records import DAMAGED_ID, REMOVAL_ID, load_records
 
 SAMPLE_TEXT = json.dumps(load_records(Path(__file__).with_name("sample.jsonl.xz")))
 # A random anomaly can be legal, such as a gap after a purge.
@@ -255,6 +255,35 @@ def lose_session(records):
     choose_record(records, kind="resumption")["is_present"] = False
 
 
+def choose_deleted_row(records):
+    def list_deleted_rows(page):
+        return [row for row in page["messages"] if row.get("deleted")]
+
+    return random.choice(list_deleted_rows(choose_result(records, "messages", list_deleted_rows)))
+
+
+def reveal_deleted_payload(records):
+    choose_deleted_row(records)["deleted"] = False
+
+
+def mask_message(records):
+    choose_message(records).update(deleted=True, message_id=REMOVAL_ID)
+
+
+def lower_remaining_counts(records):
+    for call in list_records(records, op="messages", outcome="ok"):
+        call["value"]["remaining_count"] = 0
+
+
+def raise_unread_count(records):
+    choose_result(records, "unread_counts")[0]["unread_count"] += 1000
+
+
+def omit_newest_messages(records):
+    for call in list_records(records, lambda call: "before" in call["arguments"], op="messages", outcome="ok"):
+        del call["value"]["messages"][-1:]
+
+
 EXPECTED_RULES = {
     drop_message: "message ",
     repeat_message: "repeated or reordered event",
@@ -299,6 +328,11 @@ EXPECTED_RULES = {
     drop_device_delivery: "wrong delivery to a device",
     repeat_device_delivery: "repeated or reordered delivery at QoS 2",
     lose_session: "session lost",
+    reveal_deleted_payload: "read of a deleted payload",
+    mask_message: "deleted message without a deletion",
+    lower_remaining_counts: "wrong remaining count",
+    raise_unread_count: "wrong unread count",
+    omit_newest_messages: "history lacks a message",
 }
 
 

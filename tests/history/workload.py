@@ -15,6 +15,18 @@ STATE_KEYS = [f"key-{index}" for index in range(12)]
 GROUP_PREFIX = "group-"
 CONTENDED_GROUP = "contention"
 
+READER_WEIGHTS = {
+    "show": 2,
+    "members": 2,
+    "messages": 3,
+    "backward page": 3,
+    "unread_counts": 2,
+    "delete_message": 3,
+    "state": 3,
+    "receipts": 4,
+    "groups": 0.5,
+}
+
 
 def choose_number(choices: str) -> int:
     return int(random.choice(choices.split(",")))
@@ -164,9 +176,8 @@ class Workload:
             if (name := self._choose_group(client)) is None:
                 continue
             last_sequence = self.groups[name].last_sequence
-            match random.choices(["show", "members", "messages", "state", "receipts", "groups"], [2, 2, 3, 3, 4, 0.5])[
-                0
-            ]:
+            recent_sequence = max(1, last_sequence - random.choice([0, 3, 30, 200, random.randint(0, last_sequence)]))
+            match random.choices(list(READER_WEIGHTS), list(READER_WEIGHTS.values()))[0]:
                 case "show":
                     await client.start_call("show", name)
                 case "members":
@@ -174,12 +185,18 @@ class Workload:
                 case "messages":
                     after = max(0, last_sequence - random.choice([5, 50, random.randint(0, last_sequence)]))
                     await client.start_call("messages", name, after=after, limit=random.choice([3, 30]))
+                case "backward page":
+                    before, after = random.choice(["latest", recent_sequence]), random.choice([0, last_sequence // 2])
+                    await client.start_call("messages", name, after=after, before=before, limit=random.choice([3, 30]))
+                case "unread_counts":
+                    await client.start_call("unread_counts", name, cursors={name: recent_sequence - 1})
+                case "delete_message" if last_sequence and not self.groups[name].is_compact:
+                    await client.start_call("delete_message", name, sequence=recent_sequence)
                 case "state" if self.groups[name].is_compact:
                     start: Item = random.choice([{}, {"after": random.choice(STATE_KEYS)}])
                     await client.start_call("state", name, limit=random.choice([4, 100]), **start)
                 case "receipts" if last_sequence:
-                    sequence = max(1, last_sequence - random.choice([0, 3, 30, 200]))
-                    await client.start_call("receipts", name, sequence=sequence, limit=100)
+                    await client.start_call("receipts", name, sequence=recent_sequence, limit=100)
                 case "groups":
                     query: Item = random.choice([{}, {"member": random.choice(self._peers)}])
                     query |= random.choice([{}, {"after": name}])

@@ -5,6 +5,7 @@ import collections
 from ..clients import LIBRARY_TIMEOUT_MS
 from ..records import RAW_KINDS, Record
 from ..workload import CONTENDED_GROUP
+from .deletions import check_deletions
 from .deliveries import check_deliveries
 from .devices import check_devices
 from .model import Group, Report, Run
@@ -39,6 +40,7 @@ def check_group(group: Group) -> None:
         return
     check_deliveries(group)
     check_transients(group)
+    check_deletions(group)
     for call in group.calls:
         if call["end"] < group.uncertain_time:
             if call["outcome"] == "refused":

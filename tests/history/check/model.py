@@ -113,6 +113,14 @@ class Message(NamedTuple):
     message_id: int
 
 
+class Reading(NamedTuple):
+    """A message's event or its `row` in a page, which was read between `start` and `end`."""
+
+    row: Record
+    start: float
+    end: float
+
+
 class Observation(NamedTuple):
     """`call` took effect at `position`. A send is half a step before its sequence, and any other call follows one."""
 
@@ -135,7 +143,9 @@ class Group:
         self.messages: dict[int, Message] = {}
         self.attempts: dict[int, list[Record]] = {}
         # The events and the pages' rows of each sequence.
-        self.rows: dict[int, list[Record]] = collections.defaultdict(list)
+        self.rows: dict[int, list[Reading]] = collections.defaultdict(list)
+        # The calls of `delete_message` that were not refused, by sequence.
+        self.deletions: dict[int, list[Record]] = {}
         self._apply_changes()
         self._collect_messages()
         self.sequences = sorted(self.messages)
@@ -168,6 +178,12 @@ class Group:
 
     def can_be_dropped(self, membership: Membership, time: float) -> bool:
         return membership.get_leave_time() + KEPT_PERIOD_COUNT * self.run.retention_s <= time and bool(membership.leave)
+
+    def is_deleted(self, sequence: int, time: float) -> bool:
+        return any(call["outcome"] == "ok" and call["end"] < time for call in self.deletions.get(sequence, []))
+
+    def may_be_deleted(self, sequence: int, time: float) -> bool:
+        return any(call["time"] < time for call in self.deletions.get(sequence, []))
 
     def is_removal(self, message_id: int) -> bool:
         return message_id == REMOVAL_ID or bool(self.attempts[message_id][0]["is_removal"])
@@ -245,13 +261,18 @@ class Group:
                 self._add_message(
                     call["value"], Message(call["peer"], call["arguments"].get("key"), call["message_id"]), call
                 )
-        pages = [
-            call["value"] for call in self.calls if call["op"] in ("messages", "state") and call["outcome"] == "ok"
-        ]
-        rows = [row for page in pages for row in page.get("messages", page.get("entries"))]
-        for row in [event for event in self.events if event["kind"] == "message"] + rows:
-            self._add_message(row["sequence"], Message(row["sender"], row.get("key"), row["message_id"]), row)
-            self.rows[row["sequence"]].append(row)
+        readings = [Reading(event, event["time"], event["time"]) for event in self.events if event["kind"] == "message"]
+        for call in self.calls:
+            if call["op"] in ("messages", "state") and call["outcome"] == "ok":
+                rows = call["value"].get("messages", call["value"].get("entries"))
+                readings += [Reading(row, call["time"], call["end"]) for row in rows]
+            elif call["op"] == "delete_message" and call["outcome"] != "refused":
+                self.deletions.setdefault(call["arguments"]["sequence"], []).append(call)
+        for reading in readings:
+            row = reading.row
+            self.rows[row["sequence"]].append(reading)
+            if not row.get("deleted"):
+                self._add_message(row["sequence"], Message(row["sender"], row.get("key"), row["message_id"]), row)
 
     def _add_message(self, sequence: int, message: Message, source: Record) -> None:
         known = self.messages.get(sequence)

@@ -21,7 +21,7 @@ def has_skip(group: Group) -> bool:
 
 def is_timestamp_right(group: Group, sequence: int, attempts: list[Record]) -> bool:
     """Every reader gets the same `saved_at_ms`, which lies within the send. All nodes have one clock."""
-    timestamps = {row.get("saved_at_ms") for row in group.rows[sequence]}
+    timestamps = {row.get("saved_at_ms") for row, *_ in group.rows[sequence]}
     start = attempts[0]["time"] - CLOCK_MARGIN_S
     end = min((call["end"] for call in attempts if call["outcome"] == "ok"), default=math.inf) + CLOCK_MARGIN_S
     return len(timestamps) <= 1 and all(

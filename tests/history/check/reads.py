@@ -1,23 +1,27 @@
 """Checks the results of reads against the states that can have been current."""
 
-import bisect
 import math
+from collections.abc import Callable
+from typing import Any
 
-from ..records import REMOVAL_ID, Record
+from ..records import Record
 from .deliveries import list_ack_times
+from .histories import list_history
 from .model import Group, Run, State
+from .refusals import check_refusal
 
 # The factor by which the retained bytes may exceed `max_bytes`.
 MAX_BYTES_MARGIN = 1.3
 
 
 def check_read(group: Group, call: Record) -> None:
-    checks = {
+    checks: dict[str, Callable[[Group, Record, Any], None]] = {
         "show": check_summary,
         "members": check_members,
         "messages": check_messages,
         "state": check_state,
         "receipts": check_receipts,
+        "unread_counts": check_unread_count,
     }
     if check := checks.get(call["op"]):
         check(group, call, call["value"])
@@ -80,11 +84,14 @@ def check_messages(group: Group, call: Record, page: Record) -> None:
     if state is None:
         return group.report_violation("read of a non-member", call)
     sequences = [message["sequence"] for message in page["messages"]]
-    first = min(sequences, default=math.inf)
+    first, after = min(sequences, default=math.inf), call["arguments"]["after"]
+    before = call["arguments"].get("before", "latest")
+    before = math.inf if before == "latest" else before
     if (
         sequences != sorted(set(sequences))
-        or first <= call["arguments"]["after"]
+        or first <= after
         or first < page["first_available_sequence"]
+        or any(sequence >= before for sequence in sequences)
     ):
         group.report_violation("wrong order of a page", call)
     if first < state.first_sequence:
@@ -93,25 +100,30 @@ def check_messages(group: Group, call: Record, page: Record) -> None:
         return
     if reader != state.admin and not state.settings.get("history_ms") and first < state.members[reader].first_sequence:
         group.report_violation("read from before the join", call)
-    start = bisect.bisect_right(group.sequences, max(call["arguments"]["after"], state.first_sequence - 1))
-    end = bisect.bisect_right(group.sequences, page["next_after"] or math.inf)
-    for sequence in group.sequences[start:end]:
-        if sequence not in sequences and "max_bytes" not in state.settings and is_in_history(group, sequence, call):
-            return group.report_violation("history lacks a message", f"sequence {sequence}: {call}")
+    next_before, next_after = page.get("next_before") or 0, page.get("next_after") or math.inf
+    required = [sequence for sequence in list_history(group, state, after, call) if sequence < before]
+    in_page = {sequence for sequence in required if next_before <= sequence <= next_after}
+    if missing := in_page.difference(sequences):
+        group.report_violation("history lacks a message", f"sequence {min(missing)}: {call}")
+    # The last sequence is unknown, so only a backward page has an upper bound.
+    max_count = next_before - 1 - after if next_before else 0 if next_after == math.inf else math.inf
+    count = page.get("remaining_count")
+    if not (group.run.has_upgrade if count is None else len(required) - len(in_page) <= count <= max_count):
+        group.report_violation("wrong remaining count", f"expected {len(required) - len(in_page)} or more: {call}")
 
 
-def is_in_history(group: Group, sequence: int, read: Record) -> bool:
-    """Returns whether `sequence` was saved before `read`, and can neither have been purged nor be too old."""
-    if (message_id := group.messages[sequence].message_id) == REMOVAL_ID:
-        return False
-    send = group.attempts[message_id][0]
-    if send["outcome"] != "ok" or send["end"] > read["time"]:
-        return False
-    history_ms = min(
-        state.settings.get("history_ms", 0) for state in group.list_states_between(send["time"], read["end"])
-    )
-    is_purged = any(purge["value"] >= sequence and purge["time"] < read["end"] for purge in group.purges)
-    return bool(read.get("restore_time", read["end"]) - send["time"] < history_ms / 1000) and not is_purged
+def check_unread_count(group: Group, call: Record, entries: list[Record]) -> None:
+    (entry,), states, cursor = entries, group.list_states(call), call["arguments"]["cursors"][group.name]
+    if entry.get("error"):
+        return check_refusal(group, call | {"code": entry["error"]})
+    if not any(state.is_live and call["peer"] in (*state.members, state.admin) for state in states):
+        return group.report_violation("read of a non-member", call)
+    history = list_history(group, states[0], cursor, call) if len(states) == 1 else []
+    min_count = sum(not group.may_be_deleted(sequence, call["end"]) for sequence in history)
+    later_sequences = range(cursor + 1, entry["last_sequence"] + 1)
+    max_count = sum(not group.is_deleted(sequence, call["time"]) for sequence in later_sequences)
+    if not min_count <= entry["unread_count"] <= max_count:
+        group.report_violation("wrong unread count", f"expected {min_count} to {max_count}: {call}")
 
 
 def check_state(group: Group, call: Record, page: Record) -> None:

@@ -1,6 +1,7 @@
 """Checks that each refusal has the cause that the documentation gives for it."""
 
 from ..records import Record
+from .histories import list_history
 from .model import Group, State
 
 TRANSIENT_CODES = ("unavailable", "overloaded", "not_connected", "disconnected")
@@ -26,10 +27,18 @@ def has_cause(group: Group, call: Record, state: State) -> bool:
             return "max_bytes" in state.settings or group.run.has_quota
         case "superseded", "send":
             return True
-        case "invalid_request", "send_transient":
-            return group.run.has_upgrade
+        case "invalid_request", _ if group.run.has_upgrade and "protocol version 5" in (call.get("text") or ""):
+            return True
         case "idempotency_conflict", "send":
             return is_retry_from_deleted_group(group, call, state)
+        # A deleted group may still retain the message. The admin of a later group has no right to it.
+        case "forbidden", "delete_message":
+            sequence = call["arguments"]["sequence"]
+            is_admin = state.is_live and call["peer"] == state.admin and sequence >= state.first_sequence
+            return not is_admin and (sequence not in group.messages or group.messages[sequence].sender != call["peer"])
+        case "invalid_request", "delete_message":
+            sequence = call["arguments"]["sequence"]
+            return not state.is_live or sequence not in list_history(group, state, sequence - 1, call)[:1]
         case _ if not state.is_live:
             return False
         case "not_member", _:
