@@ -154,6 +154,16 @@ test("peers are listed by site, and the shards are healthy", async () => {
   });
   assert.equal(await page.locator(".peer.up").count(), PEER_COUNT);
   await page.locator("#health:has(.good)", { hasText: /Healthy.*last report \d s ago/ }).waitFor();
+  await page.locator("#health", { hasText: "it can lose 3 more hosts, or any one site" }).waitFor();
+});
+
+test("the releases and the namespaces are listed", async () => {
+  const { version } = runCommand(nodes[0], "status");
+  runCommand(nodes[0], "namespace", "create", MARKUP, "--site=oregon", "--max-bytes=2KB");
+  await retryUntilPassed(async () => {
+    assert.deepEqual(await readRows("#namespaces"), [[MARKUP, "oregon", "2,000", "–"]]);
+    assert.deepEqual(await readRows("#versions"), [[version, "4 to 5", String(PEER_COUNT), "0"]]);
+  });
 });
 
 test("sends show in the rates, in the members' lag and in the tree", async () => {
@@ -245,6 +255,13 @@ test("a listed group opens with its exact name, and a deleted one shows who hold
   const holder = page.locator("#members tr", { hasText: "left" });
   assert.match(await holder.innerHTML(), new RegExp(nodes.at(-1).peer_id));
   assert.equal(await holder.locator("td").last().innerText(), "1");
+  await page.evaluate(() => scrollTo(0, 0));
+  await button.dispatchEvent("click");
+  const heading = page.getByRole("heading", { name: "Members of two spaces" });
+  const { y } = await heading.boundingBox();
+  assert.ok(y >= 0 && y < page.viewportSize().height, `the heading is at ${y}`);
+  await inspectGroup("gone");
+  await page.getByRole("heading", { name: "Members of gone (deleted)" }).waitFor();
 });
 
 test("group, site and host names stay text", async () => {
@@ -285,6 +302,26 @@ test("unavailable shards and an incomplete trace are shown", async () => {
   const expected = [["8, 11", `none of its replicas is live; awaits ${nodes[1].peer_id.slice(0, 8)}`]];
   await retryUntilPassed(async () => assert.deepEqual(await readRows("#shards"), expected));
   await saveScreenshot("degraded");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a degraded cluster shows what it can still lose, and the health of its segments", async () => {
+  const segments = { segment_count: 7, byte_count: 3 * 2 ** 20, under_replicated_count: 2, lowest_copy_count: 1 };
+  const changes = {
+    under_replicated_shard_count: 1,
+    tolerated_host_loss_count: 0,
+    critical_sites: ["oregon"],
+    segments,
+  };
+  const home_sites = { oregon: { shard_count: 2, away_shard_count: 1 } };
+  await page.route("**/v1/cluster", async (route) =>
+    route.fulfill({ json: { ...(await (await route.fetch()).json()), ...changes, home_sites } }),
+  );
+  const hasText = /^Degraded.*0 more hosts, or one of the sites frankfurt, virginia, but not oregon/;
+  await page.locator("#health", { hasText }).waitFor();
+  const labels = ["sealed segments", "sealed MiB", "segments that lack copies", "fewest copies"];
+  assert.deepEqual(await Promise.all(labels.map(readTile)), ["7", "3", "2", "1"]);
+  await page.locator("#namespaces td", { hasText: "oregon (1 of 2 shards led elsewhere)" }).waitFor();
   await page.unrouteAll({ behavior: "wait" });
 });
 
@@ -366,6 +403,8 @@ test("a peer that is down is shown among more than 200", async () => {
     .locator(".peer.down")
     .waitFor();
   await page.locator("#health", { hasText: /peers down: [1-9]/ }).waitFor();
+  const rows = await readRows("#peers");
+  assert.ok(rows.findIndex(([site]) => site === "last") < rows.findIndex(([site]) => site === "edge"));
   // The directory drops a peer only after ten minutes, so the answer is altered.
   await page.route("**/v1/peers?*", async (route) =>
     route.fulfill({ json: { ...(await (await route.fetch()).json()), peers: [] } }),

@@ -14,7 +14,10 @@ export async function fetchRoute(path) {
     if (token === readToken()) setToken(null);
     throw new Error("The node refused the token.");
   }
-  if (!response.ok) throw new Error((await response.json()).message);
+  if (!response.ok) {
+    const { message, code } = await response.json();
+    throw Object.assign(new Error(message), { code });
+  }
   return response;
 }
 

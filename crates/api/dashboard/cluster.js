@@ -8,6 +8,7 @@ import {
   createTable,
   createTile,
   formatInteger,
+  formatMeasurement,
   shortenPeerId,
 } from "./dom.js";
 
@@ -42,6 +43,16 @@ export async function fetchPeers() {
   return { peers: [...peers.values()], sites: pages[1].sites, downCount, isComplete: pages[1].next_after === null };
 }
 
+function describeTolerance({ tolerated_host_loss_count, critical_sites, live_peers_by_site }) {
+  const sites = Object.keys(live_peers_by_site).filter((site) => !critical_sites.includes(site));
+  const siteText = !sites.length
+    ? "and no site"
+    : critical_sites.length
+      ? `or one of the sites ${sites.join(", ")}, but not ${critical_sites.join(" or ")}`
+      : "or any one site";
+  return `it can lose ${tolerated_host_loss_count} more hosts, ${siteText}`;
+}
+
 /** Returns the class and the text that summarize `cluster`. */
 export function summarizeCluster(cluster, hasDownPeers) {
   const formatPeer = ({ peer_id, host, address }) => `${shortenPeerId(peer_id)} (${host || address || "unknown host"})`;
@@ -52,10 +63,10 @@ export function summarizeCluster(cluster, hasDownPeers) {
     cluster.storage_full_peers.length &&
       `storage is full on ${cluster.storage_full_peers.map(shortenPeerId).join(", ")}`,
   ].filter(Boolean);
-  if (failures.length) return ["bad", `Failing: ${failures.join("; ")}`];
+  const tolerance = describeTolerance(cluster);
+  if (failures.length) return ["bad", `Failing: ${[...failures, tolerance].join("; ")}`];
   if (cluster.under_replicated_shard_count)
-    return ["warning", `Degraded: ${cluster.under_replicated_shard_count} shards lack replicas`];
-  const tolerance = `it can lose ${cluster.tolerated_host_loss_count} more hosts`;
+    return ["warning", `Degraded: ${cluster.under_replicated_shard_count} shards lack replicas; ${tolerance}`];
   return hasDownPeers ? ["warning", `Storage is healthy: ${tolerance}`] : ["good", `Healthy: ${tolerance}`];
 }
 
@@ -63,7 +74,10 @@ export function summarizeCluster(cluster, hasDownPeers) {
 export function describePeers({ peers, sites, isComplete }, cluster) {
   const isKnown = cluster !== undefined && !cluster.outage;
   const liveCounts = new Map(Object.entries(cluster?.live_peers_by_site ?? {}));
-  const peersBySite = Map.groupBy(peers, (peer) => peer.site);
+  const peersBySite = Map.groupBy(
+    peers.toSorted((first, second) => isFailed(second.state) - isFailed(first.state)),
+    (peer) => peer.site,
+  );
   const createBadge = ({ peer_id, host, address, state: lastState }) => {
     const liveState = !isKnown ? "unknown" : cluster.storage_full_peers.includes(peer_id) ? "full" : lastState;
     const state = isFailed(lastState) ? lastState : liveState;
@@ -71,8 +85,10 @@ export function describePeers({ peers, sites, isComplete }, cluster) {
     const labels = [shortenPeerId(peer_id), host, address, state === "removed" && "(down, removed)"];
     return createElement("code", attributes, labels.filter(Boolean).join(" "));
   };
+  const hasFailedPeer = (site) => peersBySite.get(site)?.some((peer) => isFailed(peer.state)) ?? false;
   const rows = [...new Set([...sites, ...liveCounts.keys(), ...peersBySite.keys()])]
     .sort()
+    .sort((first, second) => hasFailedPeer(second) - hasFailedPeer(first))
     .map((site) => [
       site,
       isKnown
@@ -84,6 +100,20 @@ export function describePeers({ peers, sites, isComplete }, cluster) {
     `The first ${MAX_LISTED_PEERS} peers are listed, and those that are down; listcast peer list prints all.`,
   );
   return [createTable(["site", "live", "peers"], rows), ...(isComplete ? [] : [note])];
+}
+
+function describeSegments({ segment_count, byte_count, under_replicated_count, lowest_copy_count }) {
+  const tiles = [
+    createTile("sealed segments", formatInteger(segment_count)),
+    createTile("sealed MiB", formatMeasurement(byte_count / 2 ** 20)),
+    createTile(
+      "segments that lack copies",
+      formatInteger(under_replicated_count),
+      under_replicated_count ? "warning" : "",
+    ),
+    createTile("fewest copies", formatInteger(lowest_copy_count), lowest_copy_count ? "" : "bad"),
+  ];
+  return createElement("div", { class: "tiles" }, tiles);
 }
 
 export function describeShards(cluster) {
@@ -106,6 +136,7 @@ export function describeShards(cluster) {
   const rows = Array.from(outages, ([cause, shards]) => [shards.map(({ shard }) => shard).join(", "), cause]);
   return [
     createElement("div", { class: "tiles" }, tiles),
+    ...(cluster.segments?.segment_count ? [describeSegments(cluster.segments)] : []),
     createNote("Controllers: ", ...controllers),
     ...(rows.length ? [createTable(["shard IDs", "cause"], rows)] : []),
   ];

@@ -21,7 +21,14 @@ async function fetchLivePeerIds(peerIds) {
   return new Set(peers.filter((peer) => peer.state !== "down").map((peer) => peer.peer_id));
 }
 
-export async function fetchGroup(name) {
+/** Returns the group, or else what its deleted predecessor retains. */
+export const fetchGroup = (name) => catchNotFound(fetchLiveGroup(name), () => fetchDeletedGroup(name));
+
+/** Returns the result of `request` or, if its group does not exist, that of `createFallback`. */
+export const catchNotFound = (request, createFallback) =>
+  request.catch((error) => (error.code === "group_not_found" ? createFallback() : Promise.reject(error)));
+
+async function fetchLiveGroup(name) {
   // The summary is read last, so that no cursor is beyond its last sequence.
   const page = await fetchJson(`${formatGroupPath(name)}/members`);
   const [summary, livePeerIds] = await Promise.all([
@@ -31,7 +38,7 @@ export async function fetchGroup(name) {
   return { name, page, summary, livePeerIds };
 }
 
-export async function fetchDeletedGroup(name) {
+async function fetchDeletedGroup(name) {
   const summary = await fetchJson(`${formatGroupPath(name)}/backlog`);
   return { name: `${name} (deleted)`, page: { members: [] }, summary, livePeerIds: new Set() };
 }
@@ -65,7 +72,7 @@ export function describeMembers({ name, page, summary, livePeerIds }) {
 /** A name is a button, because text that is copied may lose its spaces. */
 function createGroupName({ name, deleted }, inspectGroup) {
   const button = createElement("button", { class: "name", type: "button" }, name);
-  button.addEventListener("click", () => inspectGroup(name, deleted));
+  button.addEventListener("click", () => inspectGroup(name));
   return deleted ? [button, " (deleted)"] : button;
 }
 

@@ -2,10 +2,11 @@
 
 import { fetchJson, fetchRoute, setToken } from "./api.js";
 import { describePeers, describeShards, fetchPeers, summarizeCluster } from "./cluster.js";
-import { createElement, createFailure, replaceContent } from "./dom.js";
-import { describeGroups, describeMembers, fetchDeletedGroup, fetchGroup, formatGroupPath } from "./group.js";
+import { createElement, createFailure, createNote, replaceContent } from "./dom.js";
+import { catchNotFound, describeGroups, describeMembers, fetchGroup, formatGroupPath } from "./group.js";
 import { Poller } from "./poller.js";
 import { describeRates, recordMetrics } from "./rates.js";
+import { describeNamespaces, describeVersions } from "./settings.js";
 import { drawTrace } from "./tree.js";
 
 const RENDER_INTERVAL_MS = 500;
@@ -23,6 +24,11 @@ const panels = new Map([
     [peerList, (peers) => describePeers(peers, status.currentValue?.is_ready ? cluster.currentValue : undefined)],
   ],
   ["#rates > div", [new Poller(async () => recordMetrics(await (await fetchRoute("metrics")).text())), describeRates]],
+  ["#versions > div", [new Poller(() => fetchJson("v1/cluster/upgrade")), describeVersions]],
+  [
+    "#namespaces > div",
+    [new Poller(() => fetchJson("v1/namespaces")), (page) => describeNamespaces(page, cluster.currentValue)],
+  ],
 ]);
 
 function refreshPage() {
@@ -90,12 +96,14 @@ async function showSnapshot(selector, title, createContent) {
   setTimeout(() => element.classList.add("stale"), MAX_SNAPSHOT_AGE_MS);
 }
 
-function inspectGroup(name, isDeleted = false) {
-  panels.set("#members", [new Poller(() => (isDeleted ? fetchDeletedGroup : fetchGroup)(name)), describeMembers]);
+function inspectGroup(name) {
+  panels.set("#members", [new Poller(() => fetchGroup(name)), describeMembers]);
   refreshPage();
-  if (isDeleted) return document.querySelector("#trace").replaceChildren();
   const createTree = async () => drawTrace(await fetchJson(`${formatGroupPath(name)}/trace`), status.value?.site);
-  showSnapshot("#trace", "Path of a send from this node", createTree);
+  showSnapshot("#trace", "Path of a send from this node", () =>
+    catchNotFound(createTree(), () => createNote("No send can reach this group.")),
+  );
+  document.querySelector("#group").scrollIntoView({ block: "nearest" });
 }
 
 function handleSubmit(selector, handleValue) {

@@ -146,8 +146,9 @@ impl<S: Source> Reader<'_, S> {
 }
 
 impl<S: Source, T: Store> Job<'_, S, T> {
-    async fn copy_cluster(&self, first_description: ClusterDescription) -> Result<BackupSummary, BackupError> {
-        let (source, mut leaves) = (self.reader.source, first_description.shards);
+    /// Copies `leaves`, or the halves of those that split meanwhile, and then reads the controllers' state.
+    async fn copy_shards(&self, mut leaves: Vec<ShardId>) -> Result<(Bytes, ControllerImage), BackupError> {
+        let source = self.reader.source;
         let create_retry = || Retry::new(self.unavailable_timeout);
         loop {
             leaves.retain(|&leaf| iter_ancestors(leaf).all(|shard| !self.finished_shards.borrow().contains(&shard)));
@@ -160,8 +161,21 @@ impl<S: Source, T: Store> Job<'_, S, T> {
             leaves =
                 create_retry().repeat_attempts(source, async || self.reader.describe_cluster().await).await?.shards;
         }
-        let (state, image) =
-            create_retry().repeat_attempts(source, async || self.reader.read_controllers().await).await?;
+        create_retry().repeat_attempts(source, async || self.reader.read_controllers().await).await
+    }
+
+    async fn copy_cluster(&self, first_description: ClusterDescription) -> Result<BackupSummary, BackupError> {
+        let (mut leaves, mut move_count) = (first_description.shards, first_description.home_move_count);
+        let (state, image) = loop {
+            let (state, image) = self.copy_shards(leaves).await?;
+            let directory = image.get_directory();
+            if std::mem::replace(&mut move_count, directory.homes().move_count()) == move_count {
+                break (state, image);
+            }
+            // A copy may have a group that was deleted before its name got another home, where nobody would find it.
+            self.finished_shards.borrow_mut().clear();
+            leaves = directory.iter_shards().map(|(shard, _)| shard).collect();
+        };
         let directory = image.get_directory();
         check_protocol_version("the cluster".into(), directory.active_version())?;
         let mut shards =

@@ -5,7 +5,9 @@
 //! committed state. Any other peer, controller or not, answers [`FromController::Redirect`]. The leader is also the
 //! first entry of the directory's controller list, so a peer repeats its pending requests when that entry changes.
 
-pub use crate::status::{AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, UnavailableShard};
+pub use crate::status::{
+    AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, HomeSiteStatus, UnavailableShard,
+};
 
 use crate::{DirectoryPosition, Epoch, ProtocolVersion, Release, ShardDirective, ShardId, ShardReport};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, Lane, PeerId, as_positional};

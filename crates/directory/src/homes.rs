@@ -6,6 +6,7 @@
 //! - The hash of a name changes only while no shard has a group, a membership or a session with that name.
 //! - So a prefix keeps its home when its namespace is deleted, and a site keeps its range.
 
+use crate::status::HomeSiteStatus;
 use crate::{Directory, Prefix, ShardId, SiteId};
 use listcast_wire::{HomeIndex, as_positional, hash_name};
 use minicbor::{Decode, Encode};
@@ -56,6 +57,8 @@ pub struct Homes {
     /// The highest [`NameFloor::log_index`] of any move.
     #[n(2)]
     log_index_floor: u64,
+    #[cbor(n(3), default)]
+    move_count: u64,
 }
 
 impl Homes {
@@ -78,6 +81,11 @@ impl Homes {
         }
     }
 
+    /// How often a prefix has got another home. While it stays the same, so does the hash of every name.
+    pub fn move_count(&self) -> u64 {
+        self.move_count
+    }
+
     /// The home sites.
     pub fn sites(&self) -> &[SiteId] {
         &self.sites
@@ -97,12 +105,11 @@ impl Homes {
 
     /// Returns the index that the log of `shard` must have reached before it serves a name with a home.
     pub fn get_log_index_floor(&self, shard: ShardId) -> u64 {
-        let overlaps = |(_, range): (SiteId, ShardId)| range.contains_shard(shard) || shard.contains_shard(range);
-        if self.iter_ranges().any(overlaps) { self.log_index_floor } else { 0 }
+        if self.iter_ranges().any(|(_, range)| range.overlaps_shard(shard)) { self.log_index_floor } else { 0 }
     }
 
     /// Returns the index that `site` has or would get, unless there are too many home sites.
-    pub(crate) fn find_index(&self, site: SiteId) -> Option<HomeIndex> {
+    pub fn find_index(&self, site: SiteId) -> Option<HomeIndex> {
         let position = self.sites.iter().position(|&other| other == site).unwrap_or(self.sites.len());
         u8::try_from(position).ok()?.try_into().ok()
     }
@@ -129,6 +136,7 @@ impl Homes {
         let old_homes = self.find_home(&prefix).into_iter().chain(self.iter_inner_homes(&prefix));
         let sequence_floor = old_homes.map(|home| home.sequence_floor).fold(floor.sequence, u64::max);
         self.log_index_floor = self.log_index_floor.max(floor.log_index);
+        self.move_count = self.move_count.saturating_add(1);
         self.sites.extend((!self.sites.contains(&site)).then_some(site));
         self.prefixes.retain(|other, _| !other.starts_with(prefix.as_str()));
         self.prefixes.insert(prefix, Home { index, sequence_floor });
@@ -140,6 +148,20 @@ impl Directory {
     #[inline]
     pub fn homes(&self) -> &Homes {
         self.tenancy().homes()
+    }
+
+    /// Counts the shards of the home `site`. One that has yet to split down to the site's range counts as away.
+    pub fn get_home_site_status(&self, site: SiteId) -> HomeSiteStatus {
+        let mut status = HomeSiteStatus::default();
+        for (_, range) in self.homes().iter_ranges().filter(|&(other, _)| other == site) {
+            for (shard, primary) in self.iter_shards().filter(|&(shard, _)| range.overlaps_shard(shard)) {
+                let location = primary.and_then(|index| self.get_live_location(index));
+                let is_at_home = range.contains_shard(shard) && location.is_some_and(|location| location.site == site);
+                status.shard_count += 1;
+                status.away_shard_count += usize::from(!is_at_home);
+            }
+        }
+        status
     }
 
     /// Returns the range of the group `name`, if it has a home site.

@@ -1,9 +1,11 @@
 //! What the controllers learn of the sealed segments. They know no single one.
 
 use crate::ShardId;
+use crate::SiteId;
 use listcast_wire::{DirectoryVersion, PeerId, as_positional};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// The sealed segments of one shard, as its primary sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -23,6 +25,9 @@ pub struct SegmentSummary {
     /// The listed holders of segments of which no other peer has a confirmed copy.
     #[n(4)]
     pub needed_peers: Vec<PeerId>,
+    /// The sites that have all confirmed copies of a segment.
+    #[cbor(n(5), with = "as_positional", default)]
+    pub critical_sites: BTreeSet<SiteId>,
 }
 
 /// The controllers' question which of some storage peers the segments of a shard need, or the primary's answer.

@@ -51,6 +51,11 @@ impl ShardId {
     pub fn contains_shard(self, other: Self) -> bool {
         other.depth().checked_sub(self.depth()).is_some_and(|shift| other.0 >> shift == self.0)
     }
+
+    /// Returns whether a hash belongs to both shards.
+    pub fn overlaps_shard(self, other: Self) -> bool {
+        self.contains_shard(other) || other.contains_shard(self)
+    }
 }
 
 impl TryFrom<u32> for ShardId {

@@ -55,7 +55,7 @@ pub struct ClusterStatus {
     /// How many more hosts, whichever they are, can fail at once while the cluster keeps serving.
     #[n(13)]
     pub tolerated_host_loss_count: usize,
-    /// The sites whose loss would stop the controllers or a shard.
+    /// The sites whose loss would stop the controllers or a shard, or leave no copy of a sealed segment.
     #[n(14)]
     pub critical_sites: Vec<String>,
     /// Present while the controllers have no leader.
@@ -86,6 +86,20 @@ pub struct ClusterStatus {
     /// The sealed segments of the shards whose primaries have reported them, unless the leader's release is 0.4.0.
     #[n(23)]
     pub segments: Option<SegmentTotals>,
+    /// The home sites by name, if there is one.
+    #[n(24)]
+    pub home_sites: Option<BTreeMap<String, HomeSiteStatus>>,
+}
+
+/// The shards that have the groups of one home site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct HomeSiteStatus {
+    /// Their number.
+    #[n(0)]
+    pub shard_count: usize,
+    /// Those without a live primary in the site.
+    #[n(1)]
+    pub away_shard_count: usize,
 }
 
 impl ClusterStatus {

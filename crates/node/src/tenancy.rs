@@ -29,15 +29,6 @@ fn convert_error(error: TenancyError) -> OperationError {
     refuse_invalid(error.to_string())
 }
 
-/// Returns whether the range of `site` has only shards of its own, whose primaries are there.
-fn are_primaries_at_home(directory: &Directory, site: SiteId) -> bool {
-    let Some((_, range)) = directory.homes().iter_ranges().find(|&(other, _)| other == site) else { return false };
-    directory.iter_shards().all(|(shard, primary)| match range.contains_shard(shard) {
-        true => primary.and_then(|index| directory.get_live_location(index)).is_some_and(|next| next.site == site),
-        false => !shard.contains_shard(range),
-    })
-}
-
 impl Node {
     /// Returns the first local directory that satisfies `condition`, or `None` after `deadline`.
     async fn wait_for_directory(
@@ -134,7 +125,8 @@ impl Node {
         if let Some(site) = namespace.site {
             let deadline = Instant::now() + HOME_MOVE_TIMEOUT;
             self.wait_for_proposal(&namespace).await?;
-            self.wait_for_directory(deadline, |directory| are_primaries_at_home(directory, site)).await?;
+            self.wait_for_directory(deadline, |directory| directory.get_home_site_status(site).away_shard_count == 0)
+                .await?;
         }
         Ok(namespace)
     }

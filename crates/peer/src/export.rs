@@ -70,4 +70,6 @@ pub struct ClusterDescription {
     pub protocol_version: ProtocolVersion,
     /// The shards.
     pub shards: Vec<ShardId>,
+    /// See [`listcast_directory::Homes::move_count`].
+    pub home_move_count: u64,
 }

@@ -252,7 +252,11 @@ impl Simulation {
         let mut target = self.restore_to_memory(Part::WHOLE, PeerId::default(), [0xff; 16])?;
         let sends = self.history.calls.iter().filter_map(|call| match (call.get_response()?, call.get_end()?) {
             (&Response::Sent { sequence }, end) if end.time < start_time => {
-                Some((format_group_name(call.group), sequence))
+                let mut name = format_group_name(call.group);
+                let home = self.find_newest_directory()?.homes().find_home(name.as_str());
+                name.set_home(home.map(|home| home.index));
+                // The directory has the sequences from before a name has got its home.
+                home.is_none_or(|home| home.sequence_floor < sequence).then_some((name, sequence))
             }
             _ => None,
         });

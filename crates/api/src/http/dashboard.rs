@@ -8,7 +8,7 @@ use axum::{
 
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, media type and content of each file.
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../../dashboard/style.css")),
     ("/dashboard/main.js", JAVASCRIPT, include_str!("../../dashboard/main.js")),
@@ -18,6 +18,7 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/dashboard/poller.js", JAVASCRIPT, include_str!("../../dashboard/poller.js")),
     ("/dashboard/dom.js", JAVASCRIPT, include_str!("../../dashboard/dom.js")),
     ("/dashboard/rates.js", JAVASCRIPT, include_str!("../../dashboard/rates.js")),
+    ("/dashboard/settings.js", JAVASCRIPT, include_str!("../../dashboard/settings.js")),
     ("/dashboard/tree.js", JAVASCRIPT, include_str!("../../dashboard/tree.js")),
 ];
 /// The page loads nothing from another origin, and the browser refuses to parse a string as markup.

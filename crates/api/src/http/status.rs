@@ -65,6 +65,7 @@ pub(super) async fn get_status(state: SharedState) -> Result<impl IntoResponse, 
 /// | `replica_target` | The replicas that each shard should have |
 /// | `live_storage_host_count`, `missing_host_count` | The storage hosts, and how many more a failover needs |
 /// | `tolerated_host_loss_count`, `critical_sites` | How many more hosts it can lose, and which sites it cannot |
+/// | `home_sites` | Null, or by name each one's `shard_count`, and the `away_shard_count` of those without a primary there |
 /// | `storage_full_peers` | The storage peers that are at their quota or out of space |
 /// | `diverged_peers` | Peers from whose directory the controllers' does not descend, as after a restore |
 /// | `absent_peer_count`, `absent_retained_bytes` | The peers that are down and not decommissioned, and the messages that they are owed |

@@ -93,6 +93,9 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
             format!("{} ({size}, {lacking_count} under-replicated, fewest copies: {copy_count})", totals.segment_count);
         rows.push(("sealed segments", text));
     }
+    rows.extend(cluster.home_sites.iter().flatten().map(|(site, home)| {
+        ("home site", format!("{site} ({} shards, {} led elsewhere)", home.shard_count, home.away_shard_count))
+    }));
     rows.extend(cluster.storage_full_peers.iter().map(|peer_id| ("storage full", peer_id.to_string())));
     rows.extend(cluster.controllers.iter().map(|controller| {
         let role = match (controller.is_leader, controller.is_voter) {

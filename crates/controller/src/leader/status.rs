@@ -8,7 +8,7 @@ use listcast_directory::control::{AwaitedPeer, ClusterStatus, ControllerOutage, 
 use listcast_directory::{Assignment, Change, Directory, PeerState, ShardId, SiteId};
 use listcast_wire::{Endpoint, PeerId, Time};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(PartialEq)]
 enum ShardOutage {
@@ -123,6 +123,11 @@ impl<'a> StatusBuilder<'a> {
         controllers.sort_by_key(|controller| !controller.is_leader);
         let get_site_name = |site: SiteId| directory.get_site_name(site).map(str::to_owned);
         let site_names = (0..).map(SiteId).map_while(get_site_name);
+        let home_sites = directory
+            .homes()
+            .sites()
+            .iter()
+            .filter_map(|&site| Some((get_site_name(site)?, directory.get_home_site_status(site))));
         let mut status = ClusterStatus {
             directory_version: directory.version(),
             live_peer_count: directory.live_peer_count(),
@@ -133,6 +138,7 @@ impl<'a> StatusBuilder<'a> {
             replica_target: directory.get_replica_target(),
             live_storage_host_count: storage_hosts.len(),
             missing_host_count: directory.get_replica_floor().saturating_sub(storage_hosts.len()),
+            home_sites: Some(BTreeMap::from_iter(home_sites)).filter(|sites| !sites.is_empty()),
             ..ClusterStatus::default()
         };
         self.add_shards(&mut status, &mut tolerance, storage_hosts.len());
@@ -157,10 +163,11 @@ impl<'a> StatusBuilder<'a> {
             let members = assignment.map_or(&[][..], Assignment::get_members);
             let replicas = assignment.into_iter().flat_map(|assignment| assignment.iter_complete_replicas(directory));
             let locations = Vec::from_iter(replicas.filter_map(|replica| directory.get_live_location(replica.index)));
-            let (lacks_copies, lowest_copy_count) = self.add_segments(status, assignment);
+            let (lacks_copies, lowest_copy_count) = self.add_segments(status, tolerance, assignment);
             status.under_replicated_shard_count += usize::from(locations.len() < status.replica_target || lacks_copies);
             status.incomplete_shard_count += usize::from(locations.is_empty() || lowest_copy_count == 0);
             tolerance.host_count = tolerance.host_count.min(lowest_copy_count.saturating_sub(1));
+            tolerance.lacks_quorum |= lowest_copy_count == 0;
             status.moving_shard_count += usize::from(assignment.is_some_and(|assignment| !is_settled(assignment)));
             let read_quorum = settings.get_read_quorum(members.len());
             tolerance.add_quorum(locations.iter().map(|location| (location.host, location.site)), read_quorum);
@@ -178,12 +185,18 @@ impl<'a> StatusBuilder<'a> {
     }
 
     /// Adds the sealed segments of a shard. Returns whether one may lack copies, and the lowest number that is confirmed.
-    fn add_segments(&self, status: &mut ClusterStatus, assignment: Option<&Assignment>) -> (bool, usize) {
+    fn add_segments(
+        &self,
+        status: &mut ClusterStatus,
+        tolerance: &mut Tolerance,
+        assignment: Option<&Assignment>,
+    ) -> (bool, usize) {
         let totals = status.segments.get_or_insert_default();
         let sealed = assignment.filter(|assignment| assignment.sealed_since.is_some());
         let Some((shards, assignment)) = self.shards.zip(sealed) else { return (false, usize::MAX) };
         let Some(summary) = shards.find_segment_summary(self.now, assignment.shard) else { return (true, 0) };
         totals.add_totals(&summary.totals);
+        tolerance.critical_sites.extend(&summary.critical_sites);
         let lacks_copies =
             summary.totals.under_replicated_count > 0 || summary.version < shards.segments.change_version;
         (lacks_copies, summary.totals.lowest_copy_count.unwrap_or(usize::MAX))

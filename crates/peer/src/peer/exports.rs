@@ -80,6 +80,7 @@ impl PeerCore {
                     restored_version: directory.restored_version(),
                     protocol_version: directory.active_version(),
                     shards: directory.iter_shards().map(|(shard, _)| shard).collect(),
+                    home_move_count: directory.homes().move_count(),
                 })));
             }
             ExportRequest::Controllers(cursor) => self.cluster.query_state(now, token, cursor),

@@ -13,7 +13,7 @@ use listcast_directory::{NameFloor, Namespace, ShardReport};
 use listcast_group::protocol::ToShard;
 use listcast_group::{GroupName, Sequence};
 use listcast_storage::{Read, ReadId, ReadResult};
-use listcast_wire::Time;
+use listcast_wire::{HomeIndex, Time, hash_name};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ const MAX_READ_COUNT: usize = 256;
 /// The search for a name with the prefix of a proposed namespace.
 pub(super) struct PrefixCheck {
     namespace: Namespace,
+    /// After a restore, the range that the namespace gets. The groups there may be from a lost creation of it.
+    restored_home: Option<HomeIndex>,
     is_in_use: bool,
     /// The archived former members whose rows have yet to be read. Only those rows have the names of deleted groups.
     unread_locators: Vec<Locator>,
@@ -34,12 +36,17 @@ pub(super) struct PrefixCheck {
 impl PrefixCheck {
     /// Records that the shard has a membership of the group `name`.
     pub fn record_name(&mut self, name: &GroupName) {
-        self.is_in_use |= name.as_str().starts_with(self.namespace.prefix.as_str());
+        self.is_in_use |= self.would_move(name);
+    }
+
+    fn would_move(&self, name: &GroupName) -> bool {
+        name.as_str().starts_with(self.namespace.prefix.as_str())
+            && self.restored_home.is_none_or(|home| HomeIndex::from_hash(name.get_hash()) != Some(home))
     }
 
     /// A shard that has a name with the prefix goes on serving, because its report rejects the proposal.
     fn is_fenced(&self, name: &GroupName) -> bool {
-        !self.is_in_use && name.as_str().starts_with(self.namespace.prefix.as_str())
+        !self.is_in_use && self.would_move(name)
     }
 }
 
@@ -53,12 +60,20 @@ impl Server<'_> {
             return;
         }
         self.service.prefix_check = proposal.map(|&namespace| {
+            let directory = self.context.directory;
+            let site = namespace.site.filter(|_| directory.restored_version() > 0);
+            let mut check = Box::new(PrefixCheck {
+                namespace,
+                restored_home: site.and_then(|site| directory.homes().find_index(site)),
+                is_in_use: false,
+                unread_locators: self.state.archive.list_generation_locators(u64::MAX),
+                reads: FxHashMap::default(),
+                deadline: self.context.now,
+            });
             let groups = self.state.groups.iter_range(0..END_PREFIX).map(|(name, _)| name);
-            let mut names = groups.chain(self.state.devices.iter_session_names()).chain(self.iter_routed_names());
-            let is_in_use = names.any(|name| name.as_str().starts_with(namespace.prefix.as_str()));
-            let unread_locators = self.state.archive.list_generation_locators(u64::MAX);
-            let (reads, deadline) = (FxHashMap::default(), self.context.now);
-            PrefixCheck { namespace, is_in_use, unread_locators, reads, deadline }.into()
+            let names = groups.chain(self.state.devices.iter_session_names()).chain(self.iter_routed_names());
+            names.for_each(|name| check.record_name(name));
+            check
         });
     }
 
@@ -67,7 +82,7 @@ impl Server<'_> {
     pub(super) fn may_have_moved(&self, name: &GroupName) -> bool {
         let home = self.context.directory.find_home_index(name);
         self.service.prefix_check.as_ref().is_some_and(|check| check.is_fenced(name))
-            || (home.is_some() && name.get_hash() != listcast_wire::hash_name(name.as_str(), home))
+            || (home.is_some() && name.get_hash() != hash_name(name.as_str(), home))
     }
 
     /// Removes the parts of `message` whose names are fenced, which their sender repeats. Returns false if nothing is

@@ -94,6 +94,8 @@ fn send_takes_the_round_trip_to_the_nearest_site_also_after_the_home_site_has_re
         simulation.advance_time(10 * SECOND)?;
         save_messages(&mut simulation, survivor, group, 30)?;
         simulation.advance_time(20 * SECOND)?;
+        let homes = simulation.query_cluster_status(survivor)?.unwrap().home_sites.unwrap();
+        assert!(homes.values().map(|home| home.away_shard_count).eq((0..3).map(|other| usize::from(other == site))));
         simulation.heal_faults()?;
         simulation.wait_until_healthy()?;
         wait_until_settled(&mut simulation)?;
@@ -219,4 +221,47 @@ fn proposal_ends_if_a_shard_is_unavailable() -> TestResult {
     simulation.wait_until_healthy()?;
     assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
     simulation.check_convergence()
+}
+
+#[test]
+fn groups_are_reachable_again_once_a_namespace_that_a_restore_has_undone_is_created_again() -> TestResult {
+    let mut simulation = start_sites(8, |configuration| configuration.settings.replica_count = 9)?;
+    let old_images = Vec::from_iter((0..FIRST_MEMBER + 6).map(|peer| simulation.copy_image(peer)));
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    complete_call(&mut simulation, 0, HOME_GROUP, Action::Create { members: Vec::new(), is_open: true })?;
+    wait_until_settled(&mut simulation)?;
+    let new_images = Vec::from_iter((0..FIRST_MEMBER + 6).map(|peer| simulation.capture_image(peer)));
+    for (peer, (old_image, new_image)) in old_images.into_iter().zip(&new_images).enumerate() {
+        simulation.restore_image(peer, &old_image.with_shards_of(new_image))?;
+    }
+    simulation.heal_faults()?;
+    simulation.create_successor_secret(&Vec::from_iter(0..FIRST_MEMBER + 6))?;
+    simulation.accept_loss(0)?;
+    simulation.wait_until_healthy()?;
+    assert_eq!(simulation.find_newest_directory().unwrap().homes().sites(), []);
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    wait_until_settled(&mut simulation)?;
+    save_messages(&mut simulation, 0, HOME_GROUP, 1).map(drop)
+}
+
+#[test]
+fn status_names_the_site_that_has_all_copies_of_a_segment() -> TestResult {
+    let mut configuration = RunConfiguration::new(9, 1, 0);
+    configuration.enable_sealing(200);
+    configuration.topology.site_count = 3;
+    (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2);
+    let mut simulation = Simulation::start(configuration)?;
+    (1..=6).try_for_each(|peer| simulation.add_peer(peer % 3 == 0).map(drop))?;
+    simulation.wait_until_healthy()?;
+    complete_call(&mut simulation, 1, HOME_GROUP, Action::Create { members: vec![2], is_open: true })?;
+    simulation.set_subscriber_stalled(2, true);
+    save_messages(&mut simulation, 1, HOME_GROUP, 1)?;
+    crate::segments::wait_for_segments(&mut simulation, 1)?;
+    (7..=11).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+    for expected_sites in [&["site-0"][..], &[]] {
+        simulation.advance_time(30 * SECOND)?;
+        assert_eq!(simulation.query_cluster_status(1)?.unwrap().critical_sites, expected_sites);
+        simulation.set_subscriber_stalled(2, false);
+    }
+    Ok(())
 }

@@ -45,6 +45,7 @@ impl Server<'_> {
         for (index, id, copies) in copies {
             let holders = list_counted_holders(copies, &[Status::Intact]);
             summary.add_segment(id.data_bytes, holders.len(), target);
+            summary.critical_sites.extend(holders.iter().map(|holder| holder.site).all_equal_value().ok());
             let is_needed = |copy: &&ListedCopy| holders.iter().all(|holder| holder.peer == copy.placement.peer);
             add_peers(
                 &mut summary.needed_peers,

@@ -17,7 +17,7 @@ pub(super) struct Holder {
     pub endpoint: Endpoint,
     pub peer: PeerId,
     pub host: HostId,
-    site: SiteId,
+    pub site: SiteId,
     pub is_draining: bool,
 }
 
