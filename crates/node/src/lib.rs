@@ -26,7 +26,7 @@
 //! Invariants:
 //! - This crate makes no protocol decision: it moves bytes, time and commands to and from `listcast_peer::Peer`.
 //! - One event loop owns the peer, the UDP socket and the WebSocket connections. It takes all available inputs, flushes
-//!   once, and waits for one deadline.
+//!   once, and waits for one deadline. Under load it passes the socket, the peer's core and the shards to other threads.
 //! - Commands take effect in call order. Each request gets exactly one result, also when the node stops, and is called
 //!   refused only if it can have no effect.
 //! - At most one node uses a data directory, and its lock is released only after the last write.

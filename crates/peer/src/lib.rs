@@ -7,6 +7,8 @@
 //! - The forwarder, the member and the shards run only once the process is admitted, and only take frames from admitted
 //!   neighbors.
 //! - A message to the local process is neither encoded nor encrypted.
+//! - The member's roles, the [`PeerCore`] and the shards may each run on another thread. They then exchange only batches of
+//!   messages, in order, and none reads a clock.
 //! - Every submitted token is completed exactly once.
 
 mod application;

@@ -14,7 +14,7 @@ use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 /// A subscriber takes 128 KiB after each flush. With larger batches it would fall behind, however fast it is.
-const MAX_FLUSH_BODY_BYTES: usize = 64 << 10;
+pub(super) const MAX_FLUSH_BODY_BYTES: usize = 64 << 10;
 /// The driver borrows the core at this interval to read its status. So it also waits for a core that hangs.
 pub(super) const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 

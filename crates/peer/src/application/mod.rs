@@ -9,6 +9,8 @@ pub(crate) mod mailbox;
 mod operations;
 pub(crate) mod roles;
 mod subscription;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 pub use worker::CoreWorker;

@@ -12,7 +12,13 @@ use std::task::Wake;
 const LOCAL: Endpoint = Endpoint { index: PeerIndex(0), incarnation: 1 };
 
 #[derive(Default)]
-struct WakeCounter(AtomicUsize);
+pub(crate) struct WakeCounter(AtomicUsize);
+
+impl WakeCounter {
+    pub fn take_count(&self) -> usize {
+        self.0.swap(0, Ordering::Relaxed)
+    }
+}
 
 impl Wake for WakeCounter {
     fn wake(self: Arc<Self>) {
@@ -68,7 +74,7 @@ impl Fixture {
     }
 
     fn take_wake_counts(&self) -> [usize; 2] {
-        self.wake_counters.each_ref().map(|counter| counter.0.swap(0, Ordering::Relaxed))
+        self.wake_counters.each_ref().map(|counter| counter.take_count())
     }
 }
 
@@ -154,5 +160,5 @@ fn dropping_the_peer_drops_the_host_and_ends_the_worker() {
     let Fixture { shards, worker, wake_counters, .. } = Fixture::new();
     drop(shards);
     assert!(worker.0.lock_state().is_none());
-    assert_eq!((wake_counters[0].0.load(Ordering::Relaxed), worker.run_batch()), (1, WorkerProgress::Ended));
+    assert_eq!((wake_counters[0].take_count(), worker.run_batch()), (1, WorkerProgress::Ended));
 }
