@@ -64,7 +64,7 @@ The last group saves four allocations per send, and its gain in time is unproven
 
 **The turnover.** Clients acknowledge after 500 ms, and the shard logs that up to 650 ms later. So above about 30,000 sends/s the messages in flight alone exceeded the 16 MiB that start a checkpoint. Every
 replica then wrote nearly every message as a row, and compacted it away a second later. The sizes now grow with the bytes per second that are logged and do not add to the live data. A real backlog has no turnover, and keeps
-the old limits. The price is paid only under such load. At the cap of 64 MiB/s, a log file reaches about 390 MiB, a restart replays that, and a stalled disk holds up to 304 MiB of rows in memory instead of 48 (calculated).
+the old limits. The price is paid only under such load. At the cap of 64 MiB/s ([since raised](worker-threads.md#checkpoints)), a log file reaches about 390 MiB, a restart replays that, and a stalled disk holds up to 304 MiB of rows in memory instead of 48 (calculated).
 
 **Staging.** A step began with the first shard, so a shard that was finished had its busy groups and callers encoded again in every later step.
 

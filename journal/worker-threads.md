@@ -1,53 +1,59 @@
-# Worker threads: a design
-
-**Nothing here is built.** The shares are from the profile in [cpu-per-send.md](cpu-per-send.md), and the rates are extrapolated from it.
+# Worker threads
 
 ## Problem
 
-One thread takes 87% of a saturated node's time, and five nodes stop at about 90,000 sends/s. The target is 300,000, and 2.5 times as much from four cores as from one.
-
-| Work on that thread | Share of it, % | Partitioned by |
-|---|--:|---|
-| Shards: calls, entries, reports, checks and staging | 37 | Shard |
-| Member: calls, deliveries, acks and reports | 25 | Group |
-| Transport: the cipher, links and UDP | 24 | Neighbor |
-| Connections: decoding, encoding and TCP | 12 | Connection |
-
-Moving only the shards leaves 63% on one thread, and gives at most 1.6 times the rate. So the member and the transport must be divided too.
+One thread took 87% of a saturated node's time, and five nodes on 20 cores stopped at about 90,000 sends/s. The targets were 300,000 sends/s at a p99 under 20 ms, and 2.5 times as much from four cores
+per node as from one. A node without such load had to keep one thread and its memory. [The window of the busiest group](io-threads.md#the-causes-of-the-tail) was a second limit at nearly the same rate.
 
 ## Options
 
-| Option | Limit |
-|---|---|
-| A thread per role, in a pipeline | The shards' 37% gives 2.7 times, and each send crosses threads about 25 times |
-| Several whole peers in one process | Each has its own identity, so an application's groups cannot spread over them |
-| **Workers that each own a part of the hash space, with its shards, its memberships and its own links** | The connection's 12%, which allows 8 times, and one hot group |
+| Option | Limit | Verdict |
+|---|---|---|
+| Workers that each own a part of the hash space, with its shards, memberships, links and store | Only the connection's 12%, but one hot group gains nothing. It needs a slot in each packet, keys per link, a store per worker, a shared log, and credit divided among the workers | Not built: it changes the wire and disk formats, and smaller batches raise the cost of a send |
+| Several whole peers in one process | Each has its own identity, so an application's groups cannot spread over them | Rejected |
+| **A pipeline with a thread per role** | Its largest stage, which has about 30% of the node's time. A send crosses threads about 25 times | Built. It changes no format, a hot group gains too, and the threads can start and stop at any time |
+
+A pipeline of three equal stages and three small threads fills four cores. Beyond that, only the first option scales.
 
 ## The design
 
-A **worker** is a `Network`, a `Forwarder`, a `Member` and a `ShardHost`. A group belongs to the worker that the first bits of its hash select, on every node. So its call, its entries,
-its reply, its multicast and its reports all stay among the workers of one index, and cross no thread.
+| Thread | Work | Share of a saturated node's CPU time, % (measured) |
+|---|---|--:|
+| `listcast-data` | The event loop: connections, sessions, the member and the edge | 28 |
+| `listcast-net` | The **core**: the UDP socket, the transport, the relay, the cluster role, the controller and the holder | 22 |
+| `listcast-shards` | The shard host and the front of its storage | 26 |
+| `listcast-send` | [Encryption and `sendmmsg`](io-threads.md#the-send-thread) | 11 |
+| `listcast-log`, `listcast-rows` | The storage, as before | 8; 5 |
 
-1. **Eight slots.** The first three bits of the hash are a *slot*. A cluster starts with eight shards, so no shard spans slots. A node runs its slots on 1, 2, 4 or 8 threads. A cluster with fewer shards uses slot 0 for all.
-2. **Links.** A node announces its worker count in its directory record, and worker *i* has a UDP socket of its own, chosen by a slot byte in the packet's header through `SO_REUSEPORT` and a classic BPF program.
-   A pair uses as many links as the larger count of the two. The link's index is an input of the key derivation, so no nonce repeats and no agreement is added. Two nodes with one worker keep today's packets, so the sparse fleet pays nothing.
-3. **Control.** Worker 0 also runs the cluster role, the controller and the holder. It publishes each directory as an `Arc` with its update. The others send it their suspicions and shard reports.
-   The count is fixed for an incarnation, so no state moves between threads. Its default is one.
-4. **Storage.** Each worker has its own `Store`, scheduler and engine, because a checkpoint covers one store. They share **one log thread and one file**, so the syncs do not multiply: a frame carries the records of all
-   workers, each tagged with its slot, and a file is recycled once every store has a checkpoint beyond it. The first step can be a log per worker, which needs no new format. The one shared disk then shows whether that is enough.
-5. **Connections.** A connection's thread splits each frame into one batch of commands per worker, and a worker returns one buffer of encoded events and results per iteration. Each direction is a bounded queue with one producer,
-   and one wake-up per batch. Order is promised only within a group, so nothing is merged. The subscriber's credit is divided in grants of 32 KiB, and a flush of acks or a list of groups asks all workers.
-6. **Session counters** are checked on the connection's thread, since they span shards. The call counters, floors and windows are already per shard at the primary, so each worker numbers its own calls.
-   After a restart with another count, the incarnation differs.
-7. **The simulator** runs the workers of a peer in a seeded order on one thread, with the queues as further inputs. A seed picks each peer's count, so mixed counts are tested.
+[One policy](io-threads.md#when-the-threads-run) starts and stops them all. Without load the roles call each other directly, as they did, and no queue exists. The core is the hub, so replication does not wait for the event loop.
+Each queue is a vector that is swapped whole under a mutex, and a batch costs at most one wake-up. The queues are part of `crates/peer`, which has no thread, so the simulator runs the same code.
 
-## Order of work
+**The shards** get each input with the time and the directory of its arrival, and read no clock. So they do what they would do on one thread, with outputs that the network has delayed. That needs no new argument for safety.
+A clock of their own was rejected: after a pause, their timers would expire before the acks in the socket were read.
 
-1. Split `Peer` into the control part and one worker, joined by the queues, on one thread. This changes no format.
-2. Several workers on one thread, in the simulator, with the slot in the packet and a store per worker.
-3. Threads in the node, and then the shared log.
+**The core** is moved, rather than the member, because the connections and commands use the member everywhere. `Peer` dereferences to its core, which *borrows* it from its thread until the loop waits again.
+So the sixty rare methods needed no second version, and a forgotten one costs time instead of correctness. The member has a copy of the directory, which changes in order with its inputs.
 
-## Expected result
+| What one thread guaranteed | With threads |
+|---|---|
+| Overload fills the socket, where it is shed | The core runs the shards' batch itself once 4,096 inputs or 50 ms are queued. It reads nothing while 4,096 inputs or 512 KiB wait for the member |
+| A role that hangs or panics stops the pongs, or the process | By those limits, and because the loop borrows the core every 25 ms. A poisoned lock passes the panic on |
+| A peer that must exit is not flushed again | Its worker refuses to run |
+| A subscriber gets about 48 KiB per iteration | The member takes 64 KiB of multicasts per flush |
+| A multicast that queues on its links pauses its group | The pause and the end of the backlog are inputs of the member, one batch later |
+| A drain sees the member, the shards and the controller at once | It attaches the core. The shards' status is published together with their outputs |
+| The storages are closed when the peer is dropped | The drop takes them from the worker |
 
-At 65 µs per send, 300,000 sends/s need 19.5 of the 20 cores, with four workers per node. Smaller batches per worker raise that cost, and the busiest group has 9% of the sends.
-**So the target also needs about 45 µs per send, and the tail fixed.** Five replicas then write 630 MB/s of log to one disk. One hot group stays on one worker per node, and gains only the connection's 12%.
+In four of eleven seeds, the simulator attaches and detaches both at random times, and stalls each thread for up to 1, 10 or 100 ms. The black-box test has a run that switches the threads every 170 ms.
+
+## Checkpoints
+
+Staging took 20% of the shards' thread in a profile at 20,000 sends/s, and 12% at 112,000. A step was limited to 128 KiB, so at high rates it took over a second, and every message of that time became a row too.
+
+- A step now also stages eight times the bytes that were logged since the previous one.
+- The turnover that delays a checkpoint may reach 192 MiB/s instead of 64. 200,000 sends/s log 84 MB/s. At that cap a log file reaches 1.1 GB, and a stalled disk holds 816 MiB of rows in memory (calculated).
+- A row's payload is passed to the storage's thread by reference, so it is copied once instead of three times, and not by the shards.
+- The next groups are prefetched, and the engine compares an inline prefix of each key.
+
+Together they lowered staging from 12% of the thread to 6% (measured, one profile each). They were not measured one by one.
+
