@@ -37,9 +37,8 @@ impl Role {
     pub fn required_for(method: &str, path: &str) -> Self {
         let segments: Vec<_> = path.split('?').next().unwrap_or(path).split('/').skip(1).take(4).collect();
         match (matches!(method, "GET" | "HEAD"), segments.as_slice()) {
-            (true, ["v1", "groups", _, "messages" | "state" | "receipts"]) | (false, ["v1", "groups", ..]) => {
-                Self::Application
-            }
+            (true, ["v1", "groups", _, "messages" | "state" | "receipts"])
+            | (false, ["v1", "groups", ..] | ["v1", "unread-counts"]) => Self::Application,
             (true, ["v1", "groups", _, "members" | "trace"]) => Self::Dashboard,
             (true, ["v1", "tokens", ..]) => Self::Operator,
             (true, _) => Self::Monitor,
