@@ -161,12 +161,14 @@ async def lose_packets(injector: Injector) -> None:
 
 
 async def lose_site(injector: Injector) -> None:
-    """The other sites must serve every shard with all its replicas, so they need five storage hosts."""
+    """The other sites must serve every shard with all its replicas. It does nothing unless they have five hosts."""
     if not await injector.require_health():
         return
     control, action = injector.control, random.choice(["kill", "pause", "isolate", "erase_disk"])
     site = control.get_site(random.randrange(injector.options.site_count))
     nodes = [node for node in injector.list_present_nodes() if control.get_site(node.index) == site]
+    if len(set(injector.list_storage_nodes()) - set(nodes)) < 5:
+        return
     injector.record_fault("kill" if action == "erase_disk" else action, nodes, site=site, loss=action)
     injector.absent_nodes.update(nodes)
     if action == "isolate":
@@ -178,7 +180,8 @@ async def lose_site(injector: Injector) -> None:
     for node in nodes if action == "erase_disk" else []:
         control.erase_disk(node)
     await asyncio.sleep(3)
-    await injector.require_health()
+    # The restart of a further controller can cost the majority.
+    await (injector.poll_health(20) if injector.options.background_faults else injector.require_health())
     await hold_network_fault()
     control.set_paused(nodes, False)
     control.start_nodes(nodes)

@@ -30,6 +30,8 @@ class Options:
     home_prefixes: str = ""
     # With 1, the cluster is backed up during the faults, and the last backup is restored and read.
     restore_count: int = 0
+    # If it is not 0, the payloads of deleted messages must leave all files within this time after the load.
+    erasure_timeout_s: float = 0
 
     # The storage nodes that also run an application, as each member does.
     storage_client_count: int = 3

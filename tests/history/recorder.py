@@ -16,6 +16,7 @@ from .backups import Backups
 from .bulk_load import BulkLoad
 from .check import check_history
 from .devices import Devices
+from .erasure import check_erasure
 from .injector import Injector
 from .nodes import NodeControl
 from .options import Options
@@ -174,6 +175,8 @@ async def run_cluster(injector: Injector, exit_stack: contextlib.AsyncExitStack)
     await wait_for_deliveries(history)
     if is_healthy:
         await asyncio.to_thread(applications.check_revoked_tokens, control.active)
+    if is_healthy and options.erasure_timeout_s:
+        await asyncio.to_thread(check_erasure, history, control.active, options.erasure_timeout_s)
     if options.restore_count:
         admins = {name: group.admin for name, group in workload.groups.items()}
         await asyncio.to_thread(backups.record_restored_groups, admins)

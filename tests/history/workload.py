@@ -115,13 +115,13 @@ class Workload:
 
     def _build_send(self, group: KnownGroup) -> tuple[Record, Item]:
         """Returns the notes and the fields of a new message."""
-        message_id = next(self._message_ids)
-        fields = {"payload": create_payload(message_id, choose_number(self.options.payload_sizes))}
+        message_id, byte_count = next(self._message_ids), choose_number(self.options.payload_sizes)
+        fields = {"payload": create_payload(message_id, byte_count)}
         if group.is_compact:
             fields["key"] = random.choice(STATE_KEYS)
             if random.random() < 0.2:
                 fields["payload"] = ""
-        return {"message_id": message_id, "is_removal": not fields["payload"]}, fields
+        return {"message_id": message_id, "byte_count": byte_count, "is_removal": not fields["payload"]}, fields
 
     async def _run_sender(self, client: Client) -> None:
         saved_sends: list[tuple[str, Record, Item]] = []
