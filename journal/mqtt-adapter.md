@@ -1,45 +1,83 @@
-# What remains for MQTT
+# MQTT on device sessions
 
-[Device sessions](device-sessions.md) provide takeover, durable filters, ordered publications, gaps, retained values and wills. No MQTT code exists yet.
-For QoS 0 and 1 the adapter needs no replicated state of its own. It translates packets to the `DeviceCommand`s and `DeviceEvent`s of `crates/edge/src/interface.rs`.
+## Problem
 
-## Mapping
+[Device sessions](device-sessions.md) provide takeover, durable filters, gaps, retained values and wills, but only the embedded library reached them. No browser or stock client could connect.
 
-| MQTT | Edge |
+## The codec
+
+| Library | Finding, from its source | Taken |
+|---|---|---|
+| `mqtt-protocol-core` 0.7.9, the first plan | 40,000 lines with generated builders, in a build that the README's first command waits for | No |
+| `mqtt-proto` 0.4.0 | Small, but a PUBLISH has one subscription identifier, so overlapping filters would need two copies of a message | No |
+| `rmqtt-codec` 0.3.1 | 5,500 lines, both versions, and a size check by the header | Yes |
+
+It refuses an empty client ID without Clean Start, which MQTT 5 allows. The first tests with Paho found that, and the codec now sets the flag before decoding. It also takes a Message Expiry Interval of 0 for malformed.
+Packets of 3.1.1 are converted to those of 5, so the rest has one version.
+
+## Topics
+
+`room/` and `room` need different subjects. The first escape replaced an empty subject only. A test that compares every filter with every topic of up to four levels showed that `b//#` then missed `b/`, so it replaces an empty first *level*.
+
+With `group_levels = 0` the group is the namespace's prefix, which cannot be empty. The conformance suite uses root topics, so a node can put `--mqtt-prefix` before them.
+A node option for the levels was the alternative, but two nodes that disagreed would have split one topic into two groups without an error.
+
+`position` was to be on every message. The suite compares a message's user properties with those that were sent, so a client asks for it in its CONNECT.
+
+## Pipelined publications
+
+A connection had one publication in flight, and so one per commit. With more, a later one could be saved while an earlier one fails, and the client's retransmission would follow it.
+
+| Option | Why not |
 |---|---|
-| CONNECT | `ConnectOptions`: Clean Start is `is_clean`, and Receive Maximum is `window`. A clean session of 3.1.1 has an `expiry` of zero |
-| Client ID | Part of the session's name, after the token's user, so that no user can take over another's session. Reserve a prefix, because a session cannot use a group with its own name |
-| CONNACK | `Connected`. Session Present is 1 if it lists a filter |
-| Topic | A group and a subject, split after the `group_levels` of `Tenancy::find_namespace`. `room/42` and `room/42/` would both have the empty subject, so one needs an escape |
-| SUBSCRIBE | One `Subscribe` per filter. `options` holds the QoS, No Local, Retain As Published and the subscription identifier. Retain Handling is `needs_values`. Refuse a wildcard within the group's levels with 0xA2 |
-| PUBLISH from a client | `Publish`, and PUBACK at `Published`. The user property `idempotency-key` is the key. The QoS, the expiry and the other properties go into `properties` |
-| PUBLISH to a client | `Delivery::Message` or `Value`, with the sequence as the user property `position` |
-| PUBACK | `Ack`. It is cumulative, so acknowledge the longest finished prefix. A QoS 0 or No Local delivery is finished once it is written or dropped |
-| DISCONNECT, or a lost socket | `Disconnect`, with `discards_will` only for reason 0x00 |
-| 0x8E | `Closed` with `taken_over` |
-| None | `Gap` and `Removed`: publish them to a subscriber of `$listcast/gap`. For any other client, end the session, which gives Session Present = 0 |
+| The member cancels the later calls when one fails | They may be on their way already |
+| One call with many messages | Every stage after the call has one sequence per call |
+| A counter in the stored fence | One more entry and one more dirty record per send |
+| **A chain in the primary's memory** | Taken. A send names its predecessor, and is refused unless this primary has decided that. A failover only costs a retry |
 
-## Tasks of the adapter
+Simulated, with disks that take 100 ms: 100 publications to two groups, of which one must be created, end within 3 s. One at a time they need at least 10 s.
 
-1. A sans-I/O crate `mqtt`: the codec for 5 and 3.1.1 (the packets of `mqtt-protocol-core`), the mapping above, packet identifiers, keep alive, a timeout for CONNECT, and a size check before allocation. Add a fuzz target.
-2. Listeners for TCP, TLS (`TlsAcceptor::accept_stream`) and WebSocket, with `node --mqtt`. Handshakes must stay off the node's event loop. Stop reading a socket before `MAX_PENDING_COMMANDS`.
-3. JWTs, with keys from a reloadable JWKS file. **The edge authorizes nothing.** Check each publication, filter and will, check the stored filters against each new token, and close at `exp`.
-4. Limits per connection and user: publications per second, sessions, takeovers and created groups. A namespace's quota already counts the messages of devices.
-5. Tests: `paho.mqtt.testing` (36 of 37 with `group_levels` 0 is the target), Paho and mqtt.js, and devices in the black-box test.
-6. A benchmark of deliveries per CPU-second, memory per idle session, and the reconnects after an edge with 50,000 devices dies. **None of these has been measured.**
+Two seeds then showed an older bug: 485 and 910349. A device gave up a connection before its first event, and that connection's claim arrived after the next one's, with its publications behind it.
+No server can order those claims, so a publication must now follow `Connected`. The black-box test has the same rule, as MQTT clients do.
 
-## Tasks of the core
+Seed 7701037 showed another. A connection's will raised the fence of its group before the connection's last ack arrived. The shard dropped the ack and still confirmed it. It now refuses it.
 
-| Task | Needed for |
+## QoS 2 and Session Present
+
+The core got one primitive: an opaque state in the session's record. The adapter keeps three tables there, and follows the rule of a write-ahead log: no packet leaves before the changes that precede it are saved.
+A save has all changes so far, so a busy connection shares its commits. A session that ends with its connection saves nothing.
+
+The paper design kept each delivery until its group's cursor was saved, which the adapter does not learn. The last received sequence of each group replaces that.
+
+`exchanges/model.rs` explores the real state machine with a standard client, 3 messages and 2 lost connections. Measured: 13,089 states for deliveries and 5,116 for publications, and all 6 planted bugs are found.
+The code around it is covered by Paho through killed nodes, and by the black-box test.
+
+A flag for "this session existed" would be wrong: if the CONNACK of a replaced session is lost, the retry would hide the loss. A session is present if it has a filter or a state, and an empty one gets a state with its client's first packet after CONNECT.
+
+## Handshakes
+
+The first rule closed the oldest connection without a CONNECT after 1 s whenever all places were taken. Measured on a busy machine: when 12,000 TLS clients resumed at once, it closed 5,180 honest ones, and wasted their handshakes.
+Now new connections wait in the kernel while any handshake ends.
+
+## Memory
+
+Measured with 12,000 TLS devices, over three nodes with their replicas: 22.4 KiB each, and 17.7 KiB after two changes that were measured only together.
+A channel of tokio keeps a block of 32 events, and a node of a `BTreeMap` has room for eleven streams. rustls takes 7.6 KiB of the rest.
+
+## Conformance
+
+`eclipse/paho.mqtt.testing` (9d7bb80) ran against one node, a new one for each test, with `--mqtt-anonymous --mqtt-prefix mqtt/ --mqtt-max-keep-alive 60s` and `namespace create mqtt/ --group-levels 0`.
+17 of 37 tests passed with QoS 1, because most publish at QoS 2 whatever the server announces. 33 pass now, against a target of 36.
+
+| Test | Why it fails |
 |---|---|
-| Packet identifiers in the session's record, with a model | QoS 2. Until then, offer Maximum QoS 1 |
-| A flag in `Connected` for a resumed session without filters | An exact Session Present |
-| `saved_at_ms` in a message | Message Expiry Interval |
-| Headers in the sends and events of peers | A backend that reads subjects and properties, or sends to one subject |
-| A join by a peer that creates its group | A backend that starts before its devices |
-| Pipelined publications | More than one publication per commit and connection |
-| A `not_before` time per user, and a deny record per group | Kicks and bans. A removed device can subscribe again |
-| A session that several connections share | `$share` |
-| Listing and deleting sessions in the API | Operators |
+| `subscribe_failure`, in both versions | It needs a denied filter for a client without a password. In MQTT 5 it also expects 0x80 instead of 0x87 |
+| `subscribe_options` | One client publishes without waiting for another's SUBACK, which takes three commits. `request_response` has the same race, and failed in two of three runs |
+| `shared_subscriptions` | Not built. It needs a session that several connections share |
 
-The adapter must document two deviations. Packet identifiers change with each connection, and a retained value that a lost connection has not acknowledged is not repeated.
+## Not built
+
+- Shared subscriptions, and transient messages for devices.
+- Headers in the sends and events of peers, so a backend cannot read a subject or send to one.
+- A ban from one group: a removed device can subscribe again while its token covers that. Listing and deleting sessions.
+- A limit of the stored sessions and groups of one user. Only their rates are limited.

@@ -120,6 +120,22 @@ def test_each_limit_is_refused(edge, issuer):
     assert MqttClient(edge, "a", issuer.create_token("other")).code == 0
 
 
+def test_silent_sockets_beyond_the_limit_make_room(start_cluster, issuer):
+    cluster = start_cluster(init_arguments=["--replicas", "1"], environment={"LISTCAST_LOG": "listcast_mqtt=debug"})
+    executable = cluster.directory / "listcast"
+    executable.write_text(f'#!/bin/sh\nulimit -n 320\nexec {cluster.executable} "$@"\n')
+    executable.chmod(0o755)
+    cluster.executable = executable
+    edge = add_edge(cluster, "--mqtt-jwks", issuer.key_file)
+    silent_sockets = [socket.create_connection((edge.ip, MQTT_PORT)) for _ in range(30)]
+    assert MqttClient(edge, "a", issuer.create_token()).code == 0
+    assert silent_sockets[0].recv(1) == b""
+    assert poll_until(lambda: "closing a stalled MQTT connection" in edge.log_file.read_text(), 60)
+    clients = [MqttClient(edge, "a", issuer.create_token(str(index))) for index in range(200)]
+    assert {client.code for client in clients} == {0, 0x89}
+    edge.create_group("room", [edge])
+
+
 def test_stalled_clients_block_no_other(edge, issuer):
     silent_sockets = [socket.create_connection((edge.ip, MQTT_PORT)) for _ in range(20)]
     stalled, reader, sender = (

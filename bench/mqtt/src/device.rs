@@ -47,8 +47,8 @@ struct Device {
 pub async fn run_device(run: Arc<Run>, index: usize, mut requests: UnboundedReceiver<Instant>) -> Result<()> {
     let mut device = Device { run: run.clone(), index, sent_count: 0, received_counts: [0; GROUP_SIZE] };
     let permit = run.connect_permits.acquire().await?;
-    let mut socket =
-        device.connect(run.addresses[if run.is_failover { 0 } else { index % run.addresses.len() }]).await?.0;
+    let node_count = run.addresses.len();
+    let (mut socket, _) = device.connect_until_accepted(if run.is_failover { 0 } else { index % node_count }).await;
     let topic_filters = vec![(device.format_topic().into(), QoS::AtLeastOnce)];
     socket.send(Packet::Subscribe { packet_id: NonZeroU16::MIN, topic_filters }).await?;
     let answer = socket.next().await.transpose()?;
@@ -63,13 +63,8 @@ pub async fn run_device(run: Arc<Run>, index: usize, mut requests: UnboundedRece
     if !run.is_failover {
         return result;
     }
-    let mut socket = loop {
-        match device.connect(run.addresses[rand::random_range(1..run.addresses.len())]).await {
-            Ok((socket, true)) => break socket,
-            Ok(_) => bail!("device {index} has lost its session"),
-            Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
-        }
-    };
+    let (mut socket, is_session_present) = device.connect_until_accepted(1 + index % (node_count - 1)).await;
+    ensure!(is_session_present, "device {index} has lost its session");
     run.resumed_count.fetch_add(1, Relaxed);
     socket.send(device.create_publish(Instant::now())).await?;
     device.exchange_messages(socket, &mut requests).await
@@ -78,6 +73,15 @@ pub async fn run_device(run: Arc<Run>, index: usize, mut requests: UnboundedRece
 impl Device {
     fn format_topic(&self) -> String {
         format!("room{}/chat", self.index / GROUP_SIZE)
+    }
+
+    async fn connect_until_accepted(&self, node_index: usize) -> (Socket, bool) {
+        loop {
+            match self.connect(self.run.addresses[node_index]).await {
+                Ok(connection) => return connection,
+                Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
+            }
+        }
     }
 
     /// Also returns Session Present.

@@ -138,7 +138,8 @@ pub(crate) struct Connection {
     loaded_state: Bytes,
     /// The commands from before [`DeviceEvent::Connected`]. Their checks need the session's filters.
     deferred_commands: Vec<DeviceCommand>,
-    streams: BTreeMap<GroupName, Stream>,
+    /// Boxed, because a node of the map has room for eleven.
+    streams: BTreeMap<GroupName, Box<Stream>>,
     window: Window,
 }
 
@@ -183,14 +184,14 @@ impl Connection {
     }
 
     pub fn find_stream(&mut self, group: &GroupName) -> Option<&mut Stream> {
-        self.streams.get_mut(group)
+        self.streams.get_mut(group).map(Box::as_mut)
     }
 
     fn open_link<'a>(
         &'a mut self,
         context: &'a Context<'a>,
         shared: &'a mut Shared,
-    ) -> (Link<'a>, &'a mut BTreeMap<GroupName, Stream>) {
+    ) -> (Link<'a>, &'a mut BTreeMap<GroupName, Box<Stream>>) {
         let is_serving = self.is_open() && self.phase == Phase::Established;
         let Self { id, identity, window, streams, .. } = self;
         (Link { context, shared, id: *id, identity, window, is_serving }, streams)
@@ -273,12 +274,12 @@ impl Connection {
     }
 
     fn count_changes(&self) -> usize {
-        self.deferred_commands.len() + self.streams.values().map(Stream::get_change_count).sum::<usize>()
+        self.deferred_commands.len() + self.streams.values().map(|stream| stream.get_change_count()).sum::<usize>()
     }
 
     fn check_filter_count(&self, group: &GroupName, pattern: &str) -> Result<(), OperationError> {
-        let filters = self.streams.get(group).map_or(&[][..], Stream::get_filters);
-        let count = self.streams.values().map(Stream::count_possible_filters).sum::<usize>();
+        let filters = self.streams.get(group).map_or(&[][..], |stream| stream.get_filters());
+        let count = self.streams.values().map(|stream| stream.count_possible_filters()).sum::<usize>();
         if count >= MAX_SUBSCRIPTION_COUNT && filters.iter().all(|filter| filter.pattern != pattern) {
             let message = format!("a session has at most {MAX_SUBSCRIPTION_COUNT} subscriptions");
             return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
@@ -287,7 +288,10 @@ impl Connection {
     }
 
     fn push_change(&mut self, context: &Context, shared: &mut Shared, group: GroupName, token: u64, change: Change) {
-        self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group.clone())).push_change(token, change);
+        self.streams
+            .entry(group.clone())
+            .or_insert_with(|| Stream::new(group.clone()).into())
+            .push_change(token, change);
         self.advance_stream(context, shared, &group);
     }
 
@@ -409,7 +413,7 @@ impl Connection {
     ) {
         self.loaded_state = front_end_state;
         for (group, filters) in groups {
-            self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group)).load_filters(filters);
+            self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group).into()).load_filters(filters);
         }
         let Some((epoch, StoredWill { group, send, .. })) = due_will else { return self.establish(context, shared) };
         let send = DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send };

@@ -6,27 +6,57 @@ use listcast_edge::{ConnectOptions, ConnectionId, DeviceCommand, DeviceEvent, MA
 use listcast_group::{ErrorCode, OperationError};
 use listcast_peer::Peer;
 use listcast_wire::Time;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, WeakUnboundedSender, unbounded_channel};
+use std::task::{Context, Poll, Waker};
+
+/// The capacity that an empty queue of events keeps.
+const IDLE_CAPACITY: usize = 4;
 
 /// One connection of a device. Dropping it ends the connection as a lost one, so its will is sent.
 ///
 /// The node authorizes nothing: a device can send to and subscribe to any group that its caller passes on.
 pub struct Device {
     link: Link,
-    /// The window and `unanswered_count` bound it.
-    events: UnboundedReceiver<DeviceEvent>,
     unanswered_count: usize,
     /// The commands from before the caller has received [`DeviceEvent::Connected`], which publications must follow.
     early_commands: Option<Vec<DeviceCommand>>,
     _node: Node,
 }
 
+/// The events of one device. A channel of tokio would keep a block of 32 events for each idle connection.
+#[derive(Default)]
+struct EventQueue {
+    /// The window and the limit of unanswered commands bound it.
+    events: VecDeque<DeviceEvent>,
+    waker: Option<Waker>,
+    is_closed: bool,
+}
+
+/// The event loop's end of a queue, which it closes when it is dropped.
+struct EventSender(Arc<Mutex<EventQueue>>);
+
+impl EventSender {
+    fn update_queue(&self, update: impl FnOnce(&mut EventQueue)) {
+        let mut queue = self.0.lock();
+        update(&mut queue);
+        let waker = queue.waker.take();
+        drop(queue);
+        waker.into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Drop for EventSender {
+    fn drop(&mut self) {
+        self.update_queue(|queue| queue.is_closed = true);
+    }
+}
+
 /// Names a connection of the event loop. An ID alone could be that of a later peer instance.
 #[derive(Clone)]
-pub(crate) struct Address(ConnectionId, WeakUnboundedSender<DeviceEvent>);
+pub(crate) struct Address(ConnectionId, Arc<Mutex<EventQueue>>);
 
 /// Ends its connection when it is dropped, also if the caller of [`Node::connect_device`] has stopped waiting.
 pub(crate) struct Link {
@@ -35,7 +65,7 @@ pub(crate) struct Link {
 }
 
 pub(crate) enum DeviceRequest {
-    Connect(ConnectOptions, UnboundedSender<DeviceEvent>, Reply<Link>),
+    Connect(ConnectOptions, Reply<Link>),
     Command(Address, DeviceCommand),
 }
 
@@ -54,9 +84,8 @@ impl Drop for Link {
 impl Node {
     /// Starts the connection of a device. Its first event is [`DeviceEvent::Connected`], unless the claim fails.
     pub async fn connect_device(&self, options: ConnectOptions) -> Result<Device, OperationError> {
-        let (sender, events) = unbounded_channel();
-        let link = self.call(|reply| Command::Device(DeviceRequest::Connect(options, sender, reply).into())).await?;
-        Ok(Device { link, events, unanswered_count: 0, early_commands: Some(Vec::new()), _node: self.clone() })
+        let link = self.call(|reply| Command::Device(DeviceRequest::Connect(options, reply).into())).await?;
+        Ok(Device { link, unanswered_count: 0, early_commands: Some(Vec::new()), _node: self.clone() })
     }
 }
 
@@ -87,8 +116,17 @@ impl Device {
 
     /// Like [`Self::recv`], for a caller that polls.
     pub fn poll_recv(&mut self, context: &mut Context) -> Poll<DeviceEvent> {
-        let event =
-            ready!(self.events.poll_recv(context)).unwrap_or_else(|| DeviceEvent::Closed(Err(create_stopped_error())));
+        let mut queue = self.link.address.1.lock();
+        let event = match queue.events.pop_front() {
+            Some(event) => event,
+            None if queue.is_closed => DeviceEvent::Closed(Err(create_stopped_error())),
+            None => {
+                queue.events.shrink_to(IDLE_CAPACITY);
+                queue.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+        };
+        drop(queue);
         self.early_commands.take().into_iter().flatten().for_each(|command| self.link.push_command(command));
         if !matches!(event, DeviceEvent::Connected { .. } | DeviceEvent::Delivery(..) | DeviceEvent::Closed(_)) {
             self.unanswered_count -= 1;
@@ -112,20 +150,20 @@ impl DeviceRequest {
 
 /// The event loop's ends of the connections of one peer instance.
 #[derive(Default)]
-pub(crate) struct DeviceQueues(FxHashMap<ConnectionId, UnboundedSender<DeviceEvent>>);
+pub(crate) struct DeviceQueues(FxHashMap<ConnectionId, EventSender>);
 
 impl DeviceQueues {
     pub(crate) fn apply_request(&mut self, peer: &mut Peer, now: Time, inbox: &Arc<Inbox>, request: DeviceRequest) {
         match request {
-            DeviceRequest::Connect(options, sender, reply) => {
+            DeviceRequest::Connect(options, reply) => {
                 let link = peer.connect_device(now, options).map(|id| {
-                    let address = Address(id, sender.downgrade());
-                    self.0.insert(id, sender);
+                    let address = Address(id, Arc::default());
+                    self.0.insert(id, EventSender(address.1.clone()));
                     Link { address, inbox: inbox.clone() }
                 });
                 drop(reply.send(link));
             }
-            DeviceRequest::Command(Address(id, sender), command) if sender.strong_count() > 0 => {
+            DeviceRequest::Command(Address(id, queue), command) if !queue.lock().is_closed => {
                 peer.handle_device_command(now, id, command);
             }
             DeviceRequest::Command(..) => {}
@@ -136,7 +174,9 @@ impl DeviceQueues {
     pub(crate) fn forward_events(&mut self, peer: &mut Peer) {
         while let Some((id, event)) = peer.poll_device_event() {
             let is_last = matches!(event, DeviceEvent::Closed(_));
-            drop(self.0.get(&id).map(|sender| sender.send(event)));
+            if let Some(sender) = self.0.get(&id) {
+                sender.update_queue(|queue| queue.events.push_back(event));
+            }
             if is_last {
                 self.0.remove(&id);
             }

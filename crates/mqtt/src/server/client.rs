@@ -20,7 +20,7 @@ use tokio::time::{Sleep, sleep, timeout};
 
 /// The time for the handshakes and the CONNECT packet.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// After this time, a connection without a CONNECT packet makes room for a newer one.
+/// After this time, a connection without a CONNECT packet may have to make room for a newer one.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// The time that a client has to read its last packet.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -58,7 +58,10 @@ async fn start_client(state: &ServerState, socket: Socket, permit: OwnedSemaphor
             result.inspect_err(|error| tracing::debug!(%error, "an MQTT handshake has failed")).ok()?
         }
         () = sleep(CONNECT_TIMEOUT) => return None,
-        () = sleep(GRACE_PERIOD).then(|()| state.eviction.notified()) => return None,
+        () = sleep(GRACE_PERIOD).then(|()| state.eviction.notified()) => {
+            tracing::debug!("closing a stalled MQTT connection without a CONNECT packet");
+            return None;
+        }
     };
     let admission = async {
         let packet = packet?;

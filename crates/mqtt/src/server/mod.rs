@@ -22,13 +22,15 @@ use std::time::{Duration, Instant};
 use std::{fs::File, thread};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::sleep;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 const MAX_THREAD_COUNT: usize = 4;
 /// The most connections that have yet to show a token.
 const MAX_HANDSHAKE_COUNT: u64 = 4096;
+/// If none of them ends within this time, they count as stalled.
+const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_KEY_FILE_BYTES: u64 = 1 << 20;
 /// The interval at which the key file and the cluster's settings are read.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -78,7 +80,7 @@ struct ServerState {
     registry: Registry,
     descriptor_limit: u64,
     handshake_permits: Arc<Semaphore>,
-    /// Ends the oldest connection that has no CONNECT packet after its grace period.
+    /// Ends the connections that have no CONNECT packet after their grace period.
     eviction: Notify,
 }
 
@@ -189,11 +191,7 @@ async fn accept_clients(state: Arc<ServerState>, listener: TcpListener, is_webso
     for worker in workers.iter().cycle() {
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
-                if state.handshake_permits.available_permits() == 0 {
-                    state.eviction.notify_one();
-                }
-                let permit =
-                    state.handshake_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+                let permit = state.reserve_handshake().await;
                 worker.spawn(client::serve_client(state.clone(), Socket { stream, is_websocket }, permit));
             }
             Err(error) => {
@@ -228,6 +226,16 @@ impl ServerState {
     /// of the limit is for the storage and the API.
     fn has_room_for(&self, stream: &TcpStream) -> bool {
         (stream.as_raw_fd() as u64) < self.descriptor_limit / 8 * 5
+    }
+
+    /// While handshakes end, new connections wait in the kernel. Evicting any would waste the work that they have cost.
+    async fn reserve_handshake(&self) -> OwnedSemaphorePermit {
+        loop {
+            match timeout(STALL_TIMEOUT, self.handshake_permits.clone().acquire_owned()).await {
+                Ok(permit) => return permit.expect("the semaphore is never closed"),
+                Err(_) => self.eviction.notify_waiters(),
+            }
+        }
     }
 
     async fn refresh_policy(&self) -> Result<(), Refusal> {
