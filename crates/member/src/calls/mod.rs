@@ -5,6 +5,7 @@ mod base_latency;
 mod errors;
 mod fan_out_pauses;
 mod latency_window;
+mod pending;
 mod session_counters;
 mod silence;
 #[cfg(test)]
@@ -21,9 +22,10 @@ use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, Request, Response};
 use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use pending::PendingCalls;
 use rustc_hash::FxHashMap;
 use silence::{MIN_SILENCE_TIMEOUT, Silence};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 use window::{MAX_BURST_BYTES, MAX_OVERLOAD_WAIT, ShardWindow};
 
@@ -97,15 +99,13 @@ impl GroupQueue {
 #[derive(Default)]
 pub(crate) struct Calls {
     last_counter: u64,
-    /// Boxed, because the map moves its values.
-    pending: BTreeMap<u64, Box<PendingCall>>,
+    pending: PendingCalls,
     pending_bytes: usize,
     queues: FxHashMap<GroupName, GroupQueue>,
     /// The sum over `queues`. Unlike their calls in flight, it does not grow with a flood of a few groups.
     first_call_bytes: usize,
     windows: FxHashMap<ShardId, ShardWindow>,
     backlogs: backlogs::Backlogs,
-    deadlines: BTreeSet<(Time, u64)>,
     /// When the sends of overloading callers are refused unless they have been transmitted, in order.
     overdue_times: VecDeque<(Time, u64)>,
     retries: Timers<GroupName>,
@@ -139,7 +139,6 @@ impl Calls {
         if request.operation.as_send().is_some() {
             self.backlogs.add_send(context.now, request.source, size);
         }
-        self.deadlines.insert((context.now + request.timeout, self.last_counter));
         let window = self.windows.entry(shard).or_default();
         window.pending_bytes += size;
         let page_bytes = estimate_page_size(context, &request, self.queues.contains_key(&group));
@@ -160,7 +159,7 @@ impl Calls {
         }
         let is_held = call.is_held(context.now, window.silence.as_ref())
             || self.transients.holds_call(self.last_counter, &call.request);
-        self.pending.insert(self.last_counter, Box::new(call));
+        self.pending.insert_call(self.last_counter, call);
         let queue = self.queues.entry(group.clone()).or_insert_with(|| {
             self.first_call_bytes += size;
             GroupQueue::new(shard, outbox.find_primary(context, &group), size)
@@ -249,7 +248,7 @@ impl Calls {
             let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.shard == shard) else { continue };
             queue.is_waiting = false;
             let Some(&counter) = queue.counters.get(queue.sent_count) else { continue };
-            let PendingCall { ref request, page_bytes, submission_time, transmit_time, .. } = *self.pending[&counter];
+            let PendingCall { ref request, page_bytes, submission_time, transmit_time, .. } = self.pending[counter];
             // A call that would time out in flight is refused while that is still true.
             let needed_time = (request.timeout / 2).min(2 * self.reply_latency.get_timeout());
             let is_too_late = context.now + needed_time > submission_time + request.timeout;
@@ -270,7 +269,7 @@ impl Calls {
                 }
                 // The end of those sends schedules the group again.
                 _ if self.transients.holds_call(counter, request) => continue,
-                _ if self.pending[&counter].is_held(context.now, window.silence.as_ref()) => {
+                _ if self.pending[counter].is_held(context.now, window.silence.as_ref()) => {
                     self.hold_group(context, outbox, group);
                     continue;
                 }
@@ -302,7 +301,7 @@ impl Calls {
         let reply_timeout = self.get_reply_timeout(context);
         let Some(queue) = self.queues.get_mut(group).filter(|queue| queue.primary.is_some()) else { return };
         let window = self.windows.entry(queue.shard).or_default();
-        let call = self.pending.get_mut(&queue.counters[queue.sent_count]).expect("a queued call is pending");
+        let call = self.pending.get_mut(queue.counters[queue.sent_count]).expect("a queued call is pending");
         call.is_repeated = call.transmit_time.replace(context.now).is_some();
         outbox.statistics.call_retry_count += u64::from(call.is_repeated);
         // A read may wait at its shard for as long as its caller has asked.
@@ -449,7 +448,7 @@ impl Calls {
         let is_sampled = (self.last_counter + u64::from(context.local.index.0)).is_multiple_of(sample_interval);
         let lane = if is_sampled || queue.backoff.attempt_count() >= 3 { Lane::Data } else { Lane::Recoverable };
         for index in 0..queue.repeated_count {
-            self.pending.entry(queue.counters[index]).and_modify(|call| call.is_repeated = true);
+            self.pending.get_mut(queue.counters[index]).into_iter().for_each(|call| call.is_repeated = true);
             send_call(&self.pending, outbox, (queue, index), lane);
         }
         outbox.statistics.call_retry_count += queue.repeated_count as u64;
@@ -461,18 +460,17 @@ impl Calls {
 
     pub fn run_timers(&mut self, context: &Context, outbox: &mut Outbox) {
         outbox.saturated_until.take_if(|time| *time <= context.now);
-        while !self.deadlines.is_empty()
-            && let Some(&(deadline, counter)) = self.deadlines.first()
+        while let Some((deadline, counter)) = self.pending.get_first_deadline()
             && deadline <= context.now
         {
-            let PendingCall { ref request, transmit_time, .. } = *self.pending[&counter];
+            let PendingCall { ref request, transmit_time, .. } = self.pending[counter];
             let shard = self.queues[&request.group].shard;
             transmit_time.into_iter().for_each(|time| self.windows.entry(shard).or_default().handle_timeout(time));
             self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request));
             self.fill_window(context, outbox, shard);
         }
         while let Some((_, counter)) = self.overdue_times.pop_front_if(|(time, _)| *time <= context.now) {
-            if self.pending.get(&counter).is_some_and(|call| call.transmit_time.is_none()) {
+            if self.pending.get(counter).is_some_and(|call| call.transmit_time.is_none()) {
                 self.refuse_excess(context.now, counter);
             }
         }
@@ -490,7 +488,7 @@ impl Calls {
 
     /// Refuses a waiting send of an overloading caller.
     fn refuse_excess(&mut self, now: Time, counter: u64) {
-        self.backlogs.record_refusal(now, self.pending[&counter].request.source);
+        self.backlogs.record_refusal(now, self.pending[counter].request.source);
         self.fail_call(counter, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into());
     }
 
@@ -504,7 +502,7 @@ impl Calls {
 
     /// Returns the call and the shard whose window must be filled.
     fn remove_call(&mut self, counter: u64) -> Option<(PendingCall, ShardId)> {
-        let call = self.pending.remove(&counter)?;
+        let call = self.pending.remove_call(counter)?;
         let (group, size) = (&call.request.group, get_request_size(&call.request));
         let queue = self.queues.get_mut(group).expect("a pending call is queued");
         let (shard, index) = (queue.shard, queue.counters.partition_point(|&earlier| earlier < counter));
@@ -524,7 +522,6 @@ impl Calls {
             self.backlogs.remove_send(call.request.source, size);
         }
         self.transients.wake_group(group);
-        self.deadlines.remove(&(call.submission_time + call.request.timeout, counter));
         if queue.counters.is_empty() {
             self.first_call_bytes -= queue.first_call_bytes;
             self.queues.remove(group);
@@ -540,11 +537,8 @@ impl Calls {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        // An emptied set keeps its root node, which would be a cache miss.
-        let deadline =
-            if self.deadlines.is_empty() { None } else { self.deadlines.first().map(|(deadline, _)| *deadline) };
         [
-            deadline,
+            self.pending.get_first_deadline().map(|(deadline, _)| deadline),
             self.retries.get_earliest(),
             self.pauses.get_earliest(),
             self.probes.get_earliest(),
@@ -559,15 +553,10 @@ impl Calls {
 }
 
 /// Sends the call at `index` of `queue` to the queue's primary.
-fn send_call(
-    pending: &BTreeMap<u64, Box<PendingCall>>,
-    outbox: &mut Outbox,
-    (queue, index): (&GroupQueue, usize),
-    lane: Lane,
-) {
+fn send_call(pending: &PendingCalls, outbox: &mut Outbox, (queue, index): (&GroupQueue, usize), lane: Lane) {
     let (counter, previous) = (queue.counters[index], index.checked_sub(1).map(|index| queue.counters[index]));
-    let floor = pending.first_key_value().map_or(counter, |(&first, _)| first);
-    let request = &pending[&counter].request;
+    let floor = pending.get_lowest_counter().unwrap_or(counter);
+    let request = &pending[counter].request;
     let Request { group, operation, session, is_operator, .. } = request.clone();
     let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, group, operation });
     outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);

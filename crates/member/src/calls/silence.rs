@@ -97,7 +97,7 @@ impl Calls {
 
     /// Handles a call that its primary has dropped. If that was its only transmission, it is held like a new call.
     pub fn handle_no_quorum(&mut self, context: &Context, outbox: &mut Outbox, counter: u64) {
-        let Some(call) = self.pending.get_mut(&counter) else { return };
+        let Some(call) = self.pending.get_mut(counter) else { return };
         let group = call.request.group.clone();
         let window = self.windows.entry(self.queues[&group].shard).or_default();
         window.silence.get_or_insert_with(|| Silence::new(context.now)).start_time = context.now;

@@ -6,6 +6,7 @@ use listcast_directory::{Change, ClusterSettings, Directory, NetworkConditions};
 use listcast_group::credit::CreditController;
 use listcast_group::{Outcome, SubscriberId};
 use listcast_wire::{PeerId, PeerIndex};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::LazyLock;
 
