@@ -89,3 +89,4 @@ Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` stil
 | cli: `group_features`, `websocket`; node: `cluster`; conformance: `test_features`, `test_scenarios`, `test_node_failures` | They expect the fields `saved_at_ms`, `next_before`, `remaining_count` and `public`. Most accept any timestamp | Messages, pages and summaries have new fields |
 | peer: golden files | The check that a sample prints the variant in its name exempts `None`, `Some` and their extended forms | An extended field does not print its variant |
 | sim: the checker of features | It finds a state by its sequence, expects the chat group in a list, and the workload makes up to 600 calls instead of 400 | The workload has a new group and new calls |
+| sim: the size of a datagram | One to the sender's own IP address may have 8,192 bytes | That is the wire format's limit between two processes with one address. Seed 7100247 sent such a probe. The limit of 1,400 holds for every other address |

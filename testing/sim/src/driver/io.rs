@@ -13,6 +13,8 @@ use crate::worker::{IoEvent, Output};
 use crate::{DiskCondition, draw_duration};
 
 const MAX_DATAGRAM_BYTES: usize = 1400;
+/// The limit for a datagram to the sender's own IP address.
+const MAX_LOOPBACK_DATAGRAM_BYTES: usize = 8192;
 const MAX_ACKNOWLEDGMENT_BYTES: usize = 200;
 const SOCKET_BUFFER_DATAGRAMS: usize = 256;
 /// A peer whose timer is still due after this many consecutive flushes would use a whole core.
@@ -83,7 +85,8 @@ impl Driver<'_> {
             let clock_time = process.read_clock(self.now);
             let Some(transmit) = process.peer.poll_transmit(clock_time, buffer) else { break };
             let (to, segment_size) = (transmit.destination, transmit.segment_size.unwrap_or(buffer.len()));
-            let is_size_valid = (1..=MAX_DATAGRAM_BYTES).contains(&segment_size);
+            let max_bytes = if to.ip() == address.ip() { MAX_LOOPBACK_DATAGRAM_BYTES } else { MAX_DATAGRAM_BYTES };
+            let is_size_valid = (1..=max_bytes).contains(&segment_size);
             let Some(receiver) = find_peer(to).filter(|receiver| *receiver < network.sites.len() && is_size_valid)
             else {
                 return Promise::NoCrash
