@@ -7,7 +7,9 @@ use crate::outbox::{MemberOutput, Outbox};
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, ReportMode, get_report_period};
 use listcast_group::protocol::ToShard;
-use listcast_wire::{Endpoint, Lane, PeerIndex, Time, encode_into, get_encoded_length, prefetch_value};
+use listcast_wire::{
+    Endpoint, Lane, PeerIndex, Threshold, ThresholdKind, Time, encode_into, get_encoded_length, prefetch_value,
+};
 use rand::RngExt;
 use std::time::Duration;
 
@@ -21,6 +23,11 @@ const MAX_BLOCK_LENGTH: usize = 4096;
 /// A primary may have failed before it logged the acks of this many periods, the failover included.
 const UNLOGGED_PERIOD_COUNT: u32 = 6;
 
+/// Many reports leave in slices, with the flushes in the last eighth of their period. All at once would delay the sends at this
+/// peer, and then at each replica. See `journal/io-threads.md`.
+const MIN_SLICE_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::CatchUp, 512, 4);
+const MAX_SLICE_COUNT: usize = 12;
+
 /// A membership is loaded this many reports before its own.
 const PREFETCH_DISTANCE: usize = 8;
 
@@ -28,6 +35,8 @@ pub(super) struct ReportQueue {
     keys: Vec<Key>,
     /// A flush from the first time on sends the reports, so that few need a wake-up at the second.
     due_times: Option<(Time, Time)>,
+    /// Once a slice has left, how many of the first `keys` are of this period, and the length of a slice.
+    remainder: Option<(usize, usize)>,
     /// The deadline of the previous reports.
     previous_deadline: Time,
     /// Random, so that the members of a large group do not report together.
@@ -45,6 +54,7 @@ impl ReportQueue {
         Self {
             keys: Vec::new(),
             due_times: None,
+            remainder: None,
             previous_deadline: Time::default(),
             phase,
             review_time: Time::default(),
@@ -67,6 +77,28 @@ impl ReportQueue {
         let (period, start) = (get_period_micros(context), context.now.max(self.previous_deadline));
         let deadline = start + Duration::from_micros(period - (start.0 + u64::from(self.phase)) % period);
         self.due_times = Some((Time(deadline.0.saturating_sub(period / 8)), deadline));
+    }
+
+    /// Removes the keys whose reports leave now, which are all of this period at its deadline.
+    fn take_slice(&mut self, context: &Context) -> Vec<Key> {
+        let (now, key_count) = (context.now, self.keys.len());
+        let (due_count, slice_length) = self
+            .remainder
+            .take()
+            .unwrap_or((key_count, MIN_SLICE_LENGTH.get().max(key_count.div_ceil(MAX_SLICE_COUNT))));
+        let deadline = self.due_times.take().map_or(now, |(_, deadline)| deadline);
+        let length = if now < deadline { due_count.min(slice_length) } else { due_count };
+        let mut later_keys = Vec::with_capacity((key_count - length).max(key_count.min(1024)));
+        later_keys.extend(self.keys.drain(length..));
+        let keys = std::mem::replace(&mut self.keys, later_keys);
+        self.previous_deadline = deadline;
+        if length < due_count {
+            self.remainder = Some((due_count - length, slice_length));
+            self.due_times = Some((now + (deadline - now) / due_count.div_ceil(slice_length) as u32, deadline));
+        } else if !self.keys.is_empty() {
+            self.start_period(context);
+        }
+        keys
     }
 
     pub fn is_due(&self, now: Time) -> bool {
@@ -106,15 +138,13 @@ impl Inbox {
         }
     }
 
-    /// Returns the reports of this period, each with its primary and whether it must not be relayed. A report that has
+    /// Returns the reports that leave now, each with its primary and whether it must not be relayed. A report that has
     /// no primary is dropped: the next primary asks for it.
     fn take_due_reports(&mut self, context: &Context, outbox: &Outbox) -> Vec<((Endpoint, bool), Report)> {
-        self.reports.previous_deadline = self.reports.due_times.take().map_or(context.now, |(_, deadline)| deadline);
+        let keys = self.reports.take_slice(context);
         let period_count =
             (self.reports.previous_deadline.0 + u64::from(self.reports.phase)) / get_period_micros(context);
-        let mut reports = Vec::with_capacity(self.reports.keys.len());
-        let keys = Vec::with_capacity(self.reports.keys.len().min(1024));
-        let keys = std::mem::replace(&mut self.reports.keys, keys);
+        let mut reports = Vec::with_capacity(keys.len());
         for (index, &key) in keys.iter().enumerate() {
             let later_key = keys.get(index + PREFETCH_DISTANCE);
             later_key.and_then(|&key| self.table.entries.get(key)).into_iter().for_each(prefetch_value);
@@ -204,5 +234,41 @@ impl Inbox {
                 primaries: relayed,
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_directory::{ClusterSettings, Directory, NetworkConditions};
+    use listcast_wire::PeerId;
+
+    /// Returns the time and the length of each slice of two periods, with a flush at each multiple of `flush_interval_ms`.
+    fn list_slices(key_count: usize, flush_interval_ms: usize) -> Vec<(u64, usize)> {
+        let (directory, mut queue) = (Directory::new([1; 16], ClusterSettings::default()), ReportQueue::new(0));
+        let (mut slices, mut taken_keys, mut queued_count) = (Vec::new(), Vec::new(), 0);
+        for time_ms in (0..=400).step_by(flush_interval_ms) {
+            let (now, network) = (Time(time_ms * 1000), &NetworkConditions::UNMEASURED);
+            let context =
+                Context { now, directory: &directory, local: Endpoint::default(), local_id: PeerId([1; 16]), network };
+            if queue.is_due(now) {
+                let keys = queue.take_slice(&context);
+                slices.push((time_ms, keys.len()));
+                taken_keys.extend(keys);
+            }
+            for _ in 0..if time_ms == 0 { key_count } else { usize::from(time_ms == 180) } {
+                queue.queue_report(&context, queued_count, &mut Membership::new("group".parse().unwrap()));
+                queued_count += 1;
+            }
+        }
+        assert!(taken_keys.into_iter().eq(0..queued_count) && queue.poll_timeout().is_none());
+        slices
+    }
+
+    #[test]
+    fn many_reports_leave_in_slices_by_their_deadline_and_later_ones_in_the_next_period() {
+        assert_eq!(list_slices(512, 1), [(175, 512), (375, 1)]);
+        assert_eq!(list_slices(1100, 1), [(175, 512), (184, 512), (192, 76), (375, 1)]);
+        assert_eq!(list_slices(12_000, 20), [(180, 1000), (200, 11_000), (380, 1)]);
     }
 }
