@@ -18,6 +18,9 @@ pub(super) const MAX_FLUSH_BODY_BYTES: usize = 64 << 10;
 /// The driver borrows the core at this interval to read its status. So it also waits for a core that hangs.
 pub(super) const STATUS_INTERVAL: Duration = Duration::from_millis(25);
 
+/// The cache misses of this many inputs overlap.
+const PREFETCH_INPUT_COUNT: usize = 24;
+
 pub(super) struct Detached {
     pub roles: MemberRoles,
     /// The core's directory as of the inputs that have been handled.
@@ -133,6 +136,9 @@ impl Detached {
     ) {
         let start_offset = self.body_offset;
         while self.body_offset - start_offset < max_body_bytes {
+            if self.inputs.len().is_multiple_of(PREFETCH_INPUT_COUNT) {
+                self.prefetch_memberships();
+            }
             let Some(input) = self.inputs.pop_front() else { return };
             match input {
                 Input::FromShard(from, message) => {
@@ -156,6 +162,17 @@ impl Detached {
                 Input::BacklogEnded(endpoint) => self.backlogged_hops.retain(|&hop| hop != endpoint),
             }
         }
+    }
+
+    /// Starts loading the memberships that the multicasts among the next inputs name. A wrong guess costs only time.
+    fn prefetch_memberships(&self) {
+        let mut bodies = &self.bodies[self.body_offset..];
+        let groups = self.inputs.iter().take(PREFETCH_INPUT_COUNT).filter_map(|input| {
+            let Input::Multicast(length) = *input else { return None };
+            // The zero is the index of `Broadcast::Message`, which begins with its group.
+            listcast_wire::decode(bodies.split_off(..length)?.strip_prefix(&[0])?).ok()
+        });
+        self.roles.member.prefetch_memberships(groups);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
