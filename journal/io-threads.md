@@ -49,6 +49,17 @@ Saturated, with five nodes. The rows of one block are from one machine.
 | And the send thread | 145; 155; 158 | 20; 18; 17 |
 | And prefetching the memberships of a datagram's multicasts (bdd1440f; removed) | 143; 154; 159 | 19; 19; 16 |
 
+With the network on its own thread too, the member and the connections remain on the event loop. These runs have `window=500`, and each lacks one change:
+
+| Build | Sends/s, thousands | At 150,000 sends/s: p50, ms | p99 |
+|---|---|---|---|
+| All changes | 201; 206; 195 | 8.5; 8.2; 9.7 | 28; 31; 30 |
+| Without the slices: a period's reports leave in up to 12 parts, over its last eighth | 185; 192; 181 | 9.7; 8.7; 9.5 | 32; 20; 33 |
+| Without prefetching the memberships of the next 24 multicasts from the network thread | 191; 176; 200 | 9.7; 9.2; 9.7 | 31; 31; 24 |
+
+The slices were meant for the p99, and did not change it. The gain of the prefetching is within the noise. The first row also ran first in each round.
+The unresolved calls are now hashed instead of sorted twice. That was not timed by itself: the sorted maps had 1.9% of the loop, and the replacement has 1.8% of what is now half as much work.
+
 Testing a token's empty prefix with `memcmp` took 1.3% of the loop in the profile, because its masked load from a dangling pointer is slow. That call is skipped.
 
 ## What did not work
@@ -62,3 +73,29 @@ Testing a token's empty prefix with `memcmp` took 1.3% of the loop in the profil
 
 A thread that only receives and decrypts, and one that writes to the connections, were not built. They would take 4% and 3.5% off the loop, and the first would let timers expire before earlier datagrams are read.
 [Moving the whole transport](worker-threads.md) takes more, and keeps that order.
+
+## The driver
+
+At 200,000 sends/s each application's thread uses 62% of a core, and the pacer 59%. The whole driver takes 3.6 cores there and 2.6 at 60,000 sends/s, because its batches grow.
+So a send costs it 7 µs at the margin, and 300,000 sends/s would take 4.3 cores and about 76% of each thread (extrapolated). No cluster was fast enough to confirm that. `--separate-senders` divides each thread in two.
+
+## One hot group
+
+Six members on six nodes (`--nodes 6 --groups 1 --seed 2`) saturate at 149,000; 157,000; 156,000 sends/s with the shards' thread and the send thread, with a p99 of 51; 41; 41 ms.
+
+## The dense cluster
+
+256 nodes on 20 cores, as in [dense-cluster.md](dense-cluster.md), at 56,000 sends/s or 530,000 deliveries/s, for 3 s. **Both targets are missed.**
+
+| Variant | p50, ms | p99, ms |
+|---|---|---|
+| Pauses of up to 10 ms | 27; 30; 27 | 45; 100; 42 |
+| Up to 5 ms | 36; 19; 21 | refusals; 66; 72 |
+| 30 times the run-queue delay instead of 160 | 24; 23; 23 | 74; 76; 61 |
+| | | |
+| ef3b2350 | 28; 25; 31 | 76; 51; 86 |
+| With the threads | 28; 34; 28 | 53; 156; 45 |
+| And `--primary-multicast` | 19; 23; 19 | 49; 42; 63 |
+
+The nodes already use 13.5 of their 15 cores, so a shorter pause buys its median with the p99, and the pauses stay. 1.5 million deliveries/s would leave 10 µs of a node's time for each.
+A delivery takes 0.8 datagrams, and their system calls alone take about 8 µs (from a profile of 128 nodes).
