@@ -83,6 +83,7 @@ Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` stil
 
 | Test | Change | Reason |
 |---|---|---|
+| tests/history: `joined` | If another `joined` with the same first sequence follows it, it counts for the earliest membership that fits | The checker took it for the last one, and reported the next `joined` as a repeat. The missing `left` still needs a `long_absence` |
 | Black-box test | It does not damage `dashboard.token` | It spares the three other tokens too. A node refuses to start with a token that is not text, and says how to replace it |
 | tests/history: `long_absence` | It may stand for a membership whose events equal those of an earlier one that could be dropped, once per such membership | The checker took the events of the second of two empty memberships for those of the first, and reported the second as skipped |
 | sim: `CallsEnd` | A deadline is also extended if the process is killed while it waits for a core | The extension happened only at its next iteration |

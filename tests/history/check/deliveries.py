@@ -114,7 +114,10 @@ class Receiver:
         while event["kind"] == "joined" and len(later_indexes) > 1:
             membership = self.memberships[later_indexes[0]]
             is_left_next = next_event.get("kind") == "left" and next_event["last_sequence"] == membership.last_sequence
-            if is_left_next or not self._is_replaced_by_notice(membership, event["time"]):
+            # Then this membership was dropped after its `joined`, and the next event needs the later one.
+            is_joined_next = next_event.get("kind") == "joined" and get_steps(next_event)[0] == first
+            is_joined_next = is_joined_next and next_event["event_id"] != event["event_id"]
+            if is_left_next or is_joined_next or not self._is_replaced_by_notice(membership, event["time"]):
                 break
             later_indexes.pop(0)
         self._check_skipped_steps((later_indexes[0], first), event)
