@@ -91,3 +91,7 @@ Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` stil
 | peer: golden files | The check that a sample prints the variant in its name exempts `None`, `Some` and their extended forms | An extended field does not print its variant |
 | sim: the checker of features | It finds a state by its sequence, expects the chat group in a list, and the workload makes up to 600 calls instead of 400 | The workload has a new group and new calls |
 | sim: the size of a datagram | One to the sender's own IP address may have 8,192 bytes | That is the wire format's limit between two processes with one address. Seed 7100247 sent such a probe. The limit of 1,400 holds for every other address |
+| sim: the model of a group | A name whose prefix has got a home site may start after the last sequence of any deleted group, at any time | The same was already allowed seven periods after a deletion. The shards report only their highest such sequence |
+| sim: `BackupIsComplete` | It looks a name up in its home, and skips the sequences that the directory's floor for that home covers | It used the plain hash |
+| sim: `home_sites`, before they were committed | The timed sends have no idempotency key. The test under load demands its limit of every send after the first 200, instead of 99% of all | With the lowered thresholds, a key's fingerprint has 4 bits, so keys wait for a holder. The first two round trips are limited by the sender's initial credit |
+| cli: `teams` | A namespace's object has the field `site` | It is new |

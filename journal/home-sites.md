@@ -1,3 +1,70 @@
 # Home sites
 
 **Problem.** A hash picked each group's primary. With sites 30, 60 and 80 ms apart, a send in a group whose members share a site crossed the WAN to the primary, then to the write quorum, and back.
+The far site leads no shard at all, so each of its sends took two round trips.
+
+## Where the groups go
+
+A name's hash is in every row key, record and segment, and the shards divide the whole hash space.
+
+| Option | Result |
+|---|---|
+| A tree of shards per namespace, in the spare bits of `ShardId` | Not built. The storage, the replica table, segments and backups all identify a shard by a range of one key space |
+| A reserved range that no other name has | Not built. Stored groups have every hash, and a shard's range cannot have a hole |
+| A function of the name alone, as Redis's hash tags | Not built. It changes the hash of stored groups |
+| Pass the directory to each use of the hash | Not built. The shard has about 70, and a backup replays its log without a directory |
+| A range per namespace | Not built. 1,024 ranges would need 1,024 more shards, which share no batches |
+| A range per site, and a hidden byte in the name that moves its hash there | Chosen |
+
+A primary sets that byte on each name that it receives, and the log and the records keep it. So the shard's code, splits, sealing, copies and backups did not change, and members changed only where they route.
+The byte is inside the name's 24 bytes, because a membership must fit in 160.
+
+The price is that the range also has 1/256 of the other groups, and that cutting it out of the tree leaves up to seven small shards beside it. A range of half a shard would need one split, but would give a far site
+the primaries of up to half of all other groups. The plan's "shards of its own" is therefore true of a site, not of a namespace.
+
+## Creating the namespace
+
+The directory first only *proposes* it. Each primary then searches its groups, sessions, routes and archived former members for the prefix, stops serving such names, and reports once that state is committed.
+The controllers create the namespace when the current primaries of all shards have reported. No log entry is needed, because every later primary is appointed with a newer directory.
+A shard that finds a name goes on serving it, so a mistaken command stalls no group.
+
+A deletion keeps the prefix's home. Moving it back would need the same check, and a sequence floor that must be stored for the prefix anyway.
+
+What went wrong:
+
+- **Event IDs went backwards.** At first only the sequences of a moved name continued above those of deleted groups. The simulator's checker then found a `joined` with a lower ID than the earlier `left`,
+  because IDs are log indexes. The home's log now skips to the highest reported index, without a skip of sequences.
+- **A read used the name without its home**, so members never got their backlog after the site's return. The first scripted test found it.
+- **A member's watermarks** assume that a bucket of hashes is in one log. With the plain hash, a member could have dropped every transient message of a home group. They use the moved hash now.
+- **A backup** reads the directory after the shards. If a group was deleted and its prefix moved in between, the restore had the group where nobody looked. Such a backup copies the shards again.
+- **The round trips between sites could only shrink.** The first benchmark added its delays after the start, and got a p50 of 69 and 89 ms in the near sites. A creation now measures them again.
+
+Two cases remain, both after the deletion of a group whose prefix then gets a site:
+
+- The history of calls stays in the old shard. If a caller has no answer to a call from before the deletion until the namespace exists, its retry is executed in the new shard: it is refused as `group_not_found`, or takes effect in a new group of that name.
+  A send with an idempotency key is safe, since its key keeps the prefix in use. Refusing the namespace while a shard remembers any such call would block it for as long as one caller is idle.
+- A forced recovery that takes the old shard back to before the deletion revives the group there. It appears in lists, and no call reaches it.
+
+## Latency
+
+Measured with `bench/home_sites.py`: six storage nodes, 50 sends a second per site, from the send to its delivery at another node. The machine had a load average of 60 on 32 cores, the benchmark ran at a higher priority,
+and a Python event loop delayed the packets and ran the clients. Each range covers three alternating runs in one cluster, with every delivery checked. The batches waited 5 ms.
+
+| Site, round trip to the nearest | Hash: p50; p99, ms | Home site: p50; p99, ms | Home site on tmpfs: p50; p99, ms |
+|---|---|---|---|
+| a, 30 ms | 41 to 44; 81 to 93 | 38 to 39; 52 to 53 | 36 to 37; 41 to 49 |
+| b, 30 ms | 65 to 66; 82 to 93 | 39; 51 to 52 | 36 to 37; 42 to 51 |
+| c, 60 ms | 119 to 120; 133 to 142 | 68 to 69; 79 to 81 | 66; 71 to 74 |
+
+The p99 misses the target of 10 ms above the round trip on that machine. The previous commit had p99s of 156 to 195 ms, but in the run whose delays came after the start, so its replicas were placed without them.
+
+A batch waits for the previous commit for up to 5 ms. Over a WAN that commit never comes in time, so under load every batch waits. Simulated, with 1,400 sends a second per site and syncs of 0.5 to 2 ms, in a site with 30 ms:
+
+| Wait of a home shard | p50, ms | p99, ms | Datagrams |
+|---|---|---|---|
+| 5 ms | 35.3 | 38.9 | 22,368 |
+| **2 ms** | 33.8 | 35.9 | 27,334 |
+| 1 ms | 33.4 | 35.0 | 34,969 |
+| None | 33.0 | 34.3 | 39,749 |
+
+In the far site, 33 sends of the first two round trips took up to 80 ms with the wait of 5 ms, which fits a sender's first credit of 32 KiB.

@@ -13,6 +13,9 @@ use std::time::Duration;
 /// A batch waits this long at most for the commit of the previous one. So an idle shard adds no wait, and a busy one
 /// shares each datagram and sync among the entries of one commit latency.
 pub(super) const MAX_COMMIT_WAIT: Duration = Duration::from_millis(5);
+/// The same for the shard of a home site. Its commits cross the WAN, so under load every batch waits this long, and the
+/// wait is most of what a send adds to the round trip. See `journal/home-sites.md`.
+const MAX_HOME_COMMIT_WAIT: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct Batcher {
@@ -20,6 +23,7 @@ pub(super) struct Batcher {
     pub released_index: u64,
     pub release_time: Time,
     pub is_release_committed: bool,
+    pub has_home_site: bool,
     /// The least time from the last release to the next.
     min_interval: Duration,
     /// When the later entries should be released.
@@ -32,12 +36,20 @@ impl Batcher {
     }
 
     pub fn get_release_time(&self) -> Option<Time> {
-        let commit_wait = if self.is_release_committed { Duration::ZERO } else { MAX_COMMIT_WAIT };
+        let max_wait = if self.has_home_site { MAX_HOME_COMMIT_WAIT } else { MAX_COMMIT_WAIT };
+        let commit_wait = if self.is_release_committed { Duration::ZERO } else { max_wait };
         Some(self.deadline?.max(self.release_time + commit_wait.max(self.min_interval)))
     }
 
     pub fn record_release(&mut self, now: Time, released_index: u64, min_interval: Duration) {
-        *self = Self { released_index, release_time: now, is_release_committed: false, min_interval, deadline: None };
+        *self = Self {
+            released_index,
+            release_time: now,
+            is_release_committed: false,
+            min_interval,
+            deadline: None,
+            ..*self
+        };
     }
 }
 

@@ -75,6 +75,7 @@ impl Primary {
         environment.host.round_trips.released_bytes += copy.get_bytes_after(self.batcher.released_index);
         copy.seal_batch(environment.storage);
         environment.host.needs_sync |= copy.get_last_index() > self.batcher.released_index;
+        self.batcher.has_home_site = environment.context.directory.homes().find_site(self.assignment.shard).is_some();
         self.batcher.record_release(
             environment.context.now,
             copy.get_last_index(),

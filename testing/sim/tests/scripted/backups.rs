@@ -206,17 +206,20 @@ fn backup_waits_for_the_holders_of_a_segment_and_then_names_it() -> TestResult {
     Ok(())
 }
 
-/// The primary's own node still has the old directory, and so asks the deposed primary.
 #[test]
 fn successor_has_a_group_whose_name_got_a_home_site_during_the_backup() -> TestResult {
     const MOVED_GROUP: usize = 1;
-    let mut simulation = start_with_backlog(100, use_small_steps)?;
+    // The backlog keeps only one shard's copy unfinished.
+    let mut simulation = start_with_backlog(100, |configuration| {
+        use_small_steps(configuration);
+        configuration.settings.initial_shard_count = 4;
+    })?;
     let create_group = |simulation: &mut Simulation| {
         simulation.complete_call(SENDER, MOVED_GROUP, Action::Create { members: Vec::new(), is_open: true })
     };
     create_group(&mut simulation)?;
     simulation.start_backup(0, SLOW_RATE);
-    simulation.advance_time(SECOND)?;
+    simulation.advance_time(5 * SECOND)?;
     simulation.complete_call(SENDER, MOVED_GROUP, Action::Delete)?;
     assert!(simulation.create_home_namespace(SENDER, "group-1", 0)?);
     create_group(&mut simulation)?;
@@ -227,6 +230,7 @@ fn successor_has_a_group_whose_name_got_a_home_site_during_the_backup() -> TestR
     simulation.wait_until_primaries_are_home()
 }
 
+/// The primary's own node still has the old directory, and so asks the deposed primary.
 #[test]
 fn deposed_primary_gives_no_snapshot() -> TestResult {
     let mut simulation = start_with_backlog(1, |_| {})?;

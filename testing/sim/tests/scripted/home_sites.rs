@@ -265,3 +265,33 @@ fn status_names_the_site_that_has_all_copies_of_a_segment() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn latency_under_load_is_within_10_ms_of_the_round_trip_to_the_nearest_site() -> TestResult {
+    /// A sender starts with a credit of 32 KiB, which this load exceeds within its first two round trips.
+    const WARM_UP_SEND_COUNT: usize = 200;
+    let mut simulation = start_sites(10, |_| {})?;
+    let get_group = |site: usize, index: usize| 100 * (site + 1) + index % 20;
+    for site in 0..3 {
+        assert!(simulation.create_home_namespace(FIRST_MEMBER, &format!("group-{}", site + 1), site)?);
+        (0..20).try_for_each(|index| create_group(&mut simulation, get_group(site, index), site).map(drop))?;
+    }
+    wait_until_settled(&mut simulation)?;
+    let mut calls = [const { Vec::new() }; 3];
+    for index in 0..WARM_UP_SEND_COUNT + 1500 {
+        for (site, calls) in calls.iter_mut().enumerate() {
+            let send = simulation.create_send(FIRST_MEMBER + site, 200, false);
+            calls.extend(simulation.start_call(FIRST_MEMBER + site, get_group(site, index), send, DEFAULT_TIMEOUT));
+        }
+        simulation.advance_time(MILLISECOND * 7 / 10)?;
+    }
+    simulation.advance_time(SECOND)?;
+    for (calls, round_trip_ms) in calls.iter().zip(NEAREST_ROUND_TRIPS_MS) {
+        let calls = calls.iter().map(|&index| &simulation.get_history().calls[index]);
+        assert!(calls.clone().all(|call| call.get_response().is_some()));
+        let latencies = calls.skip(WARM_UP_SEND_COUNT).map(|call| call.get_end().unwrap().time - call.get_start().time);
+        let max_latency = latencies.max().unwrap();
+        assert!(max_latency <= MILLISECOND * (round_trip_ms + 10), "{max_latency:?} over {round_trip_ms} ms");
+    }
+    Ok(())
+}
