@@ -2,7 +2,7 @@
 
 ## Timestamps
 
-The primary reads its clock once per entry, and stores the value in the message. So no reader, failover or restore can change it.
+The primary reads its clock once per send, and stores the value in the message. So no reader, failover or restore can change it.
 The released encodings have no room for a field, so `implement_extended_serde!` writes further variants of an existing `Option`, once protocol version 5 is active. A message grows by 7 bytes.
 An index from log positions to times would be smaller, but every reader would need it, also for sealed segments and in a member's buffer.
 
