@@ -34,6 +34,7 @@ def test_group_operations_return_their_results(environment):
         "retained_message_count": 2,
         "open": False,
         "compact": False,
+        "public": False,
         "retained_bytes": 66,
         "retention_ms": 86_400_000,
         "max_bytes": None,
