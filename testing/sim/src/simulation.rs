@@ -140,8 +140,13 @@ impl Simulation {
 
     /// Returns the primary of the shard of `group`, according to the newest directory.
     pub fn find_primary(&self, group: GroupNumber) -> Option<PeerNumber> {
+        self.find_primary_of_name(&format_group_name(group))
+    }
+
+    /// Like [`Self::find_primary`], for any group or session.
+    pub fn find_primary_of_name(&self, name: &listcast_group::GroupName) -> Option<PeerNumber> {
         let directory = self.find_newest_directory()?;
-        let index = directory.get_primary_index(directory.find_group_shard(&format_group_name(group)))?;
+        let index = directory.get_primary_index(directory.find_group_shard(name))?;
         let peer_id = directory.get_peer(index)?.peer_id;
         self.cluster.machines.iter().position(|machine| machine.peer_id == peer_id)
     }

@@ -278,6 +278,26 @@ fn pipelined_publications_share_commits_and_wait_for_their_group() -> TestResult
 }
 
 #[test]
+fn disconnect_confirms_no_ack_that_follows_its_own_will() -> TestResult {
+    let mut simulation = start_with_group(|configuration| configuration.settings.initial_shard_count = 8)?;
+    let primary = simulation.find_primary_of_name(&get_group()).unwrap();
+    let session = (0..100)
+        .map(|index| index.to_string())
+        .find(|name| simulation.find_primary_of_name(&parse_name(name)) != Some(primary));
+    let options = ConnectOptions { will: create_will("will", Duration::ZERO), ..create_options(&session.unwrap()) };
+    let connection = connect_subscriber(&mut simulation, EDGES[0], options)?;
+    send_from_peer(&mut simulation, 1)?;
+    expect_deliveries(&mut simulation, connection, MILLISECOND * 100, "1")?;
+    // The release succeeds at once. The ack and the will wait for the next primary, which the edge learns of late.
+    simulation.apply_fault(Fault::Kill(primary))?;
+    simulation.send_device_command(connection, DeviceCommand::Disconnect { discards_will: false, expiry: None });
+    simulation.advance_time(MILLISECOND)?;
+    simulation.apply_fault(Fault::SetDelay(EDGES[0], MILLISECOND * 300))?;
+    assert_eq!(wait_for_closing(&mut simulation, connection)?, Err(ErrorCode::TakenOver));
+    simulation.check_convergence()
+}
+
+#[test]
 fn delayed_ack_of_an_old_edge_skips_no_message_of_a_new_filter() -> TestResult {
     let mut simulation = start_with_group(|_| {})?;
     let (old, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
