@@ -1,10 +1,12 @@
 """MQTT clients are untrusted: a token decides what each may do, and every limit gives a refusal."""
 
+import json
 import socket
 import time
 
 import jwt
 import pytest
+from cryptography.hazmat.primitives.asymmetric import ed25519, rsa
 
 from harness import poll_until
 from harness.mqtt import MQTT_PORT, Issuer, MqttClient, add_edge
@@ -49,6 +51,23 @@ def test_only_a_valid_token_connects(edge, issuer, tmp_path):
     next_issuer = Issuer(issuer.key_file)
     assert poll_until(lambda: MqttClient(edge, "a", next_issuer.create_token()).code == 0, 60)
     assert MqttClient(edge, "a", issuer.create_token()).code == 0x86
+
+
+def test_each_kind_of_key_verifies_only_its_own_tokens(start_cluster, issuer):
+    keys = {"RS256": rsa.generate_private_key(65537, 2048), "EdDSA": ed25519.Ed25519PrivateKey.generate()}
+    public_keys = {algorithm: key.public_key() for algorithm, key in keys.items()}
+    keys["HS256"] = public_keys["HS256"] = b"secret" * 8
+    key_set = [
+        jwt.get_algorithm_by_name(name).to_jwk(key, as_dict=True) | {"kid": name} for name, key in public_keys.items()
+    ]
+    issuer.key_file.write_text(json.dumps({"keys": [*key_set, key_set[0] | {"use": "enc", "alg": "RSA-OAEP"}]}))
+    edge = add_edge(start_cluster(init_arguments=["--replicas", "1"]), "--mqtt-jwks", issuer.key_file)
+    claims = {"sub": "alice", "aud": ["other", "listcast"], "exp": int(time.time()) + 3600}
+    for algorithm, key in keys.items():
+        tokens = [jwt.encode(claims, jwt.Key.load(key, algorithm), algorithm, {"kid": key_id}) for key_id in keys]
+        assert [MqttClient(edge, "a", token).code for token in tokens] == [
+            0 if key_id == algorithm else 0x86 for key_id in keys
+        ]
 
 
 def test_token_limits_topics_wills_and_stored_filters(edge, issuer):
