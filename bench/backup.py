@@ -17,7 +17,7 @@ from pathlib import Path
 
 # The --max-rate of the backups in each phase. The last phase has the incremental backup.
 MAX_RATES = [None, "64MiB", "0"] * 3 + [None]
-SEND_RATE, PHASE_SECONDS = 5000, 10
+SEND_RATE, PHASE_SECONDS = 5000, 8
 EXECUTABLE = sys.argv[1]
 
 
@@ -68,7 +68,7 @@ def run_phases(directory: Path, backup_directory: Path) -> str:
 
 
 def is_last_second(line: str) -> bool:
-    """Returns whether `line` is the progress of the last second of a phase, as in `load  10/10 s: ...`."""
+    """Returns whether `line` is the progress of the last second of a phase, as in `load  8/8 s: ...`."""
     elapsed, _, duration = line.partition(" s:")[0].rpartition(" ")[2].partition("/")
     return elapsed == duration != ""
 
@@ -82,9 +82,9 @@ def main() -> None:
         time_command("verify", "backup", backup, "--verify")
         time_command("restore", "restore", backup, f"--data-dir={directory}/new", f"--secret-file={directory}/secret")
     phases = list(zip(MAX_RATES[:-1], report["phases"][1:], strict=False))
-    for max_rate, field in itertools.product(MAX_RATES[:3], ["acknowledgment", "delivery"]):
-        values = [phase[field]["p99_ms"] for rate, phase in phases if rate == max_rate]
-        print(f"p99 of {field} in ms,", f"--max-rate {max_rate}:" if max_rate else "no backup:", *values)
+    for max_rate, field in itertools.product(MAX_RATES[:3], ["p50_ms", "p99_ms", "max_ms"]):
+        values = [phase["acknowledgment"][field] for rate, phase in phases if rate == max_rate]
+        print(f"{field} of sends,", f"--max-rate {max_rate}:" if max_rate else "no backup:", *values)
     sys.exit(0 if report["is_correct"] else "the audit has failed")
 
 

@@ -181,6 +181,10 @@ def test_incremental_backups_in_s3_are_pruned_verified_and_restored(start_cluste
     wait_until(lambda: node.get_metric("shard_segments") and not node.get_metric("shard_sealing_shards"), "the sealing")
     first = run_json_command(node, "cluster", "backup", s3_bucket)
     saved |= member.save_messages(GROUPS, 1, label="later")
+    # The first backup has both payloads, and the oldest messages are sealed.
+    for group, sequence in itertools.product(GROUPS, [1, 300]):
+        require(member.send_http("DELETE", f"/v1/groups/{group}/messages/{sequence}")[0] < 300, "a deletion has failed")
+        saved[group, sequence] = b""
     second = run_json_command(node, "cluster", "backup", s3_bucket, "--keep", "1")
     assert first["written_bytes"] > sum(map(len, saved.values())) * 0.99 > second["written_bytes"] * 3
     assert second["deleted_ids"] == [1]

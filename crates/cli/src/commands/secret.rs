@@ -27,8 +27,8 @@ pub async fn run_secret(command: SecretCommand, output: Output) -> anyhow::Resul
         SecretCommand::CreateSuccessor { file } => {
             let fingerprint = listcast_node::create_successor_secret(&file)?;
             let text = format!(
-                "created {file:?} with fingerprint {fingerprint}. Make it the secret of every storage node that is to \
-                 continue, start those, and run `listcast cluster recover --accept-data-loss`"
+                "created {file:?} with fingerprint {fingerprint}. Pass it to `listcast cluster restore`, or make it \
+                 the secret of every storage node that is to continue, start those, and run `listcast cluster recover --accept-data-loss`"
             );
             (SecretBody { fingerprint, accepted_fingerprint: None }, text)
         }
