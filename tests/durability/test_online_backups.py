@@ -1,5 +1,6 @@
 """`listcast cluster backup` and `cluster restore`, with a directory and with an S3 server on the test's loopback."""
 
+import collections
 import contextlib
 import itertools
 import json
@@ -51,7 +52,7 @@ def receive_backlog(member):
         return {event["group"] for event in events if event["type"] == "gap"} >= set(GROUPS)
 
     events = member.receive_events(has_all_gaps, 90)
-    assert has_all_gaps(events)
+    assert has_all_gaps(events), collections.Counter((event["type"], event.get("group")) for event in events)
     assert {event["reason"] for event in events if event["type"] == "gap"} == {"lost"}
     assert len(get_messages(events)) == sum(event["type"] == "message" for event in events)
     return get_messages(events)

@@ -63,6 +63,30 @@ fn messages_after_a_long_range_without_any_are_fetched() {
     assert!(run_until_delivered(&mut harness, 6).0 <= 2);
 }
 
+/// The later parts of the backlog are within the lost range, and are answered before a part that ends early.
+#[test]
+fn rest_of_a_short_answer_is_fetched_although_later_parts_are_lost() {
+    const LAST_LOST: Sequence = 1_000_000;
+    for message_count in 100..110 {
+        let mut harness = create_backlogs(1, LAST_LOST, usize::MAX);
+        for _ in 0..100 {
+            harness.advance_time(ROUND_TRIP);
+            for fetch in std::mem::take(&mut harness.fetches).into_iter().rev() {
+                let through = fetch.through.min(fetch.after + 3).min(message_count).max(fetch.after);
+                let lost_range = (fetch.after >= message_count).then_some((fetch.after + 1, fetch.through));
+                let (status, batch) = (harness.statuses[&get_group(0)].clone(), create_batch(fetch.after, through));
+                let answer = FetchAnswer { id: fetch.id, status, batch, lost_range, other_readers: None };
+                harness.deliver_message(ToMember::Answers(vec![answer]));
+            }
+        }
+        assert!(harness.sink.events.len() as u64 > message_count, "{:?}", harness.sink.events.last());
+        let gaps = harness.sink.events.split_off(message_count as usize);
+        assert_delivered_in_order(&harness, 0, message_count);
+        assert!(gaps[0].1.starts_with(&format!("Lost {}..=", message_count + 1)), "{gaps:?}");
+        assert!(gaps.last().unwrap().1.ends_with(&format!("..={LAST_LOST}")), "{gaps:?}");
+    }
+}
+
 #[test]
 fn window_shrinks_to_what_a_slow_link_delivers_in_a_fraction_of_a_second() {
     let mut harness = create_backlogs(1, 100_000, usize::MAX);

@@ -104,7 +104,14 @@ impl Inbox {
             return Need::Nothing;
         }
         if let Some(index) = fetch.requests.iter().position(|request| request.deadline.is_none()) {
-            return Need::Repeat(index);
+            // An answer that its range is lost has no effect while earlier messages are missing, so those go first.
+            let is_earlier = |&range: &Range| Some(range) < fetch.requests[index].target.range && is_due(range);
+            let range = self.find_unrequested_range(key, fetch).filter(is_earlier);
+            return if range.is_some() {
+                Need::Fetch(Target { range, needs_commit: false })
+            } else {
+                Need::Repeat(index)
+            };
         }
         // All members of a large group may lack the same messages, so each asks for one hole at a time.
         let is_serial = !membership.has_status() || (is_large && fetch.bytes_per_sequence.is_none());
