@@ -6,6 +6,7 @@ use listcast_group::{GapReason, Response, Sequence};
 use listcast_sim::check::Violation;
 use listcast_sim::history::{Action, CallResult, Observation, PeerNumber};
 use listcast_sim::{Fault, RunConfiguration, Simulation};
+use listcast_wire::ThresholdKind;
 
 use crate::support::*;
 
@@ -127,4 +128,25 @@ fn images_of_a_forming_cluster_reuse_no_sequence() -> TestResult {
         assert!(sequence > undone_sequence, "images from {image_time:?} give sequence {sequence} again");
     }
     Ok(())
+}
+
+#[test]
+fn skip_gives_no_notice_for_the_messages_of_a_deleted_group_with_an_archived_recipient() -> TestResult {
+    let mut simulation =
+        start_cluster(1, 2, |configuration| configuration.lowered_thresholds.push(ThresholdKind::Archive))?;
+    save_message(&mut simulation)?;
+    simulation.advance_time(SECOND)?;
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    simulation.advance_time(SECOND * 5)?;
+    acknowledge_call(&mut simulation, SENDER, Action::Leave { peer: RECEIVER })?;
+    save_message(&mut simulation)?;
+    acknowledge_call(&mut simulation, SENDER, Action::Delete)?;
+    simulation.advance_time(SECOND * 10)?;
+    // The receiver's return brings the group back into memory, with the last sequence of that recipient.
+    apply_faults(&mut simulation, [Fault::Start(RECEIVER), Fault::HangApplication(RECEIVER)])?;
+    restart_cluster(&mut simulation, STORAGE_PEERS)?;
+    // The sender's application repeats its ack of the last message.
+    apply_faults(&mut simulation, [Fault::Kill(SENDER), Fault::Start(SENDER)])?;
+    simulation.advance_time(SECOND * 5)?;
+    simulation.check_convergence().map(drop)
 }

@@ -47,6 +47,8 @@ impl Server<'_> {
     }
 
     fn create_status(&self, name: &GroupName, group: Option<&Group>, recipient: Option<&Recipient>) -> GroupStatus {
+        // A retired group knows only the sequences of its recipients, so its skipped range may include later messages.
+        let group = group.filter(|group| recipient.is_some() || group.lifecycle != Lifecycle::Retired);
         let purged_ranges = group.zip(recipient).map(|(group, recipient)| group.list_purged_ranges(recipient));
         let (header, log_index) = (&self.state.header, self.log.get_last_index());
         let loss_floor = self.log.get_assignment().get_index_floor(self.context.directory);
