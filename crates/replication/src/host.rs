@@ -368,6 +368,11 @@ impl<M: StateMachine> ReplicaHost<M> {
         replicas.filter_map(|replica| Some((replica.shard, &replica.copy.as_ref()?.state, replica.is_serving())))
     }
 
+    /// Returns whether the copy of `shard` has lost records. Its state is then that of no position of the log, and is never served.
+    pub fn has_lost_state(&self, shard: ShardId) -> bool {
+        self.table.iter_copies().any(|copy| copy.shard == shard && copy.is_damaged && !copy.is_truncated)
+    }
+
     /// Returns the counters.
     pub fn statistics(&self) -> ReplicationStatistics {
         self.state.statistics

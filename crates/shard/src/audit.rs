@@ -28,7 +28,7 @@ pub(crate) fn list_segments(state: &ShardState) -> SegmentList {
 /// With `may_lack_rows`, an operator may have given up rows before the first segment.
 /// A segment with a deleted message must be marked for its erasure.
 ///
-/// Returns the number of compared messages. That is 0 if the copy has holes, or if it does not list `expected`.
+/// Returns the number of compared messages. That is 0 if the copy has holes or lost records, or if it does not list `expected`.
 pub fn audit_segments(
     storage: &mut dyn Storage,
     (shard, expected): (ShardId, &SegmentList),
@@ -37,6 +37,8 @@ pub fn audit_segments(
 ) -> Result<usize, String> {
     let replicas = ReplicaHost::<ShardState>::open(storage).map_err(|error| error.to_string())?;
     let state = replicas.iter_copies().find(|(id, state, _)| *id == shard && list_segments(state) == *expected);
+    // A lost record leaves an earlier one of its group, which retains messages that have been dropped since.
+    let state = state.filter(|_| !replicas.has_lost_state(shard));
     let (Some((_, state, _)), Some(rows)) = (state, scan_rows(storage, get_shard_keys(shard).into())) else {
         return Ok(0);
     };
@@ -105,6 +107,9 @@ pub fn audit_restored_shards(
     }
     for (shard, state, _) in replicas.iter_copies() {
         let segments = list_segments(state);
+        if replicas.has_lost_state(shard) {
+            return Err(format!("shard {shard} has lost records"));
+        }
         if let Some((id, _)) = segments.iter().find(|(id, _)| read_segment(*id).is_none()) {
             return Err(format!("shard {shard} lacks the segment {id}"));
         }

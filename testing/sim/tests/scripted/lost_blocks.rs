@@ -153,3 +153,30 @@ fn history_and_state_pages_omit_the_messages_that_an_operator_gave_up() -> TestR
     assert!(results.iter().all(|sequences| *sequences == results[0]), "{results:?}");
     Ok(())
 }
+
+/// The audit of the segments opens the primary's files, where a lost record leaves an earlier one of the same group.
+#[test]
+fn lost_records_of_a_running_primary_lose_no_message() -> TestResult {
+    for seed in 1..=16 {
+        let mut simulation = start_cluster(seed, 2, |configuration| {
+            configuration.enable_sealing(1 << 20);
+            configuration.storage_size_shift = 11;
+        })?;
+        for index in 0..8 + seed as usize % 16 {
+            let group = 1 + index;
+            simulation.complete_call(
+                SENDER,
+                group,
+                Action::Create { members: vec![SENDER, RECEIVER], is_open: true },
+            )?;
+            start_sends(&mut simulation, 1 + index % 3);
+            simulation.advance_time(MILLISECOND * 400)?;
+        }
+        let primary = list_replicas(&simulation)[0];
+        lose_blocks(&mut simulation, primary, 3)?;
+        simulation.advance_time(SECOND * 4)?;
+        simulation.apply_fault(Fault::Scrub(primary))?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
