@@ -96,3 +96,4 @@ Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` stil
 | sim: `home_sites`, before they were committed | The timed sends have no idempotency key. The test under load demands its limit of every send after the first 200, instead of 99% of all | With the lowered thresholds, a key's fingerprint has 4 bits, so keys wait for a holder. The first two round trips are limited by the sender's initial credit |
 | cli: `teams` | A namespace's object has the field `site` | It is new |
 | sim: the checker of segments | It does not audit the files of a primary if they have lost records of its state. A restored backup must have lost none | It took the earlier record of a group, which such a loss leaves, for the state, and missed a message that had been acknowledged and dropped since. No node serves such a copy. A copy that lacks only the end of its log is still audited |
+| sim: seeds with sealing | A holder scrubs a chunk every 200 ms instead of every second, as the other intervals of segments are lowered | With segments of about 100 bytes, a seed had 190 copies per holder, so one pass outlasted the 120 s in which the damage must be repaired |

@@ -3,7 +3,7 @@
 use super::Holder;
 use crate::{Address, Body, CopyId, Operation, OperationId, Output, Role, SegmentId};
 use listcast_directory::Context;
-use listcast_wire::{Lane, Time};
+use listcast_wire::{Lane, Threshold, ThresholdKind, Time};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, Range};
@@ -13,7 +13,8 @@ use std::time::Duration;
 const MAX_READ_COUNT: usize = 1024;
 const MAX_READING_BYTES: usize = 16 << 20;
 /// The scrub reads one chunk per interval, which is 22 GB a day.
-const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+const SCRUB_INTERVAL: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Segment, Duration::from_secs(1), Duration::from_millis(200));
 
 enum Purpose {
     /// The requester and the lane of its answer are `None` for the scrub.
@@ -92,7 +93,7 @@ impl Holder {
         if context.now < self.reads.scrub_time || self.copies.is_empty() {
             return;
         }
-        self.reads.scrub_time = context.now + SCRUB_INTERVAL;
+        self.reads.scrub_time = context.now + SCRUB_INTERVAL.get();
         if self.reads.running.values().any(|read| read.purpose.is_scrub()) {
             return;
         }
