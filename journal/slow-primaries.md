@@ -25,6 +25,8 @@ All simulated, with 10% loss at one, 3 of 60 or all of 16 hosts.
 - **Moving a shard whose own load made it late.** A flooded group moved four times, because its latency doubled on the way, and its delivery p99 passed 1 s. A process that replicates 1 MB/s or more
   now needs even its fastest round trip to be 100 ms late. That threshold is a stand-in for the CPU time that the process gets, which the core does not know. Such a primary keeps its role under mild slowness.
   It still reports, because its silence made a slightly less busy host look like an outlier.
+- **Any report as the confirmation of the next.** Two primaries had reported 25 and 34 ms at the end of one burst. At the onset of an overload 1.8 s later, their first reports of 150 ms counted as confirmed,
+  before the third primary had reported. Both handed over, and the delivery p99 was 2.2 s instead of 0.9 s. The earlier report must now have at least half the latency.
 
 ## Results
 

@@ -72,10 +72,9 @@ impl<K: Ord> RecentReports<K> {
         self.0.iter().filter(move |(_, report)| is_similar(report)).map(|(key, _)| key)
     }
 
-    /// Returns the time of the previous report about `key`.
-    fn insert_report(&mut self, now: Time, key: K, latency: Duration) -> Option<Time> {
+    fn insert_report(&mut self, now: Time, key: K, latency: Duration) {
         self.0.retain(|_, (time, _)| now - *time < REPORT_LIFETIME);
-        self.0.insert(key, (now, latency)).map(|(time, _)| time)
+        self.0.insert(key, (now, latency));
     }
 }
 
@@ -94,12 +93,16 @@ impl SlownessReports {
         self.replica_hosts.iter_similar(now, latency).count() <= 1 + host_count / HOSTS_PER_OUTLIER
     }
 
-    /// Counts `host` among those with a late primary, and returns the time of its previous report.
-    pub fn record_late_host(&mut self, now: Time, host: HostId, latency: Duration) -> Option<Time> {
-        // A host keeps the peak of its consecutive reports. One low report would otherwise make the others outliers.
+    /// Counts `host` among those with a late primary, and returns whether this report confirms its previous one.
+    pub fn record_late_host(&mut self, now: Time, host: HostId, latency: Duration) -> bool {
         let previous = self.primary_hosts.0.get(&host).filter(|(time, _)| now - *time <= *CONFIRMATION_DELAYS.end());
+        // A much lower latency was that of an earlier load, and the other hosts have yet to report the present one.
+        let is_confirmed =
+            previous.is_some_and(|(time, peak)| CONFIRMATION_DELAYS.contains(&(now - *time)) && *peak >= latency / 2);
+        // A host keeps the peak of its consecutive reports. One low report would otherwise make the others outliers.
         let peak_latency = previous.map_or(latency, |(_, peak)| latency.max(*peak));
-        self.primary_hosts.insert_report(now, host, peak_latency)
+        self.primary_hosts.insert_report(now, host, peak_latency);
+        is_confirmed
     }
 
     /// Returns whether `host`, on which the slow process leads `shards`, must give up its primary roles.
@@ -110,19 +113,34 @@ impl SlownessReports {
         latency: Duration,
         host_count: usize,
     ) -> bool {
-        let previous_time = self.record_late_host(now, host, latency);
+        let is_confirmed = self.record_late_host(now, host, latency);
         let is_own_load = shards.iter().any(|&shard| {
             let moves = self.moved_shards.iter_similar(now, latency).filter(|(moved_shard, _)| *moved_shard == shard);
             let origins = Vec::from_iter(moves.map(|(_, origin)| *origin).filter(|origin| *origin != Some(host)));
             origins.len() >= MAX_MOVE_COUNT || origins.contains(&None)
         });
-        let is_outlier = previous_time.is_some_and(|time| CONFIRMATION_DELAYS.contains(&(now - time)))
+        let is_outlier = is_confirmed
             && self.primary_hosts.iter_similar(now, latency).count()
                 <= (1 + host_count / HOSTS_PER_SLOW_PRIMARY).max(2);
         if is_own_load || is_outlier {
             let origin = (!is_own_load).then_some(host);
-            shards.iter().for_each(|&shard| _ = self.moved_shards.insert_report(now, (shard, origin), latency));
+            shards.iter().for_each(|&shard| self.moved_shards.insert_report(now, (shard, origin), latency));
         }
         is_outlier && !is_own_load
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_is_confirmed_only_by_an_earlier_one_of_similar_latency() {
+        let mut reports = SlownessReports::default();
+        let verdicts = [(0, 30), (1800, 150), (2050, 160)].map(|(time_millis, latency_millis)| {
+            let latency = Duration::from_millis(latency_millis);
+            reports.record_slow_primary(Time(time_millis * 1000), (HostId(1), &[ShardId::ROOT]), latency, 5)
+        });
+        assert_eq!(verdicts, [false, false, true]);
     }
 }
