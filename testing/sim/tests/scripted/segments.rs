@@ -287,6 +287,8 @@ fn hole_among_the_locations_gives_no_gap() -> TestResult {
     // These holders cannot supply the lists of extents before the rows are given up.
     let holders = list_first_holders(&simulation);
     apply_faults(&mut simulation, holders.iter().copied().map(Fault::Kill))?;
+    // One of them may have led the controllers, and a new leader learns of the outage from the primary's next report.
+    simulation.advance_time(SECOND)?;
     accept_row_loss(&mut simulation)?;
     simulation.advance_time(SECOND * 20)?;
     assert_eq!((count_messages(&simulation, RECEIVER), count_gaps(&simulation, GapReason::Lost)), (0, 0));
