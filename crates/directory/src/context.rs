@@ -43,6 +43,8 @@ pub struct NetworkConditions {
     pub queueing_delay: Duration,
     /// Packets have been lost recently, here or at a neighbor, if the current time is before this one.
     pub lossy_until: Time,
+    /// The size of all datagrams with copies or backlogs that this process has transmitted.
+    pub transferred_bytes: u64,
     site_round_trips: [RoundTripEstimator; SITE_ESTIMATE_COUNT],
 }
 
@@ -54,6 +56,7 @@ impl NetworkConditions {
         may_be_isolated: false,
         queueing_delay: Duration::ZERO,
         lossy_until: Time(0),
+        transferred_bytes: 0,
         site_round_trips: [RoundTripEstimator::INITIAL; SITE_ESTIMATE_COUNT],
     };
 

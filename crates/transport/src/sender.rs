@@ -64,6 +64,11 @@ impl Segment {
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         self.fragments.iter().for_each(|fragment| fragment.encode(buffer));
     }
+
+    /// Returns whether it has a part of a copy or a backlog. The fragments are in the order of their lanes.
+    pub fn has_transfer(&self) -> bool {
+        self.fragments.last().is_some_and(|fragment| fragment.lane >= Lane::Bulk)
+    }
 }
 
 /// The timers that run from the latest progress while segments are unacknowledged.

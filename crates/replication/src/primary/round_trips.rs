@@ -25,8 +25,8 @@ const MIN_WINDOW: Duration = Duration::from_millis(600);
 const MAX_WINDOW: Duration = Duration::from_secs(1);
 /// Older samples, an unanswered probe and the last entry no longer count after this time.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
-/// A process that replicates this much may be late because of its own load, which would follow its shards. It hands over only if
-/// even its fastest round trip is much slower than the followers'.
+/// A process that replicates and transfers this much may be late because of its own load, which would follow its shards or end
+/// by itself. It hands over only if even its fastest round trip is much slower than the followers'.
 const BUSY_BYTES_PER_SECOND: f32 = 1e6;
 const PROBE_INTERVAL: Duration = Duration::from_millis(15);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,8 +42,8 @@ struct Sample {
     sites: ProbeSites,
     own_round_trip: Duration,
     reference_round_trip: Duration,
-    /// [`RoundTrips::released_bytes`] at its end.
-    released_bytes: u64,
+    /// [`RoundTrips::released_bytes`] at its end, plus the bytes of the copies and backlogs that the process has sent.
+    load_bytes: u64,
 }
 
 /// The measurements of one process, which its primaries take in turn.
@@ -59,7 +59,7 @@ pub(crate) struct RoundTrips {
     /// Whether one of the samples is late.
     is_suspicious: bool,
     report_time: Time,
-    /// Until this time, even the fastest followers are known to be often late, so no follower is an outlier.
+    /// Until this time, this process or even the fastest followers are known to be often late, so no follower is an outlier.
     pub common_lateness_deadline: Time,
 }
 
@@ -87,11 +87,19 @@ impl RoundTrips {
         }
         let excused_count = (LATE_SHARE_FACTOR * late_reference.len() * own.len()).div_ceil(reference.len());
         let window = now - recent[0].start_time;
-        let is_busy =
-            (sample.released_bytes - recent[0].released_bytes) as f32 >= BUSY_BYTES_PER_SECOND * window.as_secs_f32();
-        let is_slow = late_own.len() >= MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + excused_count
+        let is_busy = (sample.load_bytes - recent[0].load_bytes) as f32 >= BUSY_BYTES_PER_SECOND * window.as_secs_f32();
+        // A queue on the link of the asked follower delays both round trips of a probe.
+        let is_only_own_late = |sample: &&&Sample| {
+            sample.own_round_trip > own_distance + max_delay
+                && sample.reference_round_trip <= reference_distance + max_delay
+        };
+        let late_count = recent.iter().filter(is_only_own_late).count();
+        let is_slow = late_count >= MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + excused_count
             && window >= MIN_WINDOW;
         let may_be_own_load = is_busy && !is_much_slower(own[0] - own_distance, reference[reference.len() - 1]);
+        if is_slow && !may_be_own_load {
+            self.common_lateness_deadline = now + SAMPLE_LIFETIME;
+        }
         is_slow.then(|| (late_own[late_own.len() / 2] - own_distance, may_be_own_load))
     }
 }
@@ -142,9 +150,9 @@ impl Primary {
         let Some(sites) = round_trips.probe_sites.take_if(|_| Time(token) == start_time) else { return };
         let reference_round_trip = Duration::from_micros(microseconds.into());
         let own_round_trip = (now - start_time).saturating_sub(reference_round_trip);
-        let released_bytes = round_trips.released_bytes;
-        let verdict = round_trips
-            .add_sample(now, Sample { start_time, sites, own_round_trip, reference_round_trip, released_bytes });
+        let load_bytes = round_trips.released_bytes + environment.context.network.transferred_bytes;
+        let verdict =
+            round_trips.add_sample(now, Sample { start_time, sites, own_round_trip, reference_round_trip, load_bytes });
         let Some((latency, may_be_own_load)) = verdict.filter(|_| now >= round_trips.report_time + REPORT_INTERVAL)
         else {
             return;
@@ -176,7 +184,7 @@ mod tests {
                     sites: sites.map(SiteId),
                     own_round_trip,
                     reference_round_trip,
-                    released_bytes: 0,
+                    load_bytes: 0,
                 };
                 now = now + PROBE_INTERVAL.max(own_round_trip + reference_round_trip);
                 (now.0 <= 2_000_000).then(|| round_trips.add_sample(now, sample))

@@ -213,6 +213,7 @@ impl Transport {
             return false;
         };
         self.statistics.retransmissions += u64::from(segment.transmission_count > 1);
+        self.conditions.transferred_bytes += if segment.has_transfer() { segment.size as u64 } else { 0 };
         let header =
             PayloadHeader { segment: Some(segment_header), loss_signal: self.redundancy.get_signal(now), ..header };
         // The path may have begun to drop large datagrams.
