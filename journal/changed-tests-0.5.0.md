@@ -11,7 +11,7 @@ This test is new in this release. Its limit was loosened after it had failed, so
 |---|---|
 | sim: `repair_yields_to_sends_unless_two_copies_are_left` (9dbbf817) | An urgent repair had to take under 80% of the time of one in the background, and now only less. They take 9.5 s and 10.2 s (simulated by its author). A new assertion shows that the urgent one does not yield |
 
-A second model, which wrote none of these changes either, confirms that verdict. The limit cannot be restored without a faster urgent repair, and docs/known-issues.md lists the miss.
+A second model, which wrote none of these changes either, confirms that verdict. The urgent repair has since become faster, and the limit is restored: see the last table.
 
 ## Narrowed after their review
 
@@ -97,3 +97,5 @@ Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` stil
 | cli: `teams` | A namespace's object has the field `site` | It is new |
 | sim: the checker of segments | It does not audit the files of a primary if they have lost records of its state. A restored backup must have lost none | It took the earlier record of a group, which such a loss leaves, for the state, and missed a message that had been acknowledged and dropped since. No node serves such a copy. A copy that lacks only the end of its log is still audited |
 | sim: seeds with sealing | A holder scrubs a chunk every 200 ms instead of every second, as the other intervals of segments are lowered | With segments of about 100 bytes, a seed had 190 copies per holder, so one pass outlasted the 120 s in which the damage must be repaired |
+| sim: `repair_yields_to_sends_unless_two_copies_are_left` | The limit of 80% is restored. It waits until the sealing has ended, and a repair ends when every segment lists its copies | It read the counter of one primary, which is 0 after a handover. An urgent repair now [reads from two holders](segment-repair.md#two-sources) |
+| sim: `hole_among_the_locations_gives_no_gap` | It reads the outage 1 s after it has killed the holders, and not at once | A holder may lead the controllers, whose next leader knows the outage only from the primary's next report |

@@ -37,6 +37,23 @@ Simulated, one run each, with the scenario of `testing/sim/tests/scripted/segmen
 
 So a repair still delays the sends that share its link. We suspect the lane's slow start on each new link, and did not confirm that.
 
+## Two sources
+
+An urgent repair took 6.4 to 11.2 s in that scenario, and one in the background 10.2 to 16.9 s (simulated, 24 Mbit/s, ten seeds). Each pull had one random source, so the segments that came from the primary's busy link set both durations.
+A pull that does not yield now asks the less busy of two holders for each chunk, and returns to one source after a failure. It then took 5.3 to 7.1 s, or at most 54% of the time in the background.
+
+## Copies of replicas
+
+These do not yield. On uplinks of 2 Mbit/s with a queue of 100 ms, four of them lose so many datagrams that a new primary once waited over 3 s for its appointment. The table has the first send after the loss of four replicas (simulated).
+
+| Variant | Seeds | Median | Longest |
+|---|--:|--:|--:|
+| As it is | 10 | 1.3 s | 7.2 s |
+| A smallest congestion window of two datagrams beside a long queue | 10 | 1.0 s | 4.7 s |
+| The backlog lane | 5 | 7 ms | 64 ms |
+
+We kept the first. The second gains little. With the third, a shard might stay under-replicated for as long as an overload lasts, which needs a measurement on real processes.
+
 ## Long-lived holders
 
 A primary takes the older of two random candidates. Simulated repairs per copy and day, for a mean lifetime of 100 minutes:

@@ -3,7 +3,7 @@
 use super::{Copy, Holder, is_storage_peer};
 use crate::blocks::CHUNK_BLOCK_COUNT;
 use crate::{Address, Body, CopyId, MAX_SEGMENT_BYTES, ORDER_LIFETIME, Operation, OperationId, Order};
-use crate::{RangeReadId, RangeReader};
+use crate::{RangeReadId, RangeReader, Role};
 use listcast_directory::Context;
 use listcast_storage::Space;
 use listcast_wire::Time;
@@ -45,9 +45,31 @@ struct Pull {
     next_request_time: Time,
     burst_block_count: u32,
     reads: BTreeMap<RangeReadId, ChunkRead>,
+    /// Whether each source has supplied what it was asked for.
+    are_sources_intact: bool,
+}
+
+impl Pull {
+    /// Returns the sources of the next read. Unless the order yields, it goes to the less busy of the first two holders, so that
+    /// one full link does not set the rate.
+    fn list_next_sources(&self) -> Vec<Address> {
+        let mut sources = self.accepted.order.sources.clone();
+        let count_reads = |source: &Address| self.reads.values().filter(|read| read.source == Some(*source)).count();
+        if let [first, second, ..] = &mut sources[..]
+            && !self.accepted.is_background
+            && self.are_sources_intact
+            && second.role == Role::Holder
+            && count_reads(second) < count_reads(first)
+        {
+            std::mem::swap(first, second);
+        }
+        sources
+    }
 }
 
 struct ChunkRead {
+    /// The source that was asked first.
+    source: Option<Address>,
     first_block: u32,
     request_time: Time,
     /// The blocks of its burst, up to its last one.
@@ -242,7 +264,14 @@ impl Holder {
         } else if self.has_room(shard_space, &target, accepted.max_percent) {
             let (next_request_time, reads) = (context.now, BTreeMap::new());
             let burst_block_count = count_allowed_blocks(&accepted.order, FIRST_BURST_INTERVAL).min(CHUNK_BLOCK_COUNT);
-            self.pulls.running = Some(Pull { accepted, next_block: 0, next_request_time, burst_block_count, reads });
+            self.pulls.running = Some(Pull {
+                accepted,
+                next_block: 0,
+                next_request_time,
+                burst_block_count,
+                reads,
+                are_sources_intact: true,
+            });
         } else {
             self.refuse_order(target, accepted.primary, "the disk has no room");
         }
@@ -252,19 +281,20 @@ impl Holder {
         while self.pulls.find_requesting_pull().is_some_and(|pull| pull.next_request_time <= context.now)
             && let Some(pull) = &mut self.pulls.running
         {
-            let Order { copy: CopyId { segment, .. }, sources, bytes_per_second } = &pull.accepted.order;
+            let Order { copy: CopyId { segment, .. }, bytes_per_second, .. } = pull.accepted.order;
             let burst = pull.next_block..segment.get_blocks().end.min(pull.next_block + pull.burst_block_count);
-            let (byte_count, rate) = (segment.count_file_bytes(&burst), *bytes_per_second.max(&MIN_BYTES_PER_SECOND));
+            let (byte_count, rate) = (segment.count_file_bytes(&burst), bytes_per_second.max(MIN_BYTES_PER_SECOND));
             pull.next_request_time = context.now + Duration::from_micros(byte_count as u64 * 1_000_000 / rate);
             pull.next_block = burst.end;
             for first_block in burst.clone().step_by(CHUNK_BLOCK_COUNT as usize) {
-                let blocks = segment.get_first_chunk(&(first_block..burst.end));
+                let (blocks, sources) = (segment.get_first_chunk(&(first_block..burst.end)), pull.list_next_sources());
                 let read = ChunkRead {
+                    source: sources.first().copied(),
                     first_block,
                     request_time: context.now,
                     preceding_block_count: blocks.end - burst.start,
                 };
-                pull.reads.insert(self.pulls.reader.start_read(context, *segment, blocks, sources.clone()), read);
+                pull.reads.insert(self.pulls.reader.start_read(context, segment, blocks, sources), read);
             }
         }
     }
@@ -272,7 +302,7 @@ impl Holder {
     /// Writes the chunks that have arrived, and commits the copy once all are written.
     fn write_chunks(&mut self, now: Time) {
         while let Some((read, pull)) = self.pulls.reader.poll_result().zip(self.pulls.running.as_mut()) {
-            let ChunkRead { first_block, request_time, preceding_block_count } =
+            let ChunkRead { source, first_block, request_time, preceding_block_count } =
                 pull.reads.remove(&read.id).expect("a failed pull cancels its reads");
             let factor = BURST_DURATION.div_duration_f32(now - request_time).min(2.0);
             let block_count = (preceding_block_count as f32 * factor) as u32;
@@ -281,6 +311,7 @@ impl Holder {
                 .min(count_allowed_blocks(&pull.accepted.order, MAX_BURST_INTERVAL));
             let Some(bytes) = read.sealed else { return self.fail_pull(now, "no source has supplied a block") };
             let offset = pull.accepted.order.copy.segment.get_file_offset(first_block);
+            pull.are_sources_intact &= read.sources.first() == source.as_ref();
             pull.accepted.order.sources = read.sources;
             self.statistics.pulled_bytes += bytes.len() as u64;
             self.start_write(now, Operation::Write { offset, bytes });

@@ -45,12 +45,22 @@ fn measure_repair(copy_count: u8) -> Result<(Duration, Duration), Violation> {
     simulation.apply_fault(Fault::Kill(RECEIVER))?;
     send_until(&mut simulation, |_, duration| duration > SECOND * 34)?;
     simulation.advance_time(SECOND * 60)?;
+    let is_sealed = |simulation: &Simulation| {
+        STORAGE_PEERS.into_iter().all(|peer| simulation.get_counter(peer, "shard_sealing_shards") == 0)
+    };
+    assert!(simulation.wait_until(SECOND * 60, is_sealed)?);
     let primary = simulation.find_primary(GROUP).unwrap();
-    let holder = STORAGE_PEERS.into_iter().find(|&peer| simulation.get_counter(peer, "shard_groups") == 0);
-    simulation.apply_fault(Fault::Kill(holder.unwrap()))?;
+    let holder = STORAGE_PEERS.into_iter().find(|&peer| simulation.get_counter(peer, "shard_groups") == 0).unwrap();
+    let segment_count = simulation.list_sealed_segments().len();
+    simulation.apply_fault(Fault::Kill(holder))?;
     let lacks_copies = |simulation: &Simulation| simulation.get_counter(primary, "shard_under_replicated_segments") > 0;
     assert!(simulation.wait_until(SECOND * 30, lacks_copies)?);
-    send_until(&mut simulation, |simulation, _| !lacks_copies(simulation))
+    // The primary may change, and no segment is listed meanwhile.
+    send_until(&mut simulation, |simulation, _| {
+        let segments = simulation.list_sealed_segments().into_values();
+        let copy_counts = segments.map(|holders| holders.iter().filter(|&&peer| peer != holder).count());
+        copy_counts.filter(|&count| count >= copy_count.into()).count() >= segment_count
+    })
 }
 
 #[test]
@@ -60,6 +70,6 @@ fn repair_yields_to_sends_unless_two_copies_are_left() -> TestResult {
     assert!(background_latency < MILLISECOND * 200, "{background_latency:?}");
     // The queue that the sends wait in shows that the urgent repair does not yield.
     assert!(urgent_latency > MILLISECOND * 200, "{urgent_latency:?}");
-    assert!(urgent_duration < background_duration, "{urgent_duration:?} and {background_duration:?}");
+    assert!(urgent_duration < background_duration * 4 / 5, "{urgent_duration:?} and {background_duration:?}");
     Ok(())
 }
