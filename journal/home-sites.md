@@ -38,6 +38,7 @@ What went wrong:
 - **A member's watermarks** assume that a bucket of hashes is in one log. With the plain hash, a member could have dropped every transient message of a home group. They use the moved hash now.
 - **A backup** reads the directory after the shards. If a group was deleted and its prefix moved in between, the restore had the group where nobody looked. Such a backup copies the shards again.
 - **The round trips between sites could only shrink.** The first benchmark added its delays after the start, and got a p50 of 69 and 89 ms in the near sites. A creation now measures them again.
+- **A distant home never got its primaries.** A primary refused to hand over to a follower that was much slower than the others, and the only replica of a far site always is. A random seed found it.
 
 Two cases remain, both after the deletion of a group whose prefix then gets a site:
 
@@ -66,5 +67,7 @@ A batch waits for the previous commit for up to 5 ms. Over a WAN that commit nev
 | **2 ms** | 33.8 | 35.9 | 27,334 |
 | 1 ms | 33.4 | 35.0 | 34,969 |
 | None | 33.0 | 34.3 | 39,749 |
+
+On real processes at 50 sends a second, few batches wait, and the shorter wait showed no gain: at a load average of 130 to 150, the p99s were 54 to 57 and 80 to 87 ms.
 
 In the far site, 33 sends of the first two round trips took up to 80 ms with the wait of 5 ms, which fits a sender's first credit of 32 KiB.

@@ -3,7 +3,7 @@
 use super::Primary;
 use super::follower::Follower;
 use crate::environment::Environment;
-use listcast_directory::ShardReport;
+use listcast_directory::{Context, ShardReport};
 use listcast_wire::{Endpoint, Time};
 use std::time::Duration;
 
@@ -102,7 +102,15 @@ impl Primary {
     }
 
     /// Returns whether `follower` is much slower than all other followers, and so should not become the primary.
-    pub(super) fn is_slow(&self, follower: &Follower) -> bool {
+    /// That does not apply to one that would bring the shard to its home site, however distant that is.
+    pub(super) fn is_slow(&self, context: &Context, follower: &Follower) -> bool {
+        let home_site = context.directory.homes().find_site(self.assignment.shard);
+        let is_at_home = |peer: Endpoint| {
+            context.directory.get_peer(peer.index).is_some_and(|record| Some(record.site) == home_site)
+        };
+        if is_at_home(follower.endpoint) && !is_at_home(context.local) {
+            return false;
+        }
         let others = self.followers.iter().filter(|other| other.endpoint != follower.endpoint);
         let other_latency = others.map(|other| other.latency.smoothed_time()).max();
         other_latency.is_some_and(|latency| is_much_slower(follower.latency.smoothed_time(), latency))

@@ -267,7 +267,7 @@ impl Primary {
         let blocks_target = !target.contains(local) && target.first().and_then(get_host) == get_host(local);
         let is_acceptable = |follower: &&Follower| {
             let is_preferred = target.first() == Some(&follower.endpoint)
-                && !self.is_slow(follower)
+                && !self.is_slow(environment.context, follower)
                 && follower.disk.is_none_or(|disk| !disk.is_slow)
                 && !follower.suspension.is_active();
             let is_chosen = is_preferred || (blocks_target && target.contains(&follower.endpoint));
@@ -292,8 +292,10 @@ impl Primary {
         if let Some(follower) = target.iter().filter_map(|&endpoint| self.find_follower(endpoint)).find(is_stalled) {
             return Some(ShardReport::Stalled { shard, epoch, replica: follower.endpoint });
         }
-        if let Some(preferred) =
-            target.first().and_then(|&first| self.find_follower(first)).filter(|next| self.is_slow(next))
+        if let Some(preferred) = target
+            .first()
+            .and_then(|&first| self.find_follower(first))
+            .filter(|next| self.is_slow(environment.context, next))
         {
             return Some(ShardReport::Slow {
                 shard,

@@ -295,3 +295,19 @@ fn latency_under_load_is_within_10_ms_of_the_round_trip_to_the_nearest_site() ->
     }
     Ok(())
 }
+
+#[test]
+fn home_site_leads_although_its_only_replica_is_much_farther_than_the_others() -> TestResult {
+    let mut configuration = RunConfiguration::new(11, 3, 0);
+    configuration.topology.site_count = 3;
+    (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2);
+    let mut simulation = Simulation::start(configuration)?;
+    simulation.apply_fault(Fault::SetDelay(2, 150 * MILLISECOND))?;
+    simulation.advance_time(20 * SECOND)?;
+    assert!(simulation.create_home_namespace(0, PREFIX, 2)?);
+    complete_call(&mut simulation, 2, HOME_GROUP, Action::Create { members: vec![2], is_open: true })?;
+    simulation.wait_until_primaries_are_home()?;
+    save_messages(&mut simulation, 2, HOME_GROUP, 100)?;
+    assert_eq!(find_primary_site(&simulation, HOME_GROUP), Some(2));
+    Ok(())
+}
