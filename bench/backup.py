@@ -43,6 +43,11 @@ def repeat_backups(directory: Path, node_argument: str, max_rate: str, stop: thr
         destination.rename(directory / f"{name}-{time.time_ns()}")
 
 
+def find_backup(directory: Path) -> Path:
+    """Returns the last complete backup. If none has ended within a phase, the incremental one continues the last."""
+    return max(list(directory.glob("complete-*")) or directory.iterdir())
+
+
 def run_phases(directory: Path, backup_directory: Path) -> str:
     """Returns the report of `listcast bench`."""
     command = [EXECUTABLE, "bench", "--json", f"--dir={directory}/nodes", "--nodes=8", f"--duration={PHASE_SECONDS}s"]
@@ -61,7 +66,7 @@ def run_phases(directory: Path, backup_directory: Path) -> str:
         try:
             for future in futures:
                 future.result()
-            time_command("incremental", "backup", max(backup_directory.glob("complete-*")), node_argument)
+            time_command("incremental", "backup", find_backup(backup_directory), node_argument)
         finally:
             bench.communicate()
     return (directory / "report").read_text()
@@ -78,7 +83,7 @@ def main() -> None:
         directory, backup_directory = Path(path), Path(backup_path)
         report = json.loads(run_phases(directory, backup_directory))
         shutil.rmtree(directory / "nodes")
-        backup = max(backup_directory.glob("complete-*"))
+        backup = find_backup(backup_directory)
         time_command("verify", "backup", backup, "--verify")
         time_command("restore", "restore", backup, f"--data-dir={directory}/new", f"--secret-file={directory}/secret")
     phases = list(zip(MAX_RATES[:-1], report["phases"][1:], strict=False))

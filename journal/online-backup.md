@@ -40,3 +40,24 @@ A shard is identified by its hash range, as everywhere. A namespace with a home 
 - A restored node that was also a target of its shard never reported its copy. A scripted test found that.
 - The `lost` gap after a restore arrives as several events.
 - `object_store` turns on TLS in `reqwest` for the whole workspace, after which the benchmark's plain HTTP clients failed without CA certificates. They now ask for none.
+
+## A stall that the tests found
+
+In 6 of about 40 restores on real processes (measured), a member never got the `lost` gap of one group, nor any later message. It had divided its backlog into parts, some of them within the gap.
+The answer for such a part has no effect while earlier messages are missing, so the part was repeated. Repetitions went before new fetches, so the rest of an earlier, short answer was never requested.
+Release 0.4.0 has the same code. With earlier ranges first, 42 of 42 restores passed.
+
+## Measurements
+
+`bench/backup.py target/release/listcast /dev/shm --preload-backlog 1GB --seal-size 32MiB`, without LTO, on 32 otherwise idle cores: 8 nodes, 5,000 sends a second, and three alternating phases of 8 s.
+
+| `--max-rate` | p50 of sends, ms | p99, ms | p99 over that of the preceding phase without a backup |
+|---|---|---|---|
+| No backup | 2.8, 2.9, 3.0 | 4.9, 6.5, 7.7 | |
+| 64 MiB | 3.0, 3.1, 3.8 | 6.9, 7.8, 9.5 | 1.42, 1.20, 1.23 |
+| 0 | 3.1, 3.5, 5.5 | 7.3, 9.2, 15.1 | 1.50, 1.41, 1.97 |
+
+So the default has a limit. Two further runs, with an unsealed backlog and with the destination on the nodes' disk, lost their latencies to a bug in the script. They copied only 37 to 73 MiB a second without a limit,
+at a commit whose loaded nodes collected the answers every 25 ms. On a busy machine, with the destination on the nodes' disk and 500 sends a second, the p99 was about twice as high during a backup (50 to 96 ms against 102 to 117 ms).
+
+The backup crate, `object_store` and their larger new dependencies take 35 of the 530 s of compiler time in a release build. An idle node had 3.8 MB of anonymous memory, against 3.7 MB at the start of the session (three runs).
