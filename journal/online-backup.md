@@ -43,7 +43,7 @@ A shard is identified by its hash range, as everywhere. A namespace with a home 
 
 ## A stall that the tests found
 
-In 6 of about 40 restores on real processes (measured), a member never got the `lost` gap of one group, nor any later message. It had divided its backlog into parts, some of them within the gap.
+In 6 of 64 restores on real processes (measured), a member never got the `lost` gap of one group, nor any later message. It had divided its backlog into parts, some of them within the gap.
 The answer for such a part has no effect while earlier messages are missing, so the part was repeated. Repetitions went before new fetches, so the rest of an earlier, short answer was never requested.
 Release 0.4.0 has the same code. With earlier ranges first, 42 of 42 restores passed.
 
