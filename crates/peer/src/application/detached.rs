@@ -159,6 +159,7 @@ impl Detached {
                     self.backlogged_hops.extend(next_hops.iter().filter(|&&hop| hop != self.context.local));
                     self.roles.member.pause_sends(self.context.now, group, next_hops, delivered_bytes);
                 }
+                Input::ExportFinished => self.is_status_due = true,
                 Input::BacklogEnded(endpoint) => self.backlogged_hops.retain(|&hop| hop != endpoint),
             }
         }

@@ -29,6 +29,8 @@ pub(crate) enum Input {
     Pause(Pause),
     /// The link to a next hop of a pause has no backlog any more.
     BacklogEnded(Endpoint),
+    /// The driver should read the core's results now, because a backup waits for each before its next read.
+    ExportFinished,
 }
 
 #[derive(Default)]

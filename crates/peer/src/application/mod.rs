@@ -188,7 +188,7 @@ impl Peer {
 
     /// Returns whether the readiness, the directory, the storages or a reason to exit may have changed since the last call.
     /// A delivery changes none of them, so a driver need not read that memory after one. With a detached core, it is true
-    /// after a change of the directory and every 25 ms.
+    /// after a change of the directory or a read of a backup, and every 25 ms.
     #[inline]
     pub fn take_status_change(&mut self) -> bool {
         match &mut self.detached {

@@ -114,6 +114,18 @@ fn worker_waits_while_the_member_is_far_behind() {
 }
 
 #[test]
+fn result_of_an_export_does_not_wait_for_the_status_interval() {
+    let mut fixture = Fixture::new();
+    fixture.flush();
+    assert!(fixture.peer.take_status_change());
+    fixture.peer.start_export(fixture.now, 7, crate::ExportRequest::Describe);
+    fixture.receive_multicasts(0);
+    fixture.flush();
+    assert!(fixture.peer.take_status_change());
+    assert!(matches!(fixture.peer.poll_export(), Some((7, Ok(_)))));
+}
+
+#[test]
 fn borrowed_core_waits_for_its_release() {
     let mut fixture = Fixture::new();
     assert!(fixture.peer.is_ready());

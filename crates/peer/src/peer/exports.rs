@@ -33,6 +33,10 @@ impl Default for Exports {
 }
 
 impl Exports {
+    pub fn has_results(&self) -> bool {
+        !self.results.is_empty()
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.shard_reads.values().map(|(.., deadline)| *deadline).chain(self.reader.poll_timeout()).min()
     }

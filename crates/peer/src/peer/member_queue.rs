@@ -176,6 +176,8 @@ impl PeerCore {
         let MemberLocation::Detached(queue) = &mut self.member else { return };
         let ended_hops = queue.backlogged_hops.extract_if(.., |hop| !self.network.transport.has_backlog(*hop));
         queue.batch.inputs.extend(ended_hops.map(Input::BacklogEnded));
+        let has_export_result = self.exports.as_ref().is_some_and(|exports| exports.has_results());
+        queue.batch.inputs.extend(has_export_result.then_some(Input::ExportFinished));
         let mut batches = queue.mailbox.lock_batches();
         let needs_wake = batches.inputs.inputs.is_empty() && !queue.batch.inputs.is_empty();
         batches.inputs.append(&mut queue.batch);
