@@ -57,12 +57,18 @@ A flag for "this session existed" would be wrong: if the CONNACK of a replaced s
 ## Handshakes
 
 The first rule closed the oldest connection without a CONNECT after 1 s whenever all places were taken. Measured on a busy machine: when 12,000 TLS clients resumed at once, it closed 5,180 honest ones, and wasted their handshakes.
-Now new connections wait in the kernel while any handshake ends.
+Now new connections wait in the kernel while any handshake ends. No gain in time is shown: the resume took 5.0 and 11.7 s before, and 2.9 to 18.4 s in eight runs after, while the load average varied from 60 to 130.
+Without TLS it takes 1.3 to 3.4 s. The load generator's four threads need as much CPU time for the handshakes as the nodes do, so it may be the limit.
 
 ## Memory
 
 Measured with 12,000 TLS devices, over three nodes with their replicas: 22.4 KiB each, and 17.7 KiB after two changes that were measured only together.
 A channel of tokio keeps a block of 32 events, and a node of a `BTreeMap` has room for eleven streams. rustls takes 7.6 KiB of the rest.
+
+## CPU time
+
+[The figures](../docs/performance.md#mqtt) are from a busy machine. A profile at 5,000 sends/s is flat: the event loops take 45% of the nodes' time, the MQTT threads 38%, of which over half is the kernel's, and the log 10%.
+Not tried: an ack that does not wake the event loop, and the unbuffered interface of rustls.
 
 ## Conformance
 
