@@ -2,11 +2,18 @@
 
 use listcast_sim::{RunReport, run_seed};
 
-const SEED_COUNT: u64 = 120;
+const THREAD_COUNT: u64 = 4;
+const SEEDS_PER_THREAD: u64 = 30;
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let reports: Vec<RunReport> = (0..SEED_COUNT).map(run_seed).collect();
+    let start_thread = |index| {
+        std::thread::spawn(move || {
+            Vec::from_iter((index * SEEDS_PER_THREAD..(index + 1) * SEEDS_PER_THREAD).map(run_seed))
+        })
+    };
+    let threads = Vec::from_iter((0..THREAD_COUNT).map(start_thread));
+    let reports: Vec<RunReport> = threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect();
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "replay with: cargo run --release -p listcast-sim -- replay {seed}");
     }
@@ -40,8 +47,8 @@ fn regression_seeds_keep_every_promise() {
 fn equal_seeds_give_equal_runs() {
     for seed in 1000..1020 {
         // Another thread has other hash keys and allocation addresses.
-        let report = std::thread::spawn(move || run_seed(seed)).join().unwrap();
-        assert_eq!(run_seed(seed), report, "seed {seed}");
+        let thread = std::thread::spawn(move || run_seed(seed));
+        assert_eq!(run_seed(seed), thread.join().unwrap(), "seed {seed}");
     }
     assert_ne!(run_seed(1000).fingerprint, run_seed(1001).fingerprint);
 }

@@ -40,6 +40,8 @@ struct Step<'a> {
     floors: BTreeSet<Sequence>,
     /// The calls with a definite result that come first.
     predecessors: FixedBitSet,
+    /// The highest of them. It rules out most undecided steps in constant time.
+    last_predecessor: Option<usize>,
     /// The calls with an unknown result that cannot take effect after this one.
     superseded: FixedBitSet,
     /// If another call may answer this one: the later calls of its peer, after which it can no longer save its message.
@@ -197,6 +199,7 @@ fn build_step<'a>(history: &HistoryIndex, calls: &[&'a Call], index: usize, log:
         min_sequence,
         max_sequence,
         floors: list_floors(history, call, log),
+        last_predecessor: predecessors.maximum(),
         predecessors,
         superseded,
         superseding,
@@ -272,7 +275,10 @@ impl Search<'_> {
 
     fn iter_enabled_steps<'s>(&'s self, state: &'s State) -> impl Iterator<Item = (usize, &'s Step<'s>)> {
         let undecided = state.decided.zeroes().map(|index| (index, &self.steps[index]));
-        undecided.filter(|(_, step)| step.predecessors.is_subset(&state.decided))
+        undecided.filter(|(_, step)| {
+            step.last_predecessor.is_none_or(|index| state.decided[index])
+                && step.predecessors.is_subset(&state.decided)
+        })
     }
 
     /// Returns the states that may follow `state`, the most promising last.
