@@ -356,9 +356,12 @@ impl Membership {
     }
 
     /// Returns whether an ack is not known to be saved whose message came with a status or a fetch, or was asked for.
+    /// So is that of a `Left` before a later membership, for which the primary never asks.
     pub fn has_late_ack(&self) -> bool {
-        self.saved.sequence < self.acknowledged.sequence
-            && (self.acknowledged.sequence <= self.announced_sequence || self.get_rare_fields().is_polled)
+        let mut earlier_leaves = self.intervals.iter().rev().skip(1).filter_map(Interval::get_leave_position);
+        (self.saved.sequence < self.acknowledged.sequence
+            && (self.acknowledged.sequence <= self.announced_sequence || self.get_rare_fields().is_polled))
+            || earlier_leaves.any(|leave| self.saved < leave && leave <= self.acknowledged)
     }
 
     /// Records the delivery of a message or gap. Returns whether the application had acknowledged all earlier ones.

@@ -217,6 +217,23 @@ fn late_ack_is_confirmed_if_no_report_follows_and_a_prompt_one_is_not() {
 }
 
 #[test]
+fn ack_of_a_left_before_a_later_membership_is_confirmed() {
+    let mut harness = Harness::new();
+    let mut ended = Interval::open(1, 1);
+    ended.close(0, 2);
+    harness.set_status(0, 0, &[ended, Interval::open(1, 3)]);
+    harness.push_statuses();
+    assert_eq!(harness.read_events().len(), 3);
+    // Every report is lost.
+    harness.ack(0, 0, 3);
+    harness.advance_time(10 * SECOND);
+    harness.read_events();
+    assert_eq!(harness.statuses[&get_group(0)].acknowledged.event_id, 3);
+    harness.advance_time(60 * SECOND);
+    assert!(harness.fetches.is_empty());
+}
+
+#[test]
 fn cursor_and_ack_beyond_the_last_sequence_are_refused_without_a_membership_too() {
     let mut harness = Harness::new();
     harness.set_status(0, 3, &[]);
