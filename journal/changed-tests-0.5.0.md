@@ -11,7 +11,7 @@ This test is new in this release. Its limit was loosened after it had failed, so
 |---|---|
 | sim: `repair_yields_to_sends_unless_two_copies_are_left` (9dbbf817) | An urgent repair had to take under 80% of the time of one in the background, and now only less. They take 9.5 s and 10.2 s (simulated by its author). A new assertion shows that the urgent one does not yield |
 
-A second model, which wrote none of these changes either, confirms that verdict. The urgent repair has since become faster, and the limit is restored: see the last table.
+A second model, which wrote none of these changes either, confirms that verdict. The urgent repair has since become faster, and the limit is restored: see [below](#as-strict-or-stricter).
 
 ## Narrowed after their review
 
@@ -79,23 +79,45 @@ The first three rows undo what [the last review](changed-tests-0.4.0.md#unjustif
 
 Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` still demands 600 deliveries per second and member instead of 700.
 
-## Not reviewed
+## Since ef3b2350
+
+A third model, which wrote none of these changes, reviewed every change to an existing test, checker or test driver since ef3b2350, and the earlier ones that had no verdict. It read the diffs, and ran nothing.
+
+### Weaker, without a sound reason
+
+| Test | Change | Why it is not justified |
+|---|---|---|
+| sim: seeds with sealing (8e359c2c) | A holder scrubs a chunk every 200 ms instead of every second. A seed with 190 copies of about 100 bytes per holder had not repaired its damage within 120 s | It equals a limit five times as long, after a failure. The manual promises 256 KiB a second, but a holder reads one chunk of one copy, however small. The scrub should be paced by bytes |
+
+### Weaker, with a sound reason
 
 | Test | Change | Reason |
 |---|---|---|
-| tests/history: `joined` | If another `joined` with the same first sequence follows it, it counts for the earliest membership that fits | The checker took it for the last one, and reported the next `joined` as a repeat. The missing `left` still needs a `long_absence` |
+| tests/history: `joined` | If another `joined` with the same first sequence and another ID follows it, it counts for the earliest membership that fits | The checker took it for the last one, and reported the next `joined` as a repeat. The missing `left` still needs a `long_absence` |
+| tests/history: `long_absence` | It may stand for a membership whose events equal those of an earlier one that could be dropped, once per such membership | The events fit both. The second review has narrowed it |
+| tests/history: refusals | A run with an upgrade accepts an `invalid_request` that names protocol version 5, also after the activation | Only the new runs with `previous_release` are affected. `test_rolling_upgrade.py` checks the activation |
+| tests/history: devices | Paho is patched not to repeat a PUBLISH that it has released | MQTT forbids that repeat, and a server must take it for a new message |
+| tests/history, black-box test and sim: workloads | New operations take a share of the random draws, so each seed gives another run | No old operation is removed, but the regression seeds may no longer reach the histories in which they failed |
 | Black-box test | It does not damage `dashboard.token` | It spares the three other tokens too. A node refuses to start with a token that is not text, and says how to replace it |
-| tests/history: `long_absence` | It may stand for a membership whose events equal those of an earlier one that could be dropped, once per such membership | The checker took the events of the second of two empty memberships for those of the first, and reported the second as skipped |
-| sim: `CallsEnd` | A deadline is also extended if the process is killed while it waits for a core | The extension happened only at its next iteration |
-| cli: `group_features`, `websocket`; node: `cluster`; conformance: `test_features`, `test_scenarios`, `test_node_failures` | They expect the fields `saved_at_ms`, `next_before`, `remaining_count` and `public`. Most accept any timestamp | Messages, pages and summaries have new fields |
-| peer: golden files | The check that a sample prints the variant in its name exempts `None`, `Some` and their extended forms | An extended field does not print its variant |
-| sim: the checker of features | It finds a state by its sequence, expects the chat group in a list, and the workload makes up to 600 calls instead of 400 | The workload has a new group and new calls |
-| sim: the size of a datagram | One to the sender's own IP address may have 8,192 bytes | That is the wire format's limit between two processes with one address. Seed 7100247 sent such a probe. The limit of 1,400 holds for every other address |
-| sim: the model of a group | A name whose prefix has got a home site may start after the last sequence of any deleted group, at any time | The same was already allowed seven periods after a deletion. The shards report only their highest such sequence |
-| sim: `BackupIsComplete` | It looks a name up in its home, and skips the sequences that the directory's floor for that home covers | It used the plain hash |
-| sim: `home_sites`, before they were committed | The timed sends have no idempotency key. The test under load demands its limit of every send after the first 200, instead of 99% of all | With the lowered thresholds, a key's fingerprint has 4 bits, so keys wait for a holder. The first two round trips are limited by the sender's initial credit |
-| cli: `teams` | A namespace's object has the field `site` | It is new |
-| sim: the checker of segments | It does not audit the files of a primary if they have lost records of its state. A restored backup must have lost none | It took the earlier record of a group, which such a loss leaves, for the state, and missed a message that had been acknowledged and dropped since. No node serves such a copy. A copy that lacks only the end of its log is still audited |
-| sim: seeds with sealing | A holder scrubs a chunk every 200 ms instead of every second, as the other intervals of segments are lowered | With segments of about 100 bytes, a seed had 190 copies per holder, so one pass outlasted the 120 s in which the damage must be repaired |
-| sim: `repair_yields_to_sends_unless_two_copies_are_left` | The limit of 80% is restored. It waits until the sealing has ended, and a repair ends when every segment lists its copies | It read the counter of one primary, which is 0 after a handover. An urgent repair now [reads from two holders](segment-repair.md#two-sources) |
-| sim: `hole_among_the_locations_gives_no_gap` | It reads the outage 1 s after it has killed the holders, and not at once | A holder may lead the controllers, whose next leader knows the outage only from the primary's next report |
+| peer: golden files | The check that a sample prints the variant in its name exempts `None`, `Some` and their extended forms | An extended field does not print its variant. The bytes must still survive a round trip |
+| sim: `CallsEnd` | A deadline is also extended if the process is killed while it waits for a core, and by a simulated stall of its event loop, of up to 100 ms | As in a pause, the process cannot answer. The stall's excuse is wider than needed, because it starts at the loop's last run. It can hide a missing timer, but only in the 4 seeds of 11 that have threads |
+| sim: the size of a datagram | One to the sender's own IP address may have 8,192 bytes | That is the wire format's limit inside a host, and seed 7100247 sent such a probe. The limit of 1,400 holds for every other address |
+| sim: the model of a group | A name whose prefix may have got a home site may start after the last sequence of any deleted group, at any time | The manual says so, and a reused sequence still fails. It is wider than needed, because it also covers the time before the command, and a refused command |
+| sim: `BackupIsComplete` | It looks a name up in its home, and skips the sequences that the directory's floor for that home covers | Those belong to deleted groups, and the home's groups start above the floor |
+| sim: the checker of segments | It does not audit the files of a primary if they have lost records of its state | No node serves such a copy. A restored backup must have lost none, and a new test checks the deliveries after such a loss |
+| sim: `home_sites`, before they were committed | The timed sends have no idempotency key. The test under load demands its limit of every send after the first 200, instead of 99% of all | Only the lowered thresholds make keys wait for a holder. The new limit is stricter in the steady state, but no test limits the [first two round trips](home-sites.md#latency), which missed it |
+| sim: `hole_among_the_locations_gives_no_gap` | It reads the outage 1 s after it has killed the holders, and not at once | A new leader of the controllers needs the primary's next report, and counts the shard as incomplete until then. The read only prepares the recovery, and the assertions are unchanged |
+| sim: devices; examples: the tests of the gateway | See the tables above | This review agrees with both rows |
+
+### As strict, or stricter
+
+| Test | Change |
+|---|---|
+| sim: `repair_yields_to_sends_unless_two_copies_are_left` | The limit of 80% is restored, because an urgent repair [reads from two holders](segment-repair.md#two-sources). It starts after the sealing, and a repair ends when every segment lists its copies |
+| sim: the checker of features | It finds a state's entry by its sequence, and still compares every field elsewhere. It also checks timestamps, expects the chat group in a list, and gets up to 600 calls instead of 400 |
+| sim: linearizability; the fixed seeds | A faster search with the same condition. The same 120 seeds run on four threads |
+| sim: `successor_has_a_group_whose_name_got_a_home_site…` | Four shards and a later deletion, so that the group's shard is copied before it. A mutant depends on the test |
+| tests/history: reads | It lists the required messages in one pass, and also checks backward pages and the counts |
+| cli: `group_features`, `websocket`, `teams`; node: `cluster`; conformance: `test_features`, `test_scenarios`, `test_node_failures` | They expect the new fields `saved_at_ms`, `next_before`, `remaining_count`, `public` and `site`. Most accept any timestamp, which the checkers verify |
+| transport: the test network | It sends in batches, as a node does, with the same assertions |
+| Three mutants of segments | They moved with the code, and name the same tests |
