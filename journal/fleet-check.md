@@ -96,7 +96,7 @@ The simulator's checker excused any `admins_conflict` after any decommission. It
 
 - Commits after c1fc167. Of those, 7fc693d adds a query to the controllers' protocol.
 - The fleet ran a8d5a69, which has the first five faults above.
-- The known bug of [the guarantees](../docs/guarantees.md#known-bugs) was not examined.
+- The known bug that the guarantees then listed was not examined.
 - No black-box run had more than 40 nodes, and none used the client libraries or the binary protocol.
 - The conversion of 0.1.0's files, the records of `directory.log` and the commands' member lists have no fuzz target.
 - The model check was not run. The changes to the API, the commands, the clients and the benchmark's tests were not read.

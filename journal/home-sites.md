@@ -20,7 +20,7 @@ A primary sets that byte on each name that it receives, and the log and the reco
 The byte is inside the name's 24 bytes, because a membership must fit in 160.
 
 The price is that the range also has 1/256 of the other groups, and that cutting it out of the tree leaves up to seven small shards beside it. A range of half a shard would need one split, but would give a far site
-the primaries of up to half of all other groups. The plan's "shards of its own" is therefore true of a site, not of a namespace.
+the primaries of up to half of all other groups. So a site has shards of its own, but a namespace does not.
 
 ## Creating the namespace
 
