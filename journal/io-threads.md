@@ -99,3 +99,13 @@ Six members on six nodes (`--nodes 6 --groups 1 --seed 2`) saturate at 149,000; 
 
 The nodes already use 13.5 of their 15 cores, so a shorter pause buys its median with the p99, and the pauses stay. 1.5 million deliveries/s would leave 10 µs of a node's time for each.
 A delivery takes 0.8 datagrams, and their system calls alone take about 8 µs (from a profile of 128 nodes).
+
+**At 80,000 sends/s, about 3% are refused, and the p99 is 344 ms** in four of six runs with and without the threads; the other two were worse. That matches the busiest group's window again (calculated): its three members
+send little else, so each gets 1 MB/s, or 5,100 of the group's 7,200 sends/s together. The pauses' jitter counts as that group's queue.
+Commit a95278ce adds the jitter to the group's target. Of 75,000 sends/s, 74,000; 52,000; 64,000 were then acknowledged, against 60,000; 72,000; 60,000.
+The host was contended, and four of those runs were short of CPU. So the gain is not shown, and 1fdedc46 removes it. It should be measured again on a quiet machine.
+
+## The sparse cluster
+
+With `--nodes 256 --groups 5000 --shards 2 --rate 2000 --duration 5s`, a send took 1,756; 1,827; 1,678 µs at ef3b2350, and 1,934; 1,882; 1,857 near a95278ce: **7% more** at the median.
+A node's resident memory, shared code included, rose from 23.7 to 25.9 MiB. Many other features lie between the two builds, and which change costs the time was not examined.
