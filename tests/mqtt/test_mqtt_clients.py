@@ -142,6 +142,17 @@ def test_namespace_selects_the_group_and_the_wildcards(edge):
     client.assert_messages([("/a", ""), ("b/c", "")])
 
 
+def test_absent_client_is_not_refused_after_its_filter_has_moved(edge):
+    client = MqttClient(edge, "client")
+    assert client.subscribe("room/7/#") == 1
+    client.disconnect()
+    edge.run_command("namespace", "create", "room/")
+    client = MqttClient(edge, "client")
+    assert (client.code, client.wait_for_disconnect()) == (0, 0x98)
+    client = MqttClient(edge, "client")
+    assert (client.code, client.is_session_present) == (0, False)
+
+
 def test_devices_resume_exactly_once_after_their_edge_is_killed(start_cluster):
     cluster = start_cluster()
     edges = [add_edge(cluster, "--mqtt-anonymous") for _ in range(5)]

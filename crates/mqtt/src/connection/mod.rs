@@ -290,7 +290,6 @@ impl Connection {
         self.has_state = !state.is_empty();
         let session_present = self.has_state || !subscriptions.is_empty();
         self.load_filters(subscriptions);
-        self.verify_filters(now);
         let has_filter = |group| filters::has_filter(&self.filters, group);
         let released_ids = self.has_state.then(|| self.exchanges.load_state(state, has_filter)).transpose();
         if let Err(error) = &released_ids {
@@ -301,6 +300,8 @@ impl Connection {
             (self.phase, self.is_accepted, self.last_packet_time) = (Phase::Open, true, now);
             self.send_releases(released_ids.unwrap_or_default().unwrap_or_default());
         }
+        // This follows the CONNACK, because clients reconnect after a DISCONNECT, but give up after a refused CONNECT.
+        self.verify_filters(now);
     }
 
     /// Applies changed settings.
