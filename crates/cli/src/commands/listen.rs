@@ -104,12 +104,10 @@ async fn print_events(
 pub fn format_event(event: &Event, output: Output) -> String {
     match event {
         _ if output.is_json => escape_json(encode_event(event)),
-        Event::Message { group, sequence, sender, is_deleted: true, .. } => {
-            format!("{group:?} {sequence} from {sender} was deleted")
-        }
-        Event::Message { group, sequence, sender, key, payload, .. } => {
+        Event::Message { group, sequence, sender, key, payload, is_deleted, .. } => {
             let key = key.as_ref().map(|key| format!(" key {key:?}")).unwrap_or_default();
-            format!("{group:?} {sequence}{key} from {sender}: {}", escape_bytes(payload))
+            let content = if *is_deleted { " was deleted".into() } else { format!(": {}", escape_bytes(payload)) };
+            format!("{group:?} {sequence}{key} from {sender}{content}")
         }
         Event::Gap { group, first_sequence, last_sequence, reason } => {
             let reason = match reason {
