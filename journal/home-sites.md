@@ -40,11 +40,24 @@ What went wrong:
 - **The round trips between sites could only shrink.** The first benchmark added its delays after the start, and got a p50 of 69 and 89 ms in the near sites. A creation now measures them again.
 - **A distant home never got its primaries.** A primary refused to hand over to a follower that was much slower than the others, and the only replica of a far site always is. A random seed found it.
 
-Two cases remain, both after the deletion of a group whose prefix then gets a site:
+## Retries across a move
 
-- The history of calls stays in the old shard. If a caller has no answer to a call from before the deletion until the namespace exists, its retry is executed in the new shard: it is refused as `group_not_found`, or takes effect in a new group of that name.
-  A send with an idempotency key is safe, since its key keeps the prefix in use. Refusing the namespace while a shard remembers any such call would block it for as long as one caller is idle.
-- A forced recovery that takes the old shard back to before the deletion revives the group there. It appears in lists, and no call reaches it.
+The history of calls stays in the old shard. A call whose reply was lost, and whose group was then deleted, ran again in the new home. Scripted tests reproduce that for a send and a deletion, each from a node and from a session.
+
+| Option | Result |
+|---|---|
+| Refuse the namespace while a shard remembers such a call | Not built. The history has only digests of names, and the last call of an idle caller stays in it |
+| The member ends a call as unknown when the hash of its group changes | Not sound. A primary sets the home by its own directory, so it can execute the call of a stale member in the new range |
+| The new shard ends a call as unknown if it may have run elsewhere | Chosen |
+
+A call carries the home of its first transmission, in the hidden byte of its name. A session's number carries the directory's count of moves, and each prefix stores the count of its own move. Without home sites, both encodings are as before.
+The price is that a session from before the move gets an unknown outcome for each retry whose first attempt did not arrive.
+
+While the prefix's sequence floor is 0, no send can have taken effect in a deleted group, so sends are executed. So is a retransmitted creation, which lets a group race with its namespace.
+That leaves one wrong answer: a creation whose group was deleted without a message. Such a deletion leaves no trace in the shard, and a new log entry for it would change clusters without home sites.
+By the same exception, a send can run twice if its prefix moves away and back within its timeout, and it is saved and its group deleted in between.
+
+A forced recovery that takes the old shard back to before the deletion revives the group there. It appears in lists, and no call reaches it. These three cases follow from the code, and have no test.
 
 ## Latency
 

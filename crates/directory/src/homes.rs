@@ -41,6 +41,9 @@ pub struct Home {
     /// No group that has had one of them in another range has a higher sequence.
     #[n(1)]
     pub sequence_floor: u64,
+    /// The [`Homes::move_count`] after their move to this range.
+    #[cbor(n(2), default)]
+    pub move_count: u64,
 }
 
 listcast_wire::impl_serde_as_tagged!(Home);
@@ -139,7 +142,7 @@ impl Homes {
         self.move_count = self.move_count.saturating_add(1);
         self.sites.extend((!self.sites.contains(&site)).then_some(site));
         self.prefixes.retain(|other, _| !other.starts_with(prefix.as_str()));
-        self.prefixes.insert(prefix, Home { index, sequence_floor });
+        self.prefixes.insert(prefix, Home { index, sequence_floor, move_count: self.move_count });
     }
 }
 

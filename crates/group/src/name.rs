@@ -56,6 +56,12 @@ impl GroupName {
         hash_name(text, home)
     }
 
+    /// Returns the range into which [`Self::set_home`] has moved the hash.
+    #[inline]
+    pub fn get_home(&self) -> Option<HomeIndex> {
+        self.get_parts().1
+    }
+
     /// Moves the hash into the range `home`, or with `None` out of it. A name whose own hash is there stays as it is, so
     /// the text and the hash determine the encoding.
     #[inline]

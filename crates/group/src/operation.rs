@@ -266,6 +266,16 @@ pub struct SessionId {
     pub number: u64,
 }
 
+impl SessionId {
+    /// The bits of `number` from this one on are the `move_count` of the homes in the directory of the issuing node.
+    const MOVE_COUNT_SHIFT: u32 = 36;
+
+    /// Returns the lowest `number` of a session that is issued after `move_count` prefixes have got another home.
+    pub fn get_first_number(move_count: u64) -> u64 {
+        move_count << Self::MOVE_COUNT_SHIFT
+    }
+}
+
 /// Numbers an operation within a client session, so that a retry is recognized even through a restarted node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionTag {

@@ -174,7 +174,7 @@ impl Refusal {
                 (Code::Superseded, format!("a later operation of this session on group {group:?} took effect first"))
             }
             SessionExpired => {
-                (Code::SessionExpired, format!("the shard of group {group:?} has forgotten this session"))
+                (Code::SessionExpired, format!("the shard of group {group:?} has forgotten this session or operation"))
             }
             DiskFull => {
                 (Code::StorageFull, format!("the disk of the shard of group {group:?} is full or at its quota"))

@@ -191,7 +191,8 @@ impl Member {
 
     /// Returns a session ID that is greater than every earlier one of this peer.
     pub fn create_session(&mut self, context: &Context) -> SessionId {
-        self.last_session_number += 1;
+        let first_number = SessionId::get_first_number(context.directory.homes().move_count());
+        self.last_session_number = first_number.max(self.last_session_number + 1);
         SessionId { incarnation: context.local.incarnation, number: self.last_session_number }
     }
 

@@ -208,6 +208,7 @@ impl ShardHost {
     /// Handles a message from the member `from`, whose peer ID the transport has authenticated.
     pub fn handle_member_message(&mut self, context: &Context, from: Endpoint, from_id: PeerId, mut message: ToShard) {
         self.primary_active_until = context.now + ACTIVITY_DURATION;
+        let first_home = if let ToShard::Call(call) = &message { call.group.get_home() } else { None };
         message.set_homes(|name| context.directory.find_home_index(name));
         while let Some(hash) = get_routing_hash(&message) {
             let server = self.open_server(context, hash);
@@ -218,11 +219,12 @@ impl ShardHost {
                 if let ToShard::Reports(reports) = &message {
                     server.prefetch_for_reports(reports);
                 }
-                server.handle_member_message((from, from_id), message);
+                server.handle_member_message((from, from_id), message, first_home);
             } else if self.early_call_bytes < MAX_EARLY_CALL_BYTES
                 && self.replicas.is_recovering(hash)
-                && let ToShard::Call(call) = message
+                && let ToShard::Call(mut call) = message
             {
+                call.group.set_home(first_home);
                 self.early_call_bytes += CALL_OVERHEAD_BYTES + call.operation.get_heap_bytes();
                 self.early_calls.push((from, from_id, call));
             } else if let Some(group) = get_routing_group(&message)

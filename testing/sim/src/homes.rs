@@ -60,6 +60,11 @@ impl Simulation {
         Ok(self.find_newest_directory().is_some_and(|directory| directory.tenancy().namespaces().contains_key(prefix)))
     }
 
+    /// Sets whether the application of `peer` numbers its later calls in a session, and so retries the unknown ones.
+    pub fn set_uses_session(&mut self, peer: PeerNumber, uses_session: bool) {
+        self.cluster.machines[peer].client.uses_session = uses_session;
+    }
+
     /// Gives some groups of the workload a home site.
     pub(crate) fn create_random_homes(&mut self) -> Result<(), Violation> {
         for _ in 0..self.cluster.random.random_range(0..=3) {

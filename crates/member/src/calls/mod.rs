@@ -21,7 +21,7 @@ use listcast_group::credit::{CALL_OVERHEAD_BYTES, Credit};
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, Request, Response};
-use listcast_wire::{Backoff, Endpoint, Lane, RoundTripEstimator, Time, Timers};
+use listcast_wire::{Backoff, Endpoint, HomeIndex, Lane, RoundTripEstimator, Time, Timers};
 use pending::PendingCalls;
 use rustc_hash::FxHashMap;
 use silence::{MIN_SILENCE_TIMEOUT, Silence};
@@ -49,6 +49,8 @@ struct PendingCall {
     transmit_time: Option<Time>,
     /// Whether more than one of its transmissions may reach a primary.
     is_repeated: bool,
+    /// The group's home at the first transmission. Only that range can have a record of an earlier execution.
+    first_home: Option<HomeIndex>,
 }
 
 /// The unresolved calls of one group.
@@ -153,6 +155,7 @@ impl Calls {
             submission_time: context.now,
             transmit_time: None,
             is_repeated: false,
+            first_home: None,
         };
         if context.network.may_be_isolated && call.is_new_write() {
             window.silence.get_or_insert_with(|| Silence::new(context.now));
@@ -303,6 +306,9 @@ impl Calls {
         let window = self.windows.entry(queue.shard).or_default();
         let call = self.pending.get_mut(queue.counters[queue.sent_count]).expect("a queued call is pending");
         call.is_repeated = call.transmit_time.replace(context.now).is_some();
+        if !call.is_repeated {
+            call.first_home = context.directory.find_home_index(group);
+        }
         outbox.statistics.call_retry_count += u64::from(call.is_repeated);
         // A read may wait at its shard for as long as its caller has asked.
         if !call.request.operation.is_read() {
@@ -556,8 +562,9 @@ impl Calls {
 fn send_call(pending: &PendingCalls, outbox: &mut Outbox, (queue, index): (&GroupQueue, usize), lane: Lane) {
     let (counter, previous) = (queue.counters[index], index.checked_sub(1).map(|index| queue.counters[index]));
     let floor = pending.get_lowest_counter().unwrap_or(counter);
-    let request = &pending[counter].request;
-    let Request { group, operation, session, is_operator, .. } = request.clone();
+    let call = &pending[counter];
+    let Request { mut group, operation, session, is_operator, .. } = call.request.clone();
+    group.set_home(call.first_home);
     let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, group, operation });
     outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);
 }

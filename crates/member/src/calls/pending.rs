@@ -99,6 +99,7 @@ mod tests {
                 submission_time,
                 transmit_time: None,
                 is_repeated: false,
+                first_home: None,
             };
             pending.insert_call(counter, call);
             expected_counters.insert(counter);

@@ -10,8 +10,8 @@ use crate::state::archive::Locator;
 use crate::state::hash_ordered_map::END_PREFIX;
 use crate::state::rows;
 use listcast_directory::{NameFloor, Namespace, ShardReport};
-use listcast_group::protocol::ToShard;
-use listcast_group::{GroupName, Sequence};
+use listcast_group::protocol::{Call, ToShard};
+use listcast_group::{GroupName, Operation, Sequence, SessionId};
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{HomeIndex, Time, hash_name};
 use rustc_hash::FxHashMap;
@@ -83,6 +83,25 @@ impl Server<'_> {
         let home = self.context.directory.find_home_index(name);
         self.service.prefix_check.as_ref().is_some_and(|check| check.is_fenced(name))
             || (home.is_some() && name.get_hash() != hash_name(name.as_str(), home))
+    }
+
+    /// Returns whether an earlier attempt of `call` may have taken effect in a group that was deleted before its prefix
+    /// moved here. Only the earlier shard has a record of that, so the outcome of `call` is unknown.
+    #[inline]
+    pub(super) fn may_have_run_in_earlier_home(&self, call: &Call, first_home: Option<HomeIndex>) -> bool {
+        let retry = call.session.filter(|tag| tag.is_retry);
+        let has_other_home = first_home != call.group.get_home();
+        if !(has_other_home || retry.is_some()) || call.operation.is_repeatable() {
+            return false;
+        }
+        let Some(home) = self.context.directory.homes().find_home(call.group.as_str()) else { return false };
+        // While `sequence_floor` is 0, no deleted group has had a message. A creation that races with the namespace then
+        // succeeds, although it may have created a group without messages: see `docs/known-issues.md`.
+        let is_creation = matches!(call.operation, Operation::Create { .. } | Operation::CreateWithOptions { .. });
+        if home.sequence_floor == 0 && (call.operation.as_send().is_some() || (is_creation && retry.is_none())) {
+            return false;
+        }
+        has_other_home || retry.is_some_and(|tag| tag.id.number < SessionId::get_first_number(home.move_count))
     }
 
     /// Removes the parts of `message` whose names are fenced, which their sender repeats. Returns false if nothing is

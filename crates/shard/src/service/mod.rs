@@ -30,7 +30,7 @@ use listcast_group::credit::CreditController;
 use listcast_group::protocol::ToShard;
 use listcast_replication::LogHandle;
 use listcast_storage::{Read, ReadId, ReadResult};
-use listcast_wire::{Endpoint, PeerId, Time};
+use listcast_wire::{Endpoint, HomeIndex, PeerId, Time};
 pub(crate) use reconciler::CheckBudget;
 use scans::Scan;
 pub(crate) use sharing::SharingDetector;
@@ -138,7 +138,13 @@ impl Server<'_> {
         }
     }
 
-    pub fn handle_member_message(&mut self, (from, from_id): (Endpoint, PeerId), mut message: ToShard) {
+    /// `first_home` is the home that the group of a call had at the call's first transmission.
+    pub fn handle_member_message(
+        &mut self,
+        (from, from_id): (Endpoint, PeerId),
+        mut message: ToShard,
+        first_home: Option<HomeIndex>,
+    ) {
         if !self.remove_fenced_names(&mut message) {
             return;
         }
@@ -147,7 +153,7 @@ impl Server<'_> {
                 self.reject_call(from, &call)
             }
             ToShard::Probe(group) => self.handle_probe(from, group),
-            ToShard::Call(call) => self.handle_call(from, from_id, call),
+            ToShard::Call(call) => self.handle_call(from, from_id, call, first_home),
             ToShard::Fetches(fetches) => self.queue_fetches((from, from_id), fetches),
             ToShard::Reports(reports) => {
                 reports.iter().for_each(|report| self.record_report((from, from_id), report));

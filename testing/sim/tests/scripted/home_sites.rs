@@ -192,6 +192,63 @@ fn prefix_changes_its_site_only_without_groups_and_reuses_no_sequence() -> TestR
     simulation.check_convergence()
 }
 
+/// A deletion, after a send if `has_send`, takes effect and the replies are lost. The group is created again in a home
+/// site before the caller's node repeats those calls or, if `restarts_node`, its session does.
+fn check_retries_across_move(restarts_node: bool, has_send: bool) -> TestResult {
+    const CALLER: PeerNumber = FIRST_MEMBER + 1;
+    let mut simulation = start_sites(12, |_| {})?;
+    simulation.set_uses_session(CALLER, restarts_node);
+    // The range of the home site is split off before the calls, so it inherits no record of them.
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, "group-2", 1)?);
+    wait_until_settled(&mut simulation)?;
+    complete_call(&mut simulation, CALLER, HOME_GROUP, Action::Create { members: Vec::new(), is_open: true })?;
+    let sources = (0..FIRST_MEMBER + 6).filter(|&peer| peer != CALLER).collect();
+    let partition = Partition { sources, destinations: [CALLER].into(), is_symmetric: false };
+    simulation.apply_fault(Fault::AddPartition(partition))?;
+    let actions = has_send.then(|| simulation.create_send(CALLER, 200, false)).into_iter().chain([Action::Delete]);
+    let indexes = Vec::from_iter(actions.map(|action| simulation.start_call(CALLER, HOME_GROUP, action, 60 * SECOND)));
+    simulation.advance_time(300 * MILLISECOND)?;
+    simulation.apply_fault(if restarts_node { Fault::Kill(CALLER) } else { Fault::Pause(CALLER) })?;
+    // The primary's transport would retransmit the replies.
+    simulation.apply_fault(Fault::Kill(simulation.find_primary(HOME_GROUP).unwrap()))?;
+    simulation.advance_time(10 * SECOND)?;
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    let creation = Action::Create { members: vec![CALLER], is_open: true };
+    let sequence = 1 + u64::from(has_send);
+    let response = complete_call(&mut simulation, FIRST_MEMBER, HOME_GROUP, creation)?;
+    assert_eq!(response, Response::Created { first_sequence: sequence });
+    simulation.heal_faults()?;
+    simulation.advance_time(20 * SECOND)?;
+    for index in indexes {
+        let call = &simulation.get_history().calls[index.unwrap()];
+        assert!(call.attempts.iter().all(|attempt| attempt.end.is_some()), "{call}");
+        assert_eq!((call.get_result(), call.attempts.len() > 1), (&CallResult::Unknown, restarts_node), "{call}");
+    }
+    let send = simulation.create_send(CALLER, 200, false);
+    assert_eq!(complete_call(&mut simulation, CALLER, HOME_GROUP, send)?, Response::Sent { sequence });
+    simulation.check_convergence()
+}
+
+#[test]
+fn retransmitted_send_is_not_saved_again_in_the_new_home() -> TestResult {
+    check_retries_across_move(false, true)
+}
+
+#[test]
+fn retried_send_of_a_session_is_not_saved_again_in_the_new_home() -> TestResult {
+    check_retries_across_move(true, true)
+}
+
+#[test]
+fn retransmitted_deletion_of_an_empty_group_is_not_refused_in_the_new_home() -> TestResult {
+    check_retries_across_move(false, false)
+}
+
+#[test]
+fn retried_deletion_of_an_empty_group_is_not_refused_in_the_new_home() -> TestResult {
+    check_retries_across_move(true, false)
+}
+
 #[test]
 fn archived_member_of_a_deleted_group_keeps_the_prefix_in_use() -> TestResult {
     let mut simulation = start_sites(6, |configuration| configuration.settings.retention = 10 * SECOND)?;

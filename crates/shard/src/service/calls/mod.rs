@@ -24,7 +24,7 @@ use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToMember};
 use listcast_group::{GroupName, Operation, Refusal, RefusalReason, Response, SendRef, Sequence};
 use listcast_storage::{ReadId, ReadResult};
-use listcast_wire::{Endpoint, Lane, PeerId};
+use listcast_wire::{Endpoint, HomeIndex, Lane, PeerId};
 
 #[derive(Default)]
 pub(super) struct Calls {
@@ -44,11 +44,19 @@ struct ReceivedCall {
     caller: PeerId,
     call: Call,
     digest: RequestDigest,
+    /// The group's home at the first transmission.
+    first_home: Option<HomeIndex>,
     prerequisites: waiting::Prerequisites,
 }
 
 impl Server<'_> {
-    pub(super) fn handle_call(&mut self, from: Endpoint, caller: PeerId, mut call: Call) {
+    pub(super) fn handle_call(
+        &mut self,
+        from: Endpoint,
+        caller: PeerId,
+        mut call: Call,
+        first_home: Option<HomeIndex>,
+    ) {
         self.environment.sharing.record_call(self.context.now, caller, &call);
         // A read or an ack must not supersede the session's other operations.
         call.session.take_if(|_| call.operation.is_repeatable());
@@ -56,7 +64,7 @@ impl Server<'_> {
             return self.request_repetition(from, call.group);
         }
         let digest = call.session.map(|_| RequestDigest::new(&call.operation)).unwrap_or_default();
-        let mut received = ReceivedCall { from, caller, call, digest, prerequisites: Default::default() };
+        let mut received = ReceivedCall { from, caller, call, digest, first_home, prerequisites: Default::default() };
         if self.is_behind_waiting_call(&received) || !self.try_call(&mut received) {
             self.enqueue_call(received);
         } else {
@@ -84,7 +92,12 @@ impl Server<'_> {
         });
         let forgotten_incarnation =
             if may_be_forgotten { self.state.header.get_forgotten_incarnation(caller) } else { 0 };
-        self.state.history.classify_call(caller, from.incarnation, call, digest, forgotten_incarnation)
+        match self.state.history.classify_call(caller, from.incarnation, call, digest, forgotten_incarnation) {
+            CallStatus::New if self.may_have_run_in_earlier_home(call, received.first_home) => {
+                CallStatus::Retry(Err(RefusalReason::SessionExpired.into()))
+            }
+            status => status,
+        }
     }
 
     /// Returns false if the call must wait for the disk or for its group's fan-out.
