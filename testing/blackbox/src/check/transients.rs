@@ -23,25 +23,38 @@ impl TransientSend<'_> {
     }
 }
 
-/// Returns whether `peer` can have been a member at one instant of `send`, which had taken effect by `deadline`.
-fn may_be_member(model: &Model, peer: &str, send: &TransientSend, deadline: Microseconds) -> bool {
-    let calls = model.groups.get(send.group).into_iter().flat_map(|group| &group.calls);
-    let is_addition = |call: &&Call| match call.operation {
-        Operation::Create { members, .. } => members.iter().any(|member| member == peer),
-        Operation::Join { peer: member } => member == peer,
-        _ => false,
-    };
-    let removals = Vec::from_iter(calls.clone().filter(|call| {
-        call.get_result().is_some()
-            && call.return_time + model.clock_error < send.call_time
-            && (*call.operation == Operation::Delete
-                || matches!(call.operation, Operation::Leave { peer: member } if member == peer))
-    }));
-    calls.filter(is_addition).any(|addition| {
-        !addition.is_refused()
-            && addition.call_time <= deadline + model.clock_error
-            && !removals.iter().any(|removal| model.is_before(addition, removal))
-    })
+/// The calls that may have added one peer to one group, and those that have removed it.
+struct MembershipChanges<'a> {
+    additions: Vec<&'a Call<'a>>,
+    removals: Vec<&'a Call<'a>>,
+}
+
+impl<'a> MembershipChanges<'a> {
+    fn new(model: &'a Model, group: &str, peer: &str) -> Self {
+        let calls = model.groups.get(group).into_iter().flat_map(|group| &group.calls);
+        let is_addition = |call: &&Call| match call.operation {
+            Operation::Create { members, .. } => members.iter().any(|member| member == peer),
+            Operation::Join { peer: member } => member == peer,
+            _ => false,
+        };
+        let is_removal = |call: &&Call| {
+            *call.operation == Operation::Delete
+                || matches!(call.operation, Operation::Leave { peer: member } if member == peer)
+        };
+        Self {
+            additions: calls.clone().filter(is_addition).filter(|call| !call.is_refused()).collect(),
+            removals: calls.filter(is_removal).filter(|call| call.get_result().is_some()).collect(),
+        }
+    }
+
+    /// Returns whether the peer can have been a member at one instant of `send`, which had taken effect by `deadline`.
+    fn may_be_member(&self, model: &Model, send: &TransientSend, deadline: Microseconds) -> bool {
+        let removals = self.removals.iter().rev().filter(|call| call.return_time + model.clock_error < send.call_time);
+        self.additions.iter().rev().any(|addition| {
+            addition.call_time <= deadline + model.clock_error
+                && !removals.clone().any(|removal| model.is_before(addition, removal))
+        })
+    }
 }
 
 pub fn check_transients(model: &Model, records: &[Record], report: &mut Report) {
@@ -66,6 +79,7 @@ pub fn check_transients(model: &Model, records: &[Record], report: &mut Report) 
         }
     }
     let mut streams = HashMap::<_, Vec<TransientSend>>::new();
+    let mut memberships = HashMap::new();
     for Record { time, peer, entry } in records {
         let Entry::Transient { group, sender, message } = entry else { continue };
         report.add_count("transient deliveries", 1);
@@ -81,13 +95,14 @@ pub fn check_transients(model: &Model, records: &[Record], report: &mut Report) 
             continue;
         };
         let earlier_sends = streams.entry((peer, sender, group)).or_default();
+        let changes = memberships.entry((group, peer)).or_insert_with(|| MembershipChanges::new(model, group, peer));
         if send.is_refused {
             add_violation(Promise::Refusal, "was refused");
         } else if earlier_sends.iter().any(|earlier| earlier.message == *message) {
             add_violation(Promise::ExactlyOnce, "is repeated");
         } else if earlier_sends.iter().any(|earlier| send.is_before(earlier)) {
             add_violation(Promise::SendOrder, "follows a later send");
-        } else if !may_be_member(model, peer, send, send.return_time.min(*time)) {
+        } else if !changes.may_be_member(model, send, send.return_time.min(*time)) {
             add_violation(Promise::Membership, "is outside the peer's memberships");
         }
         earlier_sends.push(*send);
