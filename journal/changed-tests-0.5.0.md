@@ -120,4 +120,5 @@ A third model, which wrote none of these changes, reviewed every change to an ex
 | tests/history: reads | It lists the required messages in one pass, and also checks backward pages and the counts |
 | cli: `group_features`, `websocket`, `teams`; node: `cluster`; conformance: `test_features`, `test_scenarios`, `test_node_failures` | They expect the new fields `saved_at_ms`, `next_before`, `remaining_count`, `public` and `site`. Most accept any timestamp, which the checkers verify |
 | transport: the test network | It sends in batches, as a node does, with the same assertions |
+| Black-box test: transient messages | It collects each peer's joins and leaves once, with the same condition |
 | Three mutants of segments | They moved with the code, and name the same tests |
