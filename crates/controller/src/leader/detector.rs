@@ -271,7 +271,7 @@ impl Detector {
             let has_role = shards.loads.is_named(target.index) || directory.controllers().contains(&target.index);
             let host_peers = shards.loads.replicas.iter_host_peers(&location);
             let host_peers = host_peers.filter(|peer| *peer != target && !self.investigations.contains_key(peer));
-            // The first ones are idle and old, and the leader has keys for them from earlier checks.
+            // The first ones are idle, and the leader has keys for them from earlier checks.
             for witness in host_peers.take(if has_role { PORT_WITNESS_COUNT } else { 1 }) {
                 send_message(witness, FromController::CheckPort { target });
                 investigation.unanswering_host = has_role.then_some(location.host);

@@ -2,10 +2,11 @@
 //!
 //! The imbalance is the sum of `load² / peer_count` over all peers, hosts and sites. It is least when each of them has a
 //! share in proportion to its peers. A *marginal cost* is the part of the imbalance that one unit of load accounts for.
-//! Among equal recipients the oldest process comes first, because it is the least likely to leave.
+//! Equal recipients have a pseudo-random order. If the oldest came first, a rolling restart would stop each new holder of a
+//! role next. See `journal/slice-operations.md`.
 
 use listcast_directory::{HostId, Location, SiteId};
-use listcast_wire::{Endpoint, Incarnation, PeerIndex};
+use listcast_wire::{Endpoint, PeerIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The fixed-point unit of marginal costs.
@@ -20,9 +21,17 @@ fn get_unit_cost(load: u32, peer_count: usize) -> i64 {
     (2 * i64::from(load) - 1) * COST_SCALE / peer_count.max(1) as i64
 }
 
+/// A process's position among equal recipients.
+type Rank = u32;
+
+fn get_rank(Endpoint { index, incarnation }: Endpoint) -> Rank {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&index.0.to_le_bytes(), incarnation.into()) as Rank
+}
+
 #[derive(Default)]
 struct Host {
-    peers: BTreeSet<(u32, Incarnation, PeerIndex)>,
+    /// The candidates, with their loads.
+    peers: BTreeSet<(u32, Rank, Endpoint)>,
     load: u32,
 }
 
@@ -32,19 +41,16 @@ impl Host {
     }
 
     /// Returns the marginal costs, without the site's term, of the cheapest addition and of the dearest present unit.
-    fn get_sort_keys(&self) -> Option<((i64, Incarnation), i64)> {
-        let (&(min_load, incarnation, _), &(max_load, ..)) = self.peers.first().zip(self.peers.last())?;
-        Some((
-            (get_unit_cost(min_load + 1, 1) + self.get_cost(1), incarnation),
-            get_unit_cost(max_load, 1) + self.get_cost(0),
-        ))
+    fn get_sort_keys(&self) -> Option<((i64, Rank), i64)> {
+        let (&(min_load, rank, _), &(max_load, ..)) = self.peers.first().zip(self.peers.last())?;
+        Some(((get_unit_cost(min_load + 1, 1) + self.get_cost(1), rank), get_unit_cost(max_load, 1) + self.get_cost(0)))
     }
 }
 
 #[derive(Default)]
 struct Site {
     hosts: BTreeMap<HostId, Host>,
-    hosts_by_addition_cost: BTreeSet<((i64, Incarnation), HostId)>,
+    hosts_by_addition_cost: BTreeSet<((i64, Rank), HostId)>,
     hosts_by_removal_cost: BTreeSet<(i64, HostId)>,
     peer_count: usize,
     load: u32,
@@ -104,12 +110,12 @@ impl LoadTree {
             site.hosts_by_removal_cost.remove(&(removal_cost, location.host));
         }
         if let Some((load, host_load)) = old_load {
-            host.peers.remove(&(load, location.endpoint.incarnation, location.endpoint.index));
+            host.peers.remove(&(load, get_rank(location.endpoint), location.endpoint));
             (host.load, site.load, site.peer_count) =
                 (host.load - host_load, site.load - host_load, site.peer_count - 1);
         }
         if let Some((load, host_load)) = new_load {
-            host.peers.insert((load, location.endpoint.incarnation, location.endpoint.index));
+            host.peers.insert((load, get_rank(location.endpoint), location.endpoint));
             (host.load, site.load, site.peer_count) =
                 (host.load + host_load, site.load + host_load, site.peer_count + 1);
         }
@@ -143,7 +149,7 @@ impl LoadTree {
     /// Returns the candidates on the host of `location`.
     pub fn iter_host_peers(&self, location: &Location) -> impl Iterator<Item = Endpoint> {
         let peers = self.find_host(location).into_iter().flat_map(|(_, host)| &host.peers);
-        peers.map(|&(_, incarnation, index)| Endpoint { index, incarnation })
+        peers.map(|&(.., endpoint)| endpoint)
     }
 
     fn find_host(&self, location: &Location) -> Option<(&Site, &Host)> {
@@ -179,7 +185,7 @@ impl LoadTree {
     pub fn iter_recipients(&self, site: SiteId, excluded_hosts: &[HostId]) -> impl Iterator<Item = PeerIndex> {
         self.sites.get(&site).into_iter().flat_map(move |site| {
             let hosts = site.hosts_by_addition_cost.iter().filter(|(_, host)| !excluded_hosts.contains(host));
-            hosts.flat_map(|(_, host)| site.hosts[host].peers.iter().map(|&(.., index)| index))
+            hosts.flat_map(|(_, host)| site.hosts[host].peers.iter().map(|&(.., endpoint)| endpoint.index))
         })
     }
 
@@ -197,6 +203,6 @@ impl LoadTree {
             });
             donors.take(limit)
         });
-        donors.map(|&(.., index)| index).collect()
+        donors.map(|&(.., endpoint)| endpoint.index).collect()
     }
 }

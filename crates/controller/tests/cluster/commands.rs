@@ -70,6 +70,8 @@ fn holder_is_not_removed_for_copies_whose_failure_is_not_detected_yet() {
         let holders =
             cluster.find_nodes(|process| process.endpoint.is_some_and(|endpoint| members.contains(&endpoint)));
         holders[1..].iter().for_each(|&node| cluster.kill_node(node));
+        // One replica of five cannot recover its shard.
+        cluster.get_process(holders[0]).is_shard_role_stuck = true;
         let peer_id = get_peer_id(holders[0]);
         let command =
             if is_revocation { OperatorCommand::Revoke { peer_id } } else { OperatorCommand::Decommission { peer_id } };

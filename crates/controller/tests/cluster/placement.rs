@@ -93,9 +93,11 @@ fn hosts_that_start_one_after_another_get_equal_shares() {
         let controllers = cluster.directory.controllers();
         assert!(assignment.target.iter().all(|target| !controllers.contains(&target.index)), "{assignment:?}");
     }
+    // The controllers' leader counts as a primary.
+    primary_counts[cluster.nodes[cluster.find_leader().unwrap()].host] += 1;
     println!("{duration:?}: primaries {primary_counts:?}, replicas {replica_counts:?}");
     for (host, count) in primary_counts.iter().enumerate() {
-        assert!([7..=9, 7..=9, 0..=0][host % 3].contains(count), "{primary_counts:?}");
+        assert!([7..=8, 7..=8, 0..=0][host % 3].contains(count), "{primary_counts:?}");
     }
     // The layouts give the three sites their replicas in the ratio 2 : 2 : 1.
     for (host, count) in replica_counts.into_iter().enumerate() {
@@ -138,18 +140,25 @@ fn uneven_sites_hold_at_most_two_replicas_of_a_shard() {
 }
 
 #[test]
-fn lost_replica_goes_to_the_oldest_idle_process() {
-    let mut cluster = Cluster::new(1, 1, ClusterSettings { initial_shard_count: 1, ..Default::default() });
-    for host in 0..20 {
-        cluster.add_node(host);
-        cluster.run_for(Duration::from_secs(1));
-    }
-    for oldest_idle_node in 5..10 {
-        assert_eq!(count_replicas(&cluster, oldest_idle_node), 0);
-        cluster.kill_node(oldest_idle_node - 1);
+fn restarts_in_the_order_of_age_hit_each_role_only_a_few_times() {
+    const NODE_COUNT: usize = 300;
+    let mut cluster = Cluster::new(3, 1, ClusterSettings { initial_shard_count: 2, ..Default::default() });
+    (0..NODE_COUNT).for_each(|node| cluster.add_node(node % 10));
+    cluster.wait_until_settled();
+    let (mut nodes, mut voter_count, mut replica_count) = (Vec::from_iter(0..NODE_COUNT), 0, 0);
+    nodes.sort_by_key(|&node| cluster.get_endpoint(node).map(|endpoint| (endpoint.incarnation, endpoint.index)));
+    for node in nodes {
+        let index = cluster.get_endpoint(node).unwrap().index;
+        voter_count += usize::from(cluster.directory.controllers().contains(&index));
+        replica_count += count_replicas(&cluster, node);
+        cluster.drain_node(node);
+        cluster.wait_until(|cluster| !cluster.directory.controllers().contains(&index));
+        cluster.run_for(Duration::from_millis(200));
+        cluster.kill_node(node);
+        cluster.start_node(node);
         cluster.wait_until_settled();
-        assert_eq!(count_replicas(&cluster, oldest_idle_node), 1);
     }
+    assert!(voter_count <= 3 * 7 && replica_count <= 3 * 10, "{voter_count} voters and {replica_count} replicas");
 }
 
 #[test]
