@@ -42,8 +42,10 @@ struct Sample {
     sites: ProbeSites,
     own_round_trip: Duration,
     reference_round_trip: Duration,
-    /// [`RoundTrips::released_bytes`] at its end, plus the bytes of the copies and backlogs that the process has sent.
-    load_bytes: u64,
+    /// [`RoundTrips::released_bytes`] at its end.
+    released_bytes: u64,
+    /// The bytes of the copies and backlogs that the process had sent by then.
+    transferred_bytes: u64,
 }
 
 /// The measurements of one process, which its primaries take in turn.
@@ -87,7 +89,11 @@ impl RoundTrips {
         }
         let excused_count = (LATE_SHARE_FACTOR * late_reference.len() * own.len()).div_ceil(reference.len());
         let window = now - recent[0].start_time;
-        let is_busy = (sample.load_bytes - recent[0].load_bytes) as f32 >= BUSY_BYTES_PER_SECOND * window.as_secs_f32();
+        let released_bytes = sample.released_bytes - recent[0].released_bytes;
+        let transferred_bytes = sample.transferred_bytes - recent[0].transferred_bytes;
+        // A transfer fills a narrow link at any rate.
+        let is_busy = transferred_bytes > released_bytes
+            || (released_bytes + transferred_bytes) as f32 >= BUSY_BYTES_PER_SECOND * window.as_secs_f32();
         // A queue on the link of the asked follower delays both round trips of a probe.
         let is_only_own_late = |sample: &&&Sample| {
             sample.own_round_trip > own_distance + max_delay
@@ -150,9 +156,11 @@ impl Primary {
         let Some(sites) = round_trips.probe_sites.take_if(|_| Time(token) == start_time) else { return };
         let reference_round_trip = Duration::from_micros(microseconds.into());
         let own_round_trip = (now - start_time).saturating_sub(reference_round_trip);
-        let load_bytes = round_trips.released_bytes + environment.context.network.transferred_bytes;
-        let verdict =
-            round_trips.add_sample(now, Sample { start_time, sites, own_round_trip, reference_round_trip, load_bytes });
+        let released_bytes = round_trips.released_bytes;
+        let transferred_bytes = environment.context.network.transferred_bytes;
+        let sample =
+            Sample { start_time, sites, own_round_trip, reference_round_trip, released_bytes, transferred_bytes };
+        let verdict = round_trips.add_sample(now, sample);
         let Some((latency, may_be_own_load)) = verdict.filter(|_| now >= round_trips.report_time + REPORT_INTERVAL)
         else {
             return;
@@ -184,7 +192,8 @@ mod tests {
                     sites: sites.map(SiteId),
                     own_round_trip,
                     reference_round_trip,
-                    load_bytes: 0,
+                    released_bytes: 0,
+                    transferred_bytes: 0,
                 };
                 now = now + PROBE_INTERVAL.max(own_round_trip + reference_round_trip);
                 (now.0 <= 2_000_000).then(|| round_trips.add_sample(now, sample))
