@@ -112,6 +112,7 @@ fn segments_keep_their_keys_for_the_period_and_no_longer() -> TestResult {
 /// Returns a cluster in which a rewrite of the segment with the returned send waits for the disks of its holders.
 fn start_with_stalled_rewrite() -> Result<(Simulation, SavedSend), Violation> {
     let mut simulation = start_sealing_cluster(64 * PAYLOAD_BYTES)?;
+    move_leadership_to_replica(&mut simulation)?;
     simulation.complete_call(SENDER, 1, Action::Create { members: vec![OTHER_RECEIVER], is_open: true })?;
     simulation.apply_fault(Fault::Kill(OTHER_RECEIVER))?;
     let saved = save_keyed_sends(&mut simulation, 1)?.remove(0);

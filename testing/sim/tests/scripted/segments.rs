@@ -61,6 +61,19 @@ pub fn start_sealing_cluster(seal_bytes: usize) -> Result<Simulation, Violation>
     simulation.apply_fault(Fault::Kill(RECEIVER)).map(|()| simulation)
 }
 
+/// Restarts the controllers' leader until a replica leads. The disk of a segment's holder then does not delay the leader.
+pub fn move_leadership_to_replica(simulation: &mut Simulation) -> TestResult {
+    for _ in 0..20 {
+        let leader = simulation.find_controller_leader().unwrap();
+        if list_replica_peers(simulation).contains(&leader) {
+            return Ok(());
+        }
+        apply_faults(simulation, [Fault::Kill(leader), Fault::Start(leader)])?;
+        simulation.advance_time(SECOND * 10)?;
+    }
+    panic!("no replica has become the leader within 20 elections");
+}
+
 /// Like [`start_sealing_cluster`], with `message_count` segments whose rows are dropped.
 pub fn start_with_spare_hosts(message_count: usize) -> Result<Simulation, Violation> {
     let mut simulation = start_sealing_cluster(PAYLOAD_BYTES)?;
@@ -72,6 +85,7 @@ pub fn start_with_spare_hosts(message_count: usize) -> Result<Simulation, Violat
 /// Starts a run of 16 segments, and returns once the first is listed. The run needs over a second for the others.
 pub fn start_slow_run() -> Result<Simulation, Violation> {
     let mut simulation = start_sealing_cluster(16 * PAYLOAD_BYTES)?;
+    move_leadership_to_replica(&mut simulation)?;
     let condition = DiskCondition::Delayed(MILLISECOND * 30);
     apply_faults(&mut simulation, iter_storage_peers().map(|peer| Fault::SetDiskCondition(peer, condition)))?;
     save_messages(&mut simulation, 16)?;
