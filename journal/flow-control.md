@@ -50,7 +50,8 @@ The client libraries hold a burst to one group back at 12 MiB, which would hide 
 - **Pausing whenever frames wait for the congestion window.** That is also true in slow start, and members 200 ms away fell 546 messages behind instead of at most 400 (simulated).
 - **Fetches that yield to live traffic.** On a saturated uplink they starved: 364 deliveries/s for 1,307 sends/s to four members (simulated). They no longer yield while
   the member's own calls or the primary's commits queue.
-- **Dropping multicasts that would wait 300 ms.** Under overload the repairs doubled the p99, from 1.1 to 2.0 s (simulated). A saturating sender now allows three times as long.
+- **Dropping multicasts that would wait 300 ms.** Under overload the repairs doubled the p99, from 1.1 to 2.0 s (simulated). A saturating sender now allows 1.8 s.
+  With 0.9 s, a link with a small share of a full uplink dropped 20 multicasts, which their member awaited as late ones and received after 1.8 to 2.8 s. The p99 was then 1.4 s, in one of 80 seeds.
 - **Unacknowledged multicasts on a full link.** They filled its queue whenever the reliable one had drained, and the repairs left a p99 of 2.2 s instead of 0.15 s (simulated).
   A link that its path limits now carries them reliably.
 - **Pausing only while every next hop has a backlog.** The links that share a sender's uplink get unequal parts of it, so one of them always kept up, and the unacknowledged multicasts were lost there.

@@ -182,10 +182,10 @@ impl PeerCore {
 }
 
 /// Returns whether a multicast would wait in the queue to the member `to` until that member's report is overdue. The member
-/// would then fetch the message too, and the copies would keep its link saturated. The reports take longer while a sender
-/// `is_saturating` its shards.
+/// would then fetch the message too, and the copies would keep its link saturated. While a sender `is_saturating` its shards,
+/// the reports take longer and the member awaits late multicasts, so a repair takes about nine report periods.
 fn is_multicast_late(context: &Context, transport: &Transport, to: Endpoint, is_saturating: bool) -> bool {
-    let factor = if is_saturating { 9 } else { 3 };
+    let factor = if is_saturating { 18 } else { 3 };
     let get_max_delay = || get_report_period(context.directory.live_peer_count(), Duration::MAX) * factor / 2;
     transport.get_queued_bytes() > 0
         && transport.estimate_spare_bytes(context.now, to, Lane::Data, get_max_delay()) == Some(0)
