@@ -29,6 +29,7 @@ All simulated, with 10% loss at one, 3 of 60 or all of 16 hosts.
   before the third primary had reported. Both handed over, and the delivery p99 was 2.2 s instead of 0.9 s. The earlier report must now have at least half the latency.
 - **Counting only the entries as a process's own load.** A primary whose host sealed or repaired segments handed over in nearly every run, which restarted the transfer. Its copies and backlogs now count too.
   Counting them when they are queued, and not when they are transmitted, changed little. Some handovers remain where a transfer fills the link's queue in bursts: 5 in 20 runs.
+  A primary whose copies filled an uplink of 250 kB/s still handed over, below the limit of 1 MB/s. A process that transfers more than it replicates now counts as busy at any rate.
 - **Counting a probe whose two round trips are both late.** The asked follower's full link delays both, and the followers' longer history hid that at its onset.
 - **Judging the backups from a late primary.** Its full uplink dropped mostly the appends of one backup, which then lost its replica. The rule for backups now also rests while the primary finds itself slow.
 
