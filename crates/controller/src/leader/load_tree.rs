@@ -25,7 +25,7 @@ fn get_unit_cost(load: u32, peer_count: usize) -> i64 {
 type Rank = u32;
 
 fn get_rank(Endpoint { index, incarnation }: Endpoint) -> Rank {
-    xxhash_rust::xxh3::xxh3_64_with_seed(&index.0.to_le_bytes(), incarnation.into()) as Rank
+    xxhash_rust::xxh3::xxh3_64_with_seed(&index.0.to_le_bytes(), incarnation) as Rank
 }
 
 #[derive(Default)]
