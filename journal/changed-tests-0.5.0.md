@@ -81,13 +81,16 @@ Its remaining finding stands: `sender_is_slowed_to_the_rate_of_its_fan_out` stil
 
 ## Since ef3b2350
 
-A third model, which wrote none of these changes, reviewed every change to an existing test, checker or test driver since ef3b2350, and the earlier ones that had no verdict. It read the diffs, and ran nothing.
+A third model, which wrote none of these changes, reviewed every change to an existing test, checker or test driver from ef3b2350 to 07a145a5, and the earlier ones that had no verdict. It read the diffs, and ran nothing.
 
 ### Weaker, without a sound reason
 
 | Test | Change | Why it is not justified |
 |---|---|---|
 | sim: seeds with sealing (8e359c2c) | A holder scrubs a chunk every 200 ms instead of every second. A seed with 190 copies of about 100 bytes per holder had not repaired its damage within 120 s | It equals a limit five times as long, after a failure. The manual promises 256 KiB a second, but a holder reads one chunk of one copy, however small. The scrub should be paced by bytes |
+
+The mutants `segments-7-rewrite-during-a-lookup-is-a-gap` and `keys-rewrite-during-a-lookup-hides-the-key` survive their scripted tests, with and without ed80059f (run by its author, both applied together).
+So those two tests do not catch the bugs that they are for. When that began is not known.
 
 ### Weaker, with a sound reason
 
@@ -107,6 +110,8 @@ A third model, which wrote none of these changes, reviewed every change to an ex
 | sim: the checker of segments | It does not audit the files of a primary if they have lost records of its state | No node serves such a copy. A restored backup must have lost none, and a new test checks the deliveries after such a loss |
 | sim: `home_sites`, before they were committed | The timed sends have no idempotency key. The test under load demands its limit of every send after the first 200, instead of 99% of all | Only the lowered thresholds make keys wait for a holder. The new limit is stricter in the steady state, but no test limits the [first two round trips](home-sites.md#latency), which missed it |
 | sim: `hole_among_the_locations_gives_no_gap` | It reads the outage 1 s after it has killed the holders, and not at once | A new leader of the controllers needs the primary's next report, and counts the shard as incomplete until then. The read only prepares the recovery, and the assertions are unchanged |
+| controller: `hosts_that_start_one_after_another…` | It counts the controllers' leader as a primary, and demands 7 to 8 per host instead of 7 to 9. With the random placement, the leader's host had 6, which failed | Placement counts the leader too. Every other limit is as strict or stricter |
+| sim: five tests with `start_slow_run` or `start_with_stalled_rewrite` | They first restart the controllers' leader until a replica leads | They delay the other hosts' disks by up to 5 s, and had assumed that the leader is not among them. No test combines these scenarios with such a leader |
 | sim: devices; examples: the tests of the gateway | See the tables above | This review agrees with both rows |
 
 ### As strict, or stricter
@@ -121,4 +126,6 @@ A third model, which wrote none of these changes, reviewed every change to an ex
 | cli: `group_features`, `websocket`, `teams`; node: `cluster`; conformance: `test_features`, `test_scenarios`, `test_node_failures` | They expect the new fields `saved_at_ms`, `next_before`, `remaining_count`, `public` and `site`. Most accept any timestamp, which the checkers verify |
 | transport: the test network | It sends in batches, as a node does, with the same assertions |
 | Black-box test: transient messages | It collects each peer's joins and leaves once, with the same condition |
+| controller: `lost_replica_goes_to_the_oldest_idle_process` | That rule is deleted, because it [broke rolling restarts](slice-operations.md#a-rolling-restart). `restarts_in_the_order_of_age…` tests its replacement |
+| controller: `holder_is_not_removed_for_copies…` | The model's last replica of five no longer recovers its shard, which a real one cannot either. The assertion is unchanged |
 | Three mutants of segments | They moved with the code, and name the same tests |
