@@ -29,7 +29,7 @@ async fn each_token_has_only_its_own_rights() {
         let has_payloads = path.ends_with("/messages") || path.ends_with("/state");
         for method in methods.as_object().unwrap().keys().filter(|method| *method != "get" || has_payloads) {
             let route = format!("{} {}", method.to_uppercase(), path.replace("{name}", "messages"));
-            let is_operator_route = !path.starts_with("/v1/groups");
+            let is_operator_route = !path.starts_with("/v1/groups") && path != "/v1/unread-counts";
             operator_route_count += usize::from(is_operator_route);
             for http in [&monitor].into_iter().chain(is_operator_route.then_some(&application)) {
                 let (status, body) = http.call(&route, "").await;
