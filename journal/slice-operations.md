@@ -35,6 +35,9 @@ The controllers' model shows it only if the restarts follow that order exactly. 
 These are simulated, with 300 peers. The lowest index first was rejected on paper: it would prefer the peers that leave most often, since those are idle. Where old processes do live longer,
 a random choice costs [two to four times as many replacements](segment-repair.md#long-lived-holders). Roles still collect on the long-lived ones, because they stay there.
 
+A second run with the random order had 4 changes of the leader, and no recovery. **It still failed 1.3% of the sends**, nearly all as `overloaded`. Its machines were slower, with a p99 of 352 ms before
+the restarts instead of 115, and two of them missed the start. So the runs cannot be compared, and no rolling restart under the full load has been free of failures.
+
 ## A backup
 
 Each machine had a storage node and a member with 160 MB of unacknowledged messages, and sent another 2 MB/s during the backup. SeaweedFS ran on one of them.
@@ -42,4 +45,6 @@ Each machine had a storage node and a member with 160 MB of unacknowledged messa
 A backup of 2.0 GiB took 36 s at the default rate, an incremental one of 0.8 GiB 15 s, and the restore in 12 parts 12 s. Eleven members then received exactly their messages.
 **The twelfth did not within 120 s**, and its log was lost. A stalled fetch that was found at the same time fits, and is fixed in c3b423e3.
 
-Seven of the twelve background loads were refused as `overloaded`, while the earlier messages were still being sealed. That run does not show whether the backup was the cause.
+In a second run with that fix, all twelve did, within 52 s.
+
+In both runs, seven of the twelve background loads were refused as `overloaded`. So were ten on the restored cluster without a backup. That load seems to exceed these machines, and the runs do not show what a backup costs.

@@ -63,6 +63,17 @@ On 20 machines at 20,000 sends/s with churn for 60 s, with every message retaine
 
 In the last run, the 15 s before that phase acknowledged only 99.85%: one busy shard was slow under two primaries in turn. The p99 is over four times the floor's, against a target of 1.5.
 
+The tenth again, on 50 other machines, with a0eed3e0 and the [random placement](slice-operations.md#a-rolling-restart). The floor's p99 at full load was 517 ms.
+
+| Phase at 50,000 sends/s | Acknowledged, % | p50; p99, ms | Last of 4,000 members, p99, s |
+|---|--:|---|--:|
+| No churn, 15 s | 100 | 41; 311 | 1.0 |
+| Churn and a join burst, 40 s | 99.972 | 46; 1,475 | 7.6 |
+| Churn, 15 s more | 100 | 44; 287 | 1.0 |
+
+**The tenth still misses 99.99% and the p99's target in its main phase.** The hypervisor took 69% of one machine then. That run did not log its refusals, so their cause is not shown.
+The nodes took 113 µs per delivery and the floor 63, against 120 and 70 in the first run. Offered twice the load, the tenth acknowledged 89,000 sends/s, against 80,000.
+
 ## A wrong guess: primaries need a higher priority
 
 A primary takes up to 0.2 cores, and competes with 299 processes. So a script gave the busiest processes ten `nice` levels more, in turns of 16 s within one run.
@@ -79,5 +90,5 @@ That is no gain, for 5% more CPU time. The table also shows that the tail falls 
 
 - A host that loses most of its CPU time delays its own members and refuses its own senders' backlog. The floor's members wait there too.
 - On busy machines nearly every primary is slower than its followers, so a slow one stands out only after seconds.
-- The start took 87 s, of which the slowest machines took the last 45.
+- The start took 87 s and 63 s. In the first run, the slowest machines took the last 45.
 - One send ended as unknown with the code `invalid_request`. Its cause was not traced.
