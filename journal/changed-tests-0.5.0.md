@@ -129,3 +129,10 @@ So those two tests do not catch the bugs that they are for. When that began is n
 | controller: `lost_replica_goes_to_the_oldest_idle_process` | That rule is deleted, because it [broke rolling restarts](slice-operations.md#a-rolling-restart). `restarts_in_the_order_of_age…` tests its replacement |
 | controller: `holder_is_not_removed_for_copies…` | The model's last replica of five no longer recovers its shard, which a real one cannot either. The assertion is unchanged |
 | Three mutants of segments | They moved with the code, and name the same tests |
+
+## The set-up of a split
+
+`test_history_fills_disk_and_stays_whole_after_split` twice timed out while it waited for its split, beside the other scenarios. Five of its six busy groups hashed into one half, so the sixth alone had to make 8,000 calls a second.
+The names now give each half three groups. The load and the assertions are the same. The timeout did not reproduce outside the whole suite, so this cause is inferred.
+
+A first version had 16 groups, and a model found it as strict. In one of nine runs, the disk then refused sends at 57 MiB instead of 68. That was not traced.

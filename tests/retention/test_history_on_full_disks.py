@@ -88,7 +88,8 @@ def split_shard(cluster, node):
         return node.get_field("shard_count", "/v1/cluster") == 2
 
     cluster.add_member()
-    groups = [f"busy-{index}" for index in range(6)]
+    # Three hashes are in each half. One group's guaranteed 1 MB/s would be half of the load that a split needs.
+    groups = [f"busy-{index}" for index in (0, 1, 3, 2, 8, 11)]
     for group in groups:
         node.create_group(group, [node])
     wait_until(send_and_check_split, "the split", 120)
