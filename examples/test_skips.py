@@ -76,7 +76,10 @@ def test_chat_tail_and_listen_print_each_message_and_no_gap(node):
 
 
 def test_exactly_once_recipe_applies_each_effect_once(node, tmp_path):
-    database_path, source = tmp_path / "effects.db", read_recipe("clients.md", "Exactly-once effects") + WORKER_SOURCE
+    database_path, source = (
+        tmp_path / "effects.db",
+        read_recipe("reference/clients.md", "Exactly-once effects") + WORKER_SOURCE,
+    )
     node.run_command("group", "create", "room", "--member", "self")
     with closing(sqlite3.connect(database_path, TIMEOUT)) as database:
         database.executescript("PRAGMA journal_mode = WAL; CREATE TABLE effects (group_name, sequence)")
@@ -95,7 +98,7 @@ def test_exactly_once_recipe_applies_each_effect_once(node, tmp_path):
 
 def test_follower_yields_exact_state(node):
     recipe = {}
-    exec(read_recipe("groups.md", "Compact groups"), recipe)
+    exec(read_recipe("reference/groups.md", "Compact groups"), recipe)
 
     async def run_follower():
         async with asyncio.timeout(TIMEOUT), await listcast.connect(data_directory=node.data_directory) as client:
@@ -115,7 +118,10 @@ def test_follower_yields_exact_state(node):
 
 def test_exactly_once_recipe_fails_instead_of_dropping_messages_below_a_floor_that_the_group_never_had(node, tmp_path):
     """A cluster that is restored with its clocks behind the lost history has such sequences."""
-    database_path, source = tmp_path / "effects.db", read_recipe("clients.md", "Exactly-once effects") + WORKER_SOURCE
+    database_path, source = (
+        tmp_path / "effects.db",
+        read_recipe("reference/clients.md", "Exactly-once effects") + WORKER_SOURCE,
+    )
     node.run_command("group", "create", "room", "--member", "self")
     with closing(sqlite3.connect(database_path)) as database:
         database.execute("CREATE TABLE floors (group_name PRIMARY KEY, sequence)")

@@ -1,7 +1,7 @@
 # A lane that yields to live traffic
 
 **Problem.** Each member that fetched a backlog was one loss-based flow. Beside 20 of them, the one flow that carried the live multicasts into their site got a twenty-first of the link.
-Its messages came late, every member fetched them too, and the site never recovered ([842](bug-842-small-site-never-catches-up.md), [858](bug-858-stalling-member-blocks-site.md)).
+Its messages came late, every member fetched them too, and the site never recovered ([842](bugs/bug-842-small-site-never-catches-up.md), [858](bugs/bug-858-stalling-member-blocks-site.md)).
 The member tried to notice that from late multicasts, which made a second congestion controller above the transport's. Strict priority between lanes does not help, because the flows come from different processes.
 
 **Decision.** `Lane::Backlog` has its own window, which shrinks when the path has a queue, before anything is lost. LEDBAT (RFC 6817) has the same aim. The bytes of the other lanes do not count against it, and it does not count against theirs.
@@ -30,11 +30,11 @@ The last case but one took five attempts. The difficulty is that a flow which st
 
 We first guessed that losses would correct a wrong estimate. They do not: at one loss in 500 packets, a flow of 40 packets a second sees one every 12 s.
 
-Forgetting slowly stopped a backlog for 17 s after its route became 80 ms longer, which was [865](bug-865-longer-route-slows-backlog.md) again. A queue varies and a route does not, so a steady delay at the smallest window now counts as the route at once.
+Forgetting slowly stopped a backlog for 17 s after its route became 80 ms longer, which was [865](bugs/bug-865-longer-route-slows-backlog.md) again. A queue varies and a route does not, so a steady delay at the smallest window now counts as the route at once.
 
 At 200 ms, one loss in slow start left the window at 55% after 8 s, because it grew by a sixteenth per round trip. The growth now rises while the path shows no queue.
 
-With 30 ms of jitter and no queue, the window then stayed at 1% of the link, which was [855](bug-855-late-multicasts-stop-fetches.md) again. A queue delays two datagrams that leave together about equally, and jitter does not.
+With 30 ms of jitter and no queue, the window then stayed at 1% of the link, which was [855](bugs/bug-855-late-multicasts-stop-fetches.md) again. A queue delays two datagrams that leave together about equally, and jitter does not.
 So even the smallest window sends pairs, and the threshold is at least four times their recent difference. That path gets 81%. Peak-holding the difference took one change of route for jitter, and gave 61% after it.
 These changes moved the rows of the first table to 88%, 93% and 84 to 87%, with live delays of up to 44 ms.
 

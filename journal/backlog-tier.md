@@ -143,7 +143,7 @@ A holder admits new segments up to 75%, repairs up to 94%, urgent repairs up to 
 
 **A drain and a crowded disk use one message.** `Shed` asks for the release of copies, and the primary grants it where enough others are confirmed. A process that only restarts sends none.
 
-**The controllers get a summary per shard**, and replicate only whether it has segments. A decommission waited up to 2 s for summaries that had seen the last departure. It now [asks the primaries](bug-901-decommission-counts-failed-holder.md).
+**The controllers get a summary per shard**, and replicate only whether it has segments. A decommission waited up to 2 s for summaries that had seen the last departure. It now [asks the primaries](bugs/bug-901-decommission-counts-failed-holder.md).
 
 ### Wrong guesses
 

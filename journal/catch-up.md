@@ -53,7 +53,7 @@ The scenarios of 851, 858, 860, 864 and 865 pass on real nodes, and so do those 
 - **Deleting the omissions.** If live messages take r of a link and leave s, a spool of size S completes a backlog only below S / (r/s − 1). Beyond that, the multicasts waste the link for good.
   So one flag remains: a report declines a group's multicasts while the buffers are full and the group has unrequested ranges. It has no timer, because each report sets or clears it.
 - **Keeping is not always better.** It ends a backlog at the same time as declining does, but delivers almost nothing until then. In the test of 852, where the live messages fill 91% of the link, the lag grew to 130 s; under 891d658 it stayed at 8 to 9 s.
-  Declining helps only on a link of the member's own, which no peer knows in advance. So a backlog that gets under a quarter of the live rate declines for 9 s, and goes on only while it has half the live rate. The lag then stays at 10 to 12 s, so [852](bug-852-nearly-full-distant-link-never-catches-up.md) remains open.
+  Declining helps only on a link of the member's own, which no peer knows in advance. So a backlog that gets under a quarter of the live rate declines for 9 s, and goes on only while it has half the live rate. The lag then stays at 10 to 12 s, so [852](bugs/bug-852-nearly-full-distant-link-never-catches-up.md) remains open.
   A first version started its trial at half the live rate. Ending one below three quarters of the live rate, over 3 s, let the lag of 852 grow again. Never ending it broke 858: once some members had caught up, the others shared the link with their multicasts.
 - **A window that doubles while answers are fast and halves otherwise** swung between 1 and 4 MB at 200 ms, and gave 61%. Sizing it from the bytes that preceded each answer gave 69%.
 - **Taking the shortest latency from any answer.** After timeouts, a new stream took its own queue for the path, and kept 1.5 s of answers queued. Only an answer behind under 64 KiB may set it now.
@@ -73,4 +73,4 @@ The scenarios of 851, 858, 860, 864 and 865 pass on real nodes, and so do those 
 - A restart still checks each cursor with one fetch. Those checks are now the lowest rank, and start in steps.
 - On a shared link that live messages nearly fill, a returning member's lag grows until its backlog is complete.
 - A slow member's relay queues up to 16 MiB of shared answers for it, some of which the member also fetches.
-- [849](bug-849-first-page-times-out-on-slow-link.md) stays open. Pages are replies to calls, and need parts of their own.
+- [849](bugs/bug-849-first-page-times-out-on-slow-link.md) stays open. Pages are replies to calls, and need parts of their own.

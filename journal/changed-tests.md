@@ -5,13 +5,13 @@ left out. testing/model and sdk/conformance only gained lines. Mutants and brows
 
 | Test | Change | Reason | Verdict |
 |---|---|---|---|
-| sim: `former_member_with_the_last_copy_is_not_decommissioned` | A wait of 5 s | A race with failure detection | Hid [bug 227](bug-227-removal-counts-undetected-failure.md). Restored |
+| sim: `former_member_with_the_last_copy_is_not_decommissioned` | A wait of 5 s | A race with failure detection | Hid [bug 227](bugs/bug-227-removal-counts-undetected-failure.md). Restored |
 | sim: `send_to_half_dead_members_causes_no_storm` | 200 kB limits the mean of three seeds, not seed 1 | See below | Was weaker. Restored: each of the three seeds has the limit of 200 kB |
 | cluster: `count_seed_pings` | Ignored pings to admitted peers | Anchor pings | Not needed. Restored |
 | shard: `dormant_member_retains…` | Counts a third of a period after the send, not at once | A returning member must get the next send | Weaker by that behavior |
 | sim: soak | Allows one notice and 64 more bytes per departed peer | Shards record owed notices | Weaker by that behavior; the count is exact |
 | sim: soak | 100 periods instead of 50, with the same 10% between the last two quarters | The segment bytes vary by 7% per period, and settle only after 42. The fix of bug 126 moved two means of 12 periods 12% apart; over 200 periods they are flat | Stricter for a sustained leak. **Weaker** for growth that ends by period 50 |
-| sim: `growth_on_a_disk_that_no_commit_needed…` | Expects its send to be saved and retained, not refused | That refusal was [bug 356](bug-356-absent-host-keeps-history.md). `full_disk_that_the_floor_needs…` now checks that a refusal drops nothing | Inverted, and as strict, by the review up to d8afd183 |
+| sim: `growth_on_a_disk_that_no_commit_needed…` | Expects its send to be saved and retained, not refused | That refusal was [bug 356](bugs/bug-356-absent-host-keeps-history.md). `full_disk_that_the_floor_needs…` now checks that a refusal drops nothing | Inverted, and as strict, by the review up to d8afd183 |
 | known bug 109's script | The member's directory is an image too | The original case is fixed, and is now `killed_member_follows_images.py` | Narrower, as the bug is. The original case is in tests/regressions, where it must pass |
 | sim: absences | Four shards; one test waits a period longer | The shard, not the member, decides on the notice | As strict |
 | sim: workload | No operator's purge while a keyed retry is open | A purge frees keys | Narrower: that race is not simulated |
@@ -128,7 +128,7 @@ A model that had made none of them read the removed lines of tests, checkers and
 | The mocks and mutations of the libraries, and the harnesses | The same with new commands and fields | | As strict |
 | `member_that_catches_up_slowly_receives_each_message_once` | The same with a limited downlink; the old set-up remains as `distant_member_that_catches_up_receives_each_message_once` | Its delay alone no longer makes the catch-up slow (841) | As strict, by the review in the next section. Both tests remain |
 | `leader_pings_the_address_of_a_storage_peer_that_is_absent_since_the_controllers_restarted` | Counts any message to that address, in a directory with a final ID | The ping became `FindSuccessor` (158) | **Was weaker**: any kind of message passed. It now demands `FindSuccessor`. Narrower by a directory without a final ID |
-| cli: the tests in interface/positions.rs that restart their member | It keeps `--no-storage` | It became the second voter by mistake ([bug 253](bug-253-test-restarts-member-with-storage.md)) | As strict: only the restarts differ, and no assertion or limit |
+| cli: the tests in interface/positions.rs that restart their member | It keeps `--no-storage` | It became the second voter by mistake ([bug 253](bugs/bug-253-test-restarts-member-with-storage.md)) | As strict: only the restarts differ, and no assertion or limit |
 
 ## The set-up of `sigterm_waits_for_name_lookup`
 

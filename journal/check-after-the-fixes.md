@@ -8,7 +8,7 @@ Models ran these once, on one machine. The fixes of 382 and 650, and the revert 
 | Records of clients' requests under faults, against the promises | 3d3c143 | 35 of 35 runs pass. They omit the embedded API, most promises of the client libraries, and some limits |
 | The black-box test: an upgrade from each release, and 240 s of all faults | 3d3c143 | Pass |
 | Fresh simulator seeds | 809a542; 13c89f2 | 12,000 and 3,000 pass |
-| The 86 mutants | 809a542 | 81 were caught. One of their seeds found [bug 376](bug-376-failed-restore-read-spins.md) |
+| The 86 mutants | 809a542 | 81 were caught. One of their seeds found [bug 376](bugs/bug-376-failed-restore-read-spins.md) |
 
 ## The surviving mutants
 

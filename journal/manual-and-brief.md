@@ -17,7 +17,7 @@ A review of 11f5469 listed 20 differences. A model compared each with the README
 | D11 | Recovery without an operator has exceptions | Partly gone | The isolated peer is fixed (bug 813). A quorum and a spare host are necessary | README; guarantees.md, recovery rule |
 | D12 | Concurrent drains did not end | Gone | That was [an error of the simulator](fleet-check.md#open). The leader also orders drains now (bug 213) | |
 | D13 | A founder could start a second cluster | Partly gone | Fixed for a lost volume (bug 112). An early image of the first node still can | guarantees.md, fault model; known issue 110 |
-| D14 | An outsider gets a reply, and can drop waiting frames | Open | [No fix exists](bug-816-replayed-hello-gets-reply.md) for the reply, and the promise is unchanged. The threat model lets an outsider drop datagrams | Known issue 816; wire-format.md |
+| D14 | An outsider gets a reply, and can drop waiting frames | Open | [No fix exists](bugs/bug-816-replayed-hello-gets-reply.md) for the reply, and the promise is unchanged. The threat model lets an outsider drop datagrams | Known issue 816; wire-format.md |
 | D15 | A decommissioned peer left no record, but was refused | Stated | The controllers keep its ID, and the manual no longer says that no record remains | operations.md, decommissioning |
 | D16 | A member can read history from before its join | Stated | A history is for later members | Promise 3 |
 | D17 | Acknowledged messages are readable without a history | Gone | The README now speaks of messages that every member has acknowledged, and excepts a compact group's values | README, limits |

@@ -1,6 +1,6 @@
 # Online backup and restore
 
-[The manual](../docs/backup.md) has the use. This file has the reasons.
+[The manual](../docs/guides/backup.md) has the use. This file has the reasons.
 
 ## Taking a backup
 

@@ -70,19 +70,19 @@ Each range ran once (simulated). A count is that of the last progress line befor
 | first seed | seeds | commit | failures |
 |---|---|---|---|
 | 40,000,000 | 2,610 | 7abaeb28 | none |
-| 40,010,000 | 3,393 | 7abaeb28 | 40013203: [bug 439](bug-439-hold-outlasts-dormant-member.md) |
+| 40,010,000 | 3,393 | 7abaeb28 | 40013203: [bug 439](bugs/bug-439-hold-outlasts-dormant-member.md) |
 | 41,000,000 | 10,932 | f3809393, with the simulator of dbf8fc55 | none |
 | 42,000,000 | 18,833 | ebcfc9ba | none |
 | 43,000,000 | 2,601 | 1c069885, before a rebase | none |
 | 44,000,000 | 5,991 | fa5fd7e1, before a rebase | none |
-| 45,000,000 | 10,192 | 05179552 | 45009819: [bug 144](bug-144-absent-majority-resumes-lost-history.md) |
+| 45,000,000 | 10,192 | 05179552 | 45009819: [bug 144](bugs/bug-144-absent-majority-resumes-lost-history.md) |
 | 46,000,000 | 4,219 | 2ffaa4f6 | none |
 | 47,000,000 | 6,548 | 18c0b7fa, with a fix of bug 144 in which a sole controller pinged too | none |
 
 **Seed 45009819** draws other faults on 2ffaa4f6, and passes for that reason only. Other seeds can fail as it did. After a forced recovery, the recovered nodes lost power, and the three absent ones started. They had a quorum and no record of the recovery, so they resumed the lost history and saved a send.
 That was undone once the others were back, and the member got `long_absence`. The notice is true, but the checker models no second history under load. No node can detect that state while the others are down.
 
-**Seed 8120582** fails on 4820dcf2 and passes on the next commit, 40f803ac, which fixed [bug 123](bug-123-undone-process-keeps-its-link.md). Its trace has that bug's symptom.
+**Seed 8120582** fails on 4820dcf2 and passes on the next commit, 40f803ac, which fixed [bug 123](bugs/bug-123-undone-process-keeps-its-link.md). Its trace has that bug's symptom.
 
 ## Old images and lost histories on 11f5469
 
@@ -98,7 +98,7 @@ The faults of 82f6a560 were ported to the simulator of 11f5469, with that releas
 
 | Omission | Change | Planted bug | First failing seed |
 |---|---|---|---|
-| An image was taken only by a kill, and the other nodes failed over while it ran | Half are snapshots of a running node, and the others may be paused | [Bug 133](bug-133-fork-outranks-committed-log.md) | 15 |
+| An image was taken only by a kill, and the other nodes failed over while it ran | Half are snapshots of a running node, and the others may be paused | [Bug 133](bugs/bug-133-fork-outranks-committed-log.md) | 15 |
 | A small disk was repaired before progress was demanded | `UnequalDisks` lasts until every backlog is delivered and freed | A full shard logs no acks | 181 |
 | Any old leave excused a `long_absence` | After convergence, a peer that has confirmed everything must get none for nine periods | An empty membership is never completed | 5 |
 | A purged message could be reported as expired later | It must have been able to expire before an operator's purge, and each sequence of a gap is checked | A history in a unit test | |

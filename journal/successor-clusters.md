@@ -5,9 +5,9 @@
 After `cluster recover --accept-data-loss`, a cluster kept its secret and its final ID, and its directory accepted every position below the restored version.
 Any recovered copy therefore outranked the cluster that it was copied from. That was needed to bring running members back, and it caused a family of bugs:
 
-- The nodes that a recovery had given up could resume the old history, and lost its sends when the sides met ([144](bug-144-absent-majority-resumes-lost-history.md)).
-- Each attempt to make the sides meet sooner let a rehearsal replace a healthy cluster ([147](bug-147-rehearsal-undoes-healthy-cluster.md), [158](bug-158-leader-contacts-rehearsed-restore.md),
-  [165](bug-165-rehearsal-on-absent-address-replaces-cluster.md), [169](bug-169-moved-rehearsal-replaces-cluster.md)). [157](bug-157-moved-recovered-nodes-stay-apart.md) shows that no node can tell the two cases apart.
+- The nodes that a recovery had given up could resume the old history, and lost its sends when the sides met ([144](bugs/bug-144-absent-majority-resumes-lost-history.md)).
+- Each attempt to make the sides meet sooner let a rehearsal replace a healthy cluster ([147](bugs/bug-147-rehearsal-undoes-healthy-cluster.md), [158](bugs/bug-158-leader-contacts-rehearsed-restore.md),
+  [165](bugs/bug-165-rehearsal-on-absent-address-replaces-cluster.md), [169](bugs/bug-169-moved-rehearsal-replaces-cluster.md)). [157](bugs/bug-157-moved-recovered-nodes-stay-apart.md) shows that no node can tell the two cases apart.
 
 So only the operator can say which peers belong to the recovered cluster.
 
@@ -35,10 +35,10 @@ start the successor, through the existing recovery, which picks the best log. No
 - **Shards are forced without a successor** while the controllers have lost nothing, so the loss of a few shards does not restart a fleet.
 - **The old procedure is refused.** Restored nodes with the old secret recover by themselves, so the command would find nothing to do, and no member would get a gap.
   It fails unless it has given something up, or the controllers are still in the successor's first generation.
-- **Every peer gets `long_absence`**, after a shard's loss too ([156](bug-156-fork-point-after-skip-hides-undone-join.md)). The stored mark of the last notice is compared with the directory's loss version.
+- **Every peer gets `long_absence`**, after a shard's loss too ([156](bugs/bug-156-fork-point-after-skip-hides-undone-join.md)). The stored mark of the last notice is compared with the directory's loss version.
 
 Deleted: the command that restored a directory under a leader, the acceptance of undone positions, the `Undone` and `FindSuccessor` messages, the search for absent storage peers,
-the check of pair keys after a restore, two branches of the admission, and the detection of copied settings ([249](bug-249-restore-stops-nodes-with-current-retention.md)).
+the check of pair keys after a restore, two branches of the admission, and the detection of copied settings ([249](bugs/bug-249-restore-stops-nodes-with-current-retention.md)).
 
 ## Costs and limits
 

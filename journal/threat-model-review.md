@@ -1,6 +1,6 @@
 # Suspected weaknesses that the manual did not mention
 
-Two more became bugs [830](bug-830-withdrawn-secret-copies-token.md) and [831](bug-831-hello-claims-another-key.md).
+Two more became bugs [830](bugs/bug-830-withdrawn-secret-copies-token.md) and [831](bugs/bug-831-hello-claims-another-key.md).
 
 | Suspicion | Evidence | Decision |
 |---|---|---|

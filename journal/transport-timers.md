@@ -1,7 +1,7 @@
 # The transport's timers and thresholds
 
 These are the values after the transport's rebuild. [transport.md](transport.md), [congestion-collapse.md](congestion-collapse.md) and
-[unacknowledged-frames.md](unacknowledged-frames.md) have the experiments behind them, and [the manual](../docs/wire-format.md) has the format.
+[unacknowledged-frames.md](unacknowledged-frames.md) have the experiments behind them, and [the manual](../docs/reference/wire-format.md) has the format.
 
 ## Datagram size
 

@@ -13,7 +13,7 @@ wait_until() {
 
 # Prints the first code block below a heading of the deployment page.
 get_code_block() {
-  sed -n "/^## $1/,\$p" docs/deployment.md | awk '/^```/ { fence_count++; next } fence_count == 1'
+  sed -n "/^## $1/,\$p" docs/guides/deployment.md | awk '/^```/ { fence_count++; next } fence_count == 1'
 }
 
 # Each check continues from the state that the previous one left.

@@ -1,5 +1,5 @@
-//! Takes backups of a running cluster, and restores them as successor clusters. `docs/backup.md` describes the commands
-//! and the files, and `journal/online-backup.md` the design.
+//! Takes backups of a running cluster, and restores them as successor clusters. `docs/guides/backup.md` describes the
+//! commands and the files, and `journal/online-backup.md` the design.
 //!
 //! The crate does no I/O: it reads a cluster through a [`Source`], and keeps files in a [`Store`]. The command line and
 //! the simulator implement both.

@@ -1,4 +1,5 @@
-//! The disk format: an image of the promise and the whole log, followed by records. See `docs/disk-format.md`.
+//! The disk format: an image of the promise and the whole log, followed by records. See
+//! `docs/reference/disk-format.md`.
 
 use crate::configuration::Configuration;
 use crate::log::Log;

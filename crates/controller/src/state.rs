@@ -1,4 +1,4 @@
-//! The replicated state and the commands that change it. Both are stored: see `docs/disk-format.md`.
+//! The replicated state and the commands that change it. Both are stored: see `docs/reference/disk-format.md`.
 
 use crate::legacy;
 use crate::lifecycle::{LifecycleUpdate, Lifecycles};

@@ -1,4 +1,5 @@
-//! Decommissions and revocations that outlast an accepted loss. See `journal/bug-258-recovery-returns-removed-peers.md`.
+//! Decommissions and revocations that outlast an accepted loss. See
+//! `journal/bugs/bug-258-recovery-returns-removed-peers.md`.
 
 use crate::{Directory, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId};

@@ -1,5 +1,6 @@
 //! The edge role: serves the connections of devices, whose sessions are durable members of their groups. It does no I/O
-//! and authorizes nothing, so a front end adds only a codec, access control and sockets. See `docs/devices.md`.
+//! and authorizes nothing, so a front end adds only a codec, access control and sockets. See
+//! `docs/reference/devices.md`.
 //!
 //! Invariants:
 //! - A session's record lists every group in which its device may be a member, and a group without a filter is left.

@@ -1,4 +1,4 @@
-//! Serves MQTT 5 and 3.1.1 from a node. See `docs/mqtt.md` and `journal/mqtt-adapter.md`.
+//! Serves MQTT 5 and 3.1.1 from a node. See `docs/reference/mqtt.md` and `journal/mqtt-adapter.md`.
 //!
 //! [`Connection`] does no I/O. It translates the packets of one client to the commands and events of a device.
 //! [`MqttServer`] runs the connections on threads of its own, so no handshake or flood occupies the node's event loop.

@@ -1,4 +1,4 @@
-//! The files of a data directory other than its stores. See `docs/disk-format.md`.
+//! The files of a data directory other than its stores. See `docs/reference/disk-format.md`.
 
 use crate::NodeError;
 use crate::secret::{generate_random_bytes, read_trimmed_file};

@@ -1,4 +1,4 @@
-//! The connections of devices, as an embedded front end sees them. See `docs/devices.md`.
+//! The connections of devices, as an embedded front end sees them. See `docs/reference/devices.md`.
 
 use crate::Node;
 use crate::inbox::{Command, Inbox, Reply, create_stopped_error};

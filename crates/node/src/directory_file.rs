@@ -1,5 +1,5 @@
 //! The stored copy of the peer directory. With it, a restarted node fetches only deltas, and refuses controllers whose
-//! directory does not descend from its own. See `docs/disk-format.md`.
+//! directory does not descend from its own. See `docs/reference/disk-format.md`.
 //!
 //! The file is a sequence of records: the chunks of a snapshot, then batches of deltas. A record is its length (4 bytes),
 //! its XXH3 hash (8 bytes), both little-endian, and its bytes. Reading stops at the first damaged one.

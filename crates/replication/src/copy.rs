@@ -187,7 +187,8 @@ impl<M: StateMachine> ShardCopy<M> {
         self.durability = Durability { durable_index: 0, unsynced_batches, checkpoint_count: 0 };
     }
 
-    /// Returns whether an earlier release may have left no room for a checkpoint. See `journal/bug-302-full-backups.md`.
+    /// Returns whether an earlier release may have left no room for a checkpoint. See
+    /// `journal/bugs/bug-302-full-backups.md`.
     pub fn may_lack_reserve(&self, environment: &Environment) -> bool {
         self.has_legacy_checkpoint
             && environment.get_completed_checkpoint_count() == 0

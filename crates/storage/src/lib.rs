@@ -1,7 +1,7 @@
 //! Durable storage: a write-ahead log, and immutable segments of state and rows that change only at checkpoints.
 //!
 //! The state machines use the [`Storage`] trait. `FileStorage` (feature `file`) and [`MemoryStorage`] run the same
-//! engine, on real files and in memory. `docs/disk-format.md` describes the files.
+//! engine, on real files and in memory. `docs/reference/disk-format.md` describes the files.
 //!
 //! Invariants:
 //! - Nothing is reported as durable before a sync of it has succeeded, in a file that the directory still names.

@@ -1,4 +1,5 @@
-//! Carries frames between peers in encrypted UDP datagrams, without I/O. `docs/wire-format.md` specifies the bytes.
+//! Carries frames between peers in encrypted UDP datagrams, without I/O. `docs/reference/wire-format.md` specifies the
+//! bytes.
 //!
 //! Invariants:
 //! - A datagram exceeds [`BASE_DATAGRAM_SIZE`] only as a probe, or on a link whose neighbor has answered one.

@@ -1,4 +1,4 @@
-//! The procedures of docs/operations.md, on real node processes.
+//! The procedures of docs/guides, on real node processes.
 
 mod configuration;
 mod damage;

@@ -82,7 +82,7 @@ struct Task {
 }
 
 /// Keeps copied rows from delaying the log on a slow disk: appends wait while the storage is congested, and a snapshot is
-/// durable only after a checkpoint of every staged row. See `journal/bug-352-excluded-backup-lags.md`.
+/// durable only after a checkpoint of every staged row. See `journal/bugs/bug-352-excluded-backup-lags.md`.
 #[derive(Default)]
 struct Throttle {
     /// The completed checkpoint count, and the start of the checkpoint that is running.

@@ -111,7 +111,7 @@ impl LogHandle<'_> {
     }
 
     /// Returns whether a write quorum may lack rows that an earlier release has logged, even once they are committed.
-    /// A full follower acknowledges those entries with a hole. See `journal/bug-302-full-backups.md`.
+    /// A full follower acknowledges those entries with a hole. See `journal/bugs/bug-302-full-backups.md`.
     pub fn may_lack_legacy_rows(&self, settings: &ClusterSettings) -> bool {
         let has_complete_quorum = self.assignment.active.as_ref().is_some_and(|active| {
             settings.get_write_quorum(active.members.len()) + active.incomplete_members.len() <= active.members.len()

@@ -1,10 +1,11 @@
-//! Admits new data only while a write quorum has room for it. See `journal/bug-302-full-backups.md`.
+//! Admits new data only while a write quorum has room for it. See `journal/bugs/bug-302-full-backups.md`.
 //!
 //! A full follower that the quorum does not need is *paused*: it receives no log, so it keeps its reserve. From time to
 //! time it receives a snapshot, which has no committed rows and shows it which of its own are dead.
 //!
 //! While replicas are absent, a full follower that the complete shard would not need is *excluded* from the
-//! configuration, as far as the floor allows, and is then paused. See `journal/bug-356-absent-host-keeps-history.md`.
+//! configuration, as far as the floor allows, and is then paused. See
+//! `journal/bugs/bug-356-absent-host-keeps-history.md`.
 
 use super::Primary;
 use super::follower::Follower;

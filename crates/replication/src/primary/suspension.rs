@@ -1,5 +1,5 @@
 //! Keeps a follower that is slow, stalls or fails to write out of the write quorum, until it has been healthy for a
-//! while. See `journal/bug-335-slow-backup-delays-sends.md`.
+//! while. See `journal/bugs/bug-335-slow-backup-delays-sends.md`.
 //!
 //! A suspended follower still receives the log, which measures it. An idle shard appends empty entries for that.
 

@@ -1,4 +1,4 @@
-//! The bytes of a log file: a version block, then one frame per sync. See `docs/disk-format.md`.
+//! The bytes of a log file: a version block, then one frame per sync. See `docs/reference/disk-format.md`.
 
 use crate::integrity::{get_sealed_bytes, seal, unseal};
 use bytes::{Buf, BufMut};
