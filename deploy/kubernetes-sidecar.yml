@@ -1,5 +1,5 @@
 # An autoscaled application with a node in each pod, beside the storage nodes of kubernetes.yml.
-# See "Autoscaling" in docs/guides/deployment.md.
+# See "Autoscaling" in docs/guides/kubernetes.md.
 apiVersion: apps/v1
 kind: Deployment
 metadata: { name: gateway }

@@ -1,4 +1,4 @@
-# Five storage nodes on five machines. See "Kubernetes" in docs/guides/deployment.md.
+# Five storage nodes on five machines. See docs/guides/kubernetes.md.
 apiVersion: v1
 kind: Service
 metadata: { name: listcast }

@@ -35,7 +35,7 @@ def node(tmp_path):
 
 
 def read_recipe(page, heading):
-    text = (REPOSITORY / "docs" / page).read_text().partition(f"# {heading}\n")[2]
+    text = (REPOSITORY / "docs/guides" / page).read_text().partition(f"# {heading}\n")[2]
     return (
         "import asyncio, collections, sqlite3, sys, listcast\n" + re.search("```python\n(.*?)```", text, re.DOTALL)[1]
     )
@@ -44,7 +44,7 @@ def read_recipe(page, heading):
 @pytest.mark.parametrize("mode", ["takeover", "shared"])
 def test_concurrent_handlers_apply_each_effect_once_through_crashes_and_rejoins(node, tmp_path, mode):
     database_path, groups, expected_effects = tmp_path / "effects.db", ["a", "b"], []
-    source = read_recipe("reference/clients.md", "Exactly-once effects") + WORKER_SOURCE
+    source = read_recipe("exactly-once.md", "Concurrent handlers") + WORKER_SOURCE
     command = sys.executable, "-c", source, node.data_directory, database_path, mode
     with closing(sqlite3.connect(database_path, TIMEOUT)) as database, ExitStack() as exit_stack:
         database.executescript("PRAGMA journal_mode = WAL; CREATE TABLE effects (group_name, sequence)")
@@ -76,7 +76,7 @@ def test_concurrent_handlers_apply_each_effect_once_through_crashes_and_rejoins(
 
 def test_follower_yields_only_exact_states_through_skips_and_a_rejoin(node):
     recipe, history, received_sequences = {}, {}, set()
-    exec(read_recipe("reference/groups.md", "Compact groups"), recipe)
+    exec(read_recipe("shared-state.md", "Following the state"), recipe)
 
     async def run_follower():
         async with asyncio.timeout(TIMEOUT), await listcast.connect(data_directory=node.data_directory) as client:

@@ -78,7 +78,7 @@ def test_chat_tail_and_listen_print_each_message_and_no_gap(node):
 def test_exactly_once_recipe_applies_each_effect_once(node, tmp_path):
     database_path, source = (
         tmp_path / "effects.db",
-        read_recipe("reference/clients.md", "Exactly-once effects") + WORKER_SOURCE,
+        read_recipe("exactly-once.md", "Concurrent handlers") + WORKER_SOURCE,
     )
     node.run_command("group", "create", "room", "--member", "self")
     with closing(sqlite3.connect(database_path, TIMEOUT)) as database:
@@ -98,7 +98,7 @@ def test_exactly_once_recipe_applies_each_effect_once(node, tmp_path):
 
 def test_follower_yields_exact_state(node):
     recipe = {}
-    exec(read_recipe("reference/groups.md", "Compact groups"), recipe)
+    exec(read_recipe("shared-state.md", "Following the state"), recipe)
 
     async def run_follower():
         async with asyncio.timeout(TIMEOUT), await listcast.connect(data_directory=node.data_directory) as client:
@@ -120,7 +120,7 @@ def test_exactly_once_recipe_fails_instead_of_dropping_messages_below_a_floor_th
     """A cluster that is restored with its clocks behind the lost history has such sequences."""
     database_path, source = (
         tmp_path / "effects.db",
-        read_recipe("reference/clients.md", "Exactly-once effects") + WORKER_SOURCE,
+        read_recipe("exactly-once.md", "Concurrent handlers") + WORKER_SOURCE,
     )
     node.run_command("group", "create", "room", "--member", "self")
     with closing(sqlite3.connect(database_path)) as database:

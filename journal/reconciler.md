@@ -7,7 +7,7 @@ its own trigger and pacing. Joins and leaves were not acknowledged, so an event 
 leave without a later message could be lost. Reports must cost under one datagram per send, also when every member talks to 300 primaries.
 
 This replaces the decisions of [membership-audit.md](membership-audit.md) and [large-group-repair.md](large-group-repair.md), and the pushed state of
-[member-state.md](member-state.md). [The manual](../docs/architecture.md#delivery) describes the result.
+[member-state.md](member-state.md). [The manual](../docs/internals/delivery.md) describes the result.
 
 ## Decisions
 

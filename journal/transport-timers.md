@@ -32,7 +32,7 @@ A probe or probe reply is followed by three unused packet numbers, so its loss d
 | retransmission timeout | round trip + max(4 deviations, 10 ms) + 8 ms, of the neighbor or its site, whichever is longer; at least the late-acknowledgment delay |
 | later retransmissions | that plus 20 ms, twice, then doubling up to four times it, within 0.5 to 2.5 s. From 512 peers on, unless loss is measured, each interval is eight times the last, up to 2.5 s |
 | round trip before any sample | 80 ms |
-| neighbor reported as stalled, which [reroutes](../docs/architecture.md#large-groups) small branches of large groups | the second retransmission |
+| neighbor reported as stalled, which [reroutes](../docs/internals/forwarding.md#who-starts-a-multicast) small branches of large groups | the second retransmission |
 | neighbor reported as unresponsive | 150 ms plus one retransmission timeout (four under loss) without progress, then with backoff |
 | sender gives up | 5 s without progress (15 s including its own pauses), or when the directory marks the neighbor down |
 

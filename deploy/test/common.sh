@@ -11,9 +11,9 @@ wait_until() {
   done
 }
 
-# Prints the first code block below a heading of the deployment page.
+# Prints the first code block of the guide $1 below the heading $2.
 get_code_block() {
-  sed -n "/^## $1/,\$p" docs/guides/deployment.md | awk '/^```/ { fence_count++; next } fence_count == 1'
+  sed -n "/^## $2/,\$p" "docs/guides/$1" | awk '/^```/ { fence_count++; next } fence_count == 1'
 }
 
 # Each check continues from the state that the previous one left.

@@ -104,7 +104,7 @@ check_machines() {
 }
 
 check_installation() {
-  eval "$(get_code_block Kubernetes | sed "s/rollout status/& --timeout ${TIMEOUT_SECONDS}s/")"
+  eval "$(get_code_block kubernetes.md 'Storage nodes' | sed "s/rollout status/& --timeout ${TIMEOUT_SECONDS}s/")"
   wait_until is_cluster_settled
   run_listcast peer list --json | jq -es 'map(.site) | unique | length == 3'
   run_listcast group create room --member self

@@ -40,7 +40,7 @@ check_installation() {
   ip link set veth0 up
 
   sed -i 's/^seed = .*/seed = ["10.0.0.1:7400", "10.0.0.2:7402"]/' deploy/listcast.toml
-  eval "$(get_code_block 'Installing a node' | sed '/on the others/d; s/^listcast status/wait_until &/')"
+  eval "$(get_code_block deployment.md 'Installing a node' | sed '/on the others/d; s/^listcast status/wait_until &/')"
   systemd-analyze verify listcast.service
 
   for port in "${OTHER_PORTS[@]}"; do

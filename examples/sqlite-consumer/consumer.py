@@ -2,7 +2,8 @@
 
 Each message is JSON: {"account": "alice", "amount": 5}. One transaction advances the group's cursor and stores the
 deposit, and does nothing if the cursor has passed the message. The ack follows the commit, and only releases it.
-One cursor suffices because this loop applies one message at a time. docs/clients.md has the recipe for concurrent ones.
+One cursor suffices because this loop applies one message at a time. docs/guides/exactly-once.md has the recipe for
+concurrent ones.
 The table `gaps` lists the sequences whose deposits may be missing from the balances.
 """
 

@@ -91,7 +91,7 @@ directory from its own host, which is about 330,000 of those, and every peer rec
 
 **The last of 40,000 under churn.** In the measured build, a member whose relay died with a message waited up to 4 s before it
 fetched, or 16 s after signs of overload. That matches the 15 s, but the run has no trace. The primary now
-[repairs the hole](../../docs/architecture.md#large-groups), which takes 0.5 s in the simulator and has not been measured on real machines.
+[repairs the hole](../../docs/internals/forwarding.md#who-starts-a-multicast), which takes 0.5 s in the simulator and has not been measured on real machines.
 
 ## Three sites
 

@@ -1,7 +1,7 @@
 # Large groups
 
 Figures for groups of 40,000 members. The real peers ran release 0.1.0, and the simulated runs name their commits. Every run checks each
-delivery. [The manual](../../docs/architecture.md#large-groups) has the mechanism.
+delivery. [The manual](../../docs/internals/forwarding.md#who-starts-a-multicast) has the mechanism.
 
 ## Simulated figures
 
