@@ -1,7 +1,7 @@
 //! The time base of scheduled sends.
 
 use std::{
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -13,12 +13,14 @@ pub struct Clock {
     origin: Instant,
     origin_us: u64,
     offset_us: AtomicI64,
+    /// The round trip of the last probe of the reference clock, or 0 without one.
+    pub round_trip_us: AtomicU64,
 }
 
 impl Clock {
     pub fn new() -> Self {
         let origin_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Self { origin: Instant::now(), origin_us, offset_us: AtomicI64::new(0) }
+        Self { origin: Instant::now(), origin_us, offset_us: AtomicI64::new(0), round_trip_us: AtomicU64::new(0) }
     }
 
     /// Returns this machine's time, without the offset.

@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use listcast_workload::{Traffic, Workload};
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::timeout;
 
 /// A node that takes longer to report its counters adds them to the next phase.
@@ -141,6 +141,9 @@ impl Driver {
                 let busiest_machine = (load.get_used_percent() as u8, self.machine.index);
                 let sample = Second { machine_load: load, busiest_machine, ..Second::default() };
                 self.measurements.lock().get_second(second * MICROSECONDS_PER_SECOND).merge(&sample);
+                if let round_trip_us @ 1.. = self.shared.clock.round_trip_us.load(Relaxed) {
+                    self.measurements.lock().get_phase(scheduled.index).probe_round_trip.record_duration(round_trip_us);
+                }
                 let counts = self.collect_second(second * MICROSECONDS_PER_SECOND);
                 eprintln!(
                     "{} {number:>3}/{} s: {:>7} sends, {:>8} deliveries, {} failed, slowest {:.1} ms, CPU {}%",

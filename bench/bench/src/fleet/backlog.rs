@@ -21,6 +21,7 @@ impl BacklogSteps<'_> {
             self.driver.preload_backlog(preload).await?;
             self.audit_transfer(barriers).await?;
         }
+        self.result_file.record_step("waiting for the sealing of the backlog".into());
         self.driver.record_backlog_before_load().await?;
         Ok(barriers.wait_for_machines(self.arguments.exchange_timeout).await?.time_us)
     }
@@ -38,6 +39,7 @@ impl BacklogSteps<'_> {
     /// Waits for the other machines, whose transfers have no schedule and may take much longer, and then audits.
     async fn audit_transfer(&self, barriers: &mut Barriers) -> Result<()> {
         let FleetRunArguments { common, exchange_timeout, .. } = self.arguments;
+        self.result_file.record_step("waiting for the other machines' transfers".into());
         let end_us = barriers.wait_for_machines(common.setup_timeout).await?.time_us;
         self.result_file.record_step("auditing".into());
         audit_fleet(self.driver, barriers, self.result_file, (end_us, common.drain_timeout), *exchange_timeout).await?;

@@ -104,6 +104,7 @@ impl ProbeEndpoint {
         let (mut best, mut reply_count): (Option<Estimate>, u32) = (None, 0);
         while let Some(sync) = self.sync.upgrade() {
             let estimate = self.measure_offset(address);
+            estimate.inspect(|estimate| self.clock.round_trip_us.store(estimate.round_trip_us, Relaxed));
             reply_count += u32::from(estimate.is_some());
             let now_us = self.clock.get_local_time_us();
             let previous_error_us = best.map_or(0, |estimate| estimate.get_error_bound_us(now_us));

@@ -1,15 +1,19 @@
 //! One machine's result file, which is replaced throughout the run, so that a run that is cut short has a report.
 
 use super::clock_sync::ClockSync;
-use crate::{driver::Driver, measure::LogReader, report::MachineResult};
+use crate::{
+    driver::Driver,
+    measure::{LogReader, MachineLoad, StepUsage},
+    report::MachineResult,
+};
 use anyhow::{Context, Result};
 use std::{
-    cell::{OnceCell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     convert::Infallible,
     fs,
     path::PathBuf,
     rc::Rc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const WRITE_INTERVAL: Duration = Duration::from_secs(5);
@@ -20,12 +24,20 @@ pub struct ResultFile {
     /// The source of the measurements, once the nodes have started.
     pub driver: OnceCell<Rc<Driver>>,
     pub log_reader: RefCell<LogReader>,
+    /// The time and the counters at the start of the current step.
+    step_start: Cell<Option<(Instant, MachineLoad)>>,
 }
 
 impl ResultFile {
     /// Fails if `path` cannot be written.
     pub fn create(path: PathBuf, result: MachineResult) -> Result<Self> {
-        let file = Self { path, result: result.into(), driver: OnceCell::new(), log_reader: RefCell::default() };
+        let file = Self {
+            path,
+            result: result.into(),
+            driver: OnceCell::new(),
+            log_reader: RefCell::default(),
+            step_start: Cell::new(None),
+        };
         file.write_result()?;
         Ok(file)
     }
@@ -38,10 +50,19 @@ impl ResultFile {
         }
     }
 
-    /// Prints `step`, and stores it for the report of a run that ends during it.
+    /// Prints `step`, and stores it and the usage of the previous step for the report.
     pub fn record_step(&self, step: String) {
         eprintln!("{step}");
-        self.update_result(|result| result.step = step);
+        let counters = MachineLoad::read_counters().unwrap_or_default();
+        let previous_start = self.step_start.replace(Some((Instant::now(), counters)));
+        self.update_result(|result| {
+            let name = std::mem::replace(&mut result.step, step);
+            result.finished_steps.extend(previous_start.map(|(time, start_counters)| StepUsage {
+                name,
+                seconds: time.elapsed().as_secs_f64(),
+                load: counters.combine_counters(start_counters, u64::saturating_sub),
+            }));
+        });
     }
 
     pub fn get_result(&self) -> MachineResult {

@@ -11,7 +11,7 @@ mod usage;
 pub use backlog::{BACKLOG_COUNTERS, BacklogFigures, BacklogSample, MessageTotal, Transfer};
 pub use histogram::Histogram;
 pub use logs::{LogDigest, LogReader};
-pub use machine::MachineLoad;
+pub use machine::{MachineLoad, RunQueueWait, StepUsage};
 pub use roles::{NodeUsage, Role, RoleUsage};
 pub use statistics::{ClusterSample, Measurements, PhaseStatistics, Second, SizeClass};
 pub use usage::{Usage, UsageMeter};

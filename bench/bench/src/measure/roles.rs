@@ -1,6 +1,6 @@
 //! The nodes' usage by role.
 
-use super::merge_counts;
+use super::{RunQueueWait, merge_counts};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -47,19 +47,21 @@ pub struct NodeUsage {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RoleUsage {
     pub cpu_us: u64,
+    pub run_queue: RunQueueWait,
     pub busiest_node: NodeUsage,
     /// The number of nodes by their private resident memory, in steps of [`MEMORY_STEPS_PER_MIB`].
     node_counts: BTreeMap<u64, u64>,
 }
 
 impl RoleUsage {
-    pub fn new(node: NodeUsage, private_bytes: u64) -> Self {
+    pub fn new(node: NodeUsage, private_bytes: u64, run_queue: RunQueueWait) -> Self {
         let node_counts = [((private_bytes * MEMORY_STEPS_PER_MIB).div_ceil(1 << 20), 1)].into();
-        Self { cpu_us: node.cpu_us, busiest_node: node, node_counts }
+        Self { cpu_us: node.cpu_us, run_queue, busiest_node: node, node_counts }
     }
 
     pub fn merge(&mut self, other: &Self) {
         self.cpu_us += other.cpu_us;
+        self.run_queue = self.run_queue.combine_counters(other.run_queue, u64::saturating_add);
         if other.busiest_node.cpu_us >= self.busiest_node.cpu_us {
             self.busiest_node = other.busiest_node.clone();
         }

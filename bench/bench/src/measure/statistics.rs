@@ -47,6 +47,8 @@ pub struct PhaseStatistics {
     pub catch_up_time: Histogram,
     /// Scheduled send to the call of the client library: the driver's own delay.
     pub schedule_lag: Histogram,
+    /// One round trip a second from the driver to that of machine 0, which shows the network's queues.
+    pub probe_round_trip: Histogram,
     /// The other sends that were not acknowledged, by outcome and error code.
     pub failures: BTreeMap<String, u64>,
     /// Sends that were not made, because their machine was late for the phase.
@@ -85,6 +87,7 @@ impl PhaseStatistics {
         self.membership_latency.merge(&other.membership_latency);
         self.catch_up_time.merge(&other.catch_up_time);
         self.schedule_lag.merge(&other.schedule_lag);
+        self.probe_round_trip.merge(&other.probe_round_trip);
         merge_counts(&mut self.failures, &other.failures);
         self.skipped_send_count += other.skipped_send_count;
         merge_counts(&mut self.departures, &other.departures);
@@ -157,6 +160,12 @@ impl Measurements {
 
     pub fn get_second(&mut self, time_us: u64) -> &mut Second {
         self.timeline.entry(time_us / MICROSECONDS_PER_SECOND).or_default()
+    }
+
+    pub fn sum_phases(&self, indexes: impl IntoIterator<Item = u8>) -> PhaseStatistics {
+        let mut total = PhaseStatistics::default();
+        indexes.into_iter().filter_map(|index| self.phases.get(usize::from(index))).for_each(|part| total.merge(part));
+        total
     }
 
     /// Returns the sum of the timeline over `ranges` of Unix times.

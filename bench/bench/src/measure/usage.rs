@@ -1,6 +1,6 @@
 //! CPU time, context switches and memory from `/proc`, and the nodes' own counters. Without `/proc` the former are 0.
 
-use super::{NodeUsage, Role, RoleUsage, merge_counts};
+use super::{NodeUsage, Role, RoleUsage, RunQueueWait, merge_counts};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -15,6 +15,8 @@ pub struct Usage {
     pub primary_count: u64,
     pub roles: BTreeMap<Role, RoleUsage>,
     pub node_cpu_us: u64,
+    /// The part of `node_cpu_us` in the kernel, which is mostly sending, receiving and switching.
+    pub node_kernel_us: u64,
     pub driver_cpu_us: u64,
     pub node_context_switch_count: u64,
     pub driver_context_switch_count: u64,
@@ -28,6 +30,7 @@ pub struct Usage {
 impl Usage {
     pub fn merge(&mut self, other: &Self) {
         self.node_cpu_us += other.node_cpu_us;
+        self.node_kernel_us += other.node_kernel_us;
         self.machine_count += other.machine_count;
         self.primary_count += other.primary_count;
         other.roles.iter().for_each(|(&role, usage)| self.roles.entry(role).or_default().merge(usage));
@@ -44,6 +47,8 @@ impl Usage {
 #[derive(Clone, Copy, Debug, Default)]
 struct ProcessSample {
     cpu_us: u64,
+    kernel_us: u64,
+    run_queue: RunQueueWait,
     context_switch_count: u64,
     memory_bytes: u64,
     /// Resident memory that no file backs, so without the code that all nodes share.
@@ -56,11 +61,16 @@ impl ProcessSample {
         // The command name, field 2, may contain spaces. The numbers are those of proc_pid_stat(5).
         let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
         let get_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-        let threads = fs::read_dir(format!("/proc/{process_id}/task")).ok()?.flatten();
-        let statuses: Vec<_> =
-            threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok()).collect();
+        let get_time_us = |number| Some(get_field(number)? * 1_000_000 / rustix::param::clock_ticks_per_second());
+        let threads: Vec<_> = fs::read_dir(format!("/proc/{process_id}/task")).ok()?.flatten().collect();
+        let read_files =
+            |name| threads.iter().filter_map(move |thread| fs::read_to_string(thread.path().join(name)).ok());
+        let statuses: Vec<_> = read_files("status").collect();
         Some(Self {
-            cpu_us: (get_field(14)? + get_field(15)?) * 1_000_000 / rustix::param::clock_ticks_per_second(),
+            cpu_us: get_time_us(14)? + get_time_us(15)?,
+            kernel_us: get_time_us(15)?,
+            run_queue: (read_files("schedstat").filter_map(|text| RunQueueWait::parse_statistics(&text)))
+                .fold(RunQueueWait::default(), |total, wait| total.combine_counters(wait, u64::saturating_add)),
             context_switch_count: statuses.iter().map(|status| sum_fields(status, "voluntary_ctxt_switches:")).sum(),
             private_bytes: sum_fields(statuses.first()?, "RssAnon:") * 1024,
             memory_bytes: get_field(24)? * rustix::param::page_size() as u64,
@@ -99,8 +109,9 @@ impl UsageMeter {
         let node = NodeUsage { peer, cpu_us: growth.cpu_us, counters: std::mem::take(&mut status.growth) };
         self.interval.merge(&Usage {
             node_cpu_us: growth.cpu_us,
+            node_kernel_us: growth.kernel_us,
             primary_count: status.primary_count,
-            roles: [(status.role, RoleUsage::new(node, growth.private_bytes))].into(),
+            roles: [(status.role, RoleUsage::new(node, growth.private_bytes, growth.run_queue))].into(),
             node_context_switch_count: growth.context_switch_count,
             node_memory_bytes: growth.memory_bytes,
             largest_node_memory_bytes: growth.memory_bytes,
@@ -112,6 +123,7 @@ impl UsageMeter {
     pub fn retire_node(&mut self, peer: u32, process_id: u32) {
         let growth = self.sample_process(process_id);
         self.interval.node_cpu_us += growth.cpu_us;
+        self.interval.node_kernel_us += growth.kernel_us;
         self.interval.node_context_switch_count += growth.context_switch_count;
         self.last_samples.remove(&process_id);
         self.statuses.remove(&peer);
@@ -149,6 +161,8 @@ impl UsageMeter {
         let last = self.last_samples.insert(process_id, sample).unwrap_or_default();
         ProcessSample {
             cpu_us: sample.cpu_us.saturating_sub(last.cpu_us),
+            kernel_us: sample.kernel_us.saturating_sub(last.kernel_us),
+            run_queue: sample.run_queue.combine_counters(last.run_queue, u64::saturating_sub),
             context_switch_count: sample.context_switch_count.saturating_sub(last.context_switch_count),
             ..sample
         }

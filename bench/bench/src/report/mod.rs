@@ -7,8 +7,10 @@ mod overload;
 mod overview;
 mod plot;
 mod result;
+mod steps;
 mod summary;
 mod table;
+mod time_shares;
 
 use crate::arguments::OutputArguments;
 use anyhow::{Context, Result};

@@ -4,6 +4,7 @@ use super::{
     MachineResult,
     machines::{MachineSummary, format_cpu_percent},
     summary::{Latency, Resources},
+    time_shares::TimeShares,
 };
 use crate::{
     measure::{Histogram, Measurements, PhaseStatistics, Role},
@@ -30,14 +31,13 @@ pub struct Overview {
     pub churn_datagram_ratio: Option<f64>,
     /// Its node counts and its sums of memory count a node once per phase.
     pub resources: Resources,
+    pub time_shares: Vec<TimeShares>,
     #[serde(skip)]
     machines: Vec<MachineSummary>,
 }
 
 fn merge_phases(measurements: &Measurements, phases: &[&ScheduledPhase]) -> (PhaseStatistics, Resources, f64) {
-    let mut total = PhaseStatistics::default();
-    let parts = phases.iter().filter_map(|phase| measurements.phases.get(usize::from(phase.index)));
-    parts.for_each(|part| total.merge(part));
+    let total = measurements.sum_phases(phases.iter().map(|phase| phase.index));
     let counts = measurements.sum_seconds(phases.iter().map(|phase| phase.get_seconds()));
     let seconds = phases.iter().map(|scheduled| f64::from(scheduled.phase.seconds)).sum();
     let resources = Resources::summarize(&total.usage, &counts, seconds);
@@ -92,6 +92,7 @@ impl Overview {
             churn_datagram_ratio: (outside_resources.datagrams.zip(baseline_datagrams))
                 .map(|(cost, baseline)| cost.per_delivery / baseline.per_delivery),
             resources,
+            time_shares: TimeShares::summarize_all(results, &phases),
             machines: results.iter().filter_map(|result| MachineSummary::summarize(result, &phases)).collect(),
         }
     }
@@ -148,8 +149,13 @@ impl Overview {
 }
 
 pub fn format_overviews(overviews: &[Overview]) -> Vec<String> {
+    format_columns(overviews.iter().map(Overview::format_cells))
+}
+
+/// Returns the lines of a table. Each of `columns` has the same labels.
+pub fn format_columns(columns: impl Iterator<Item = Vec<(&'static str, Option<String>)>>) -> Vec<String> {
     let mut lines: Vec<String> = Vec::new();
-    for cells in overviews.iter().map(Overview::format_cells) {
+    for cells in columns {
         if lines.is_empty() {
             lines.extend(cells.iter().map(|(label, _)| format!("{label:<41}")));
         }

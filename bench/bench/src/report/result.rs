@@ -5,7 +5,7 @@ use crate::{
     arguments::CommonArguments,
     check::Verdict,
     driver::Driver,
-    measure::{BacklogFigures, LogDigest, Measurements},
+    measure::{BacklogFigures, LogDigest, Measurements, StepUsage},
     phase::ScheduledPhase,
 };
 use anyhow::{Context, Result};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 
 /// The start of a result file, with the version of its format. Postcard in gzip follows.
-const FILE_MAGIC: &[u8] = b"listcast bench result 6\n";
+const FILE_MAGIC: &[u8] = b"listcast bench result 7\n";
 const MAX_DECOMPRESSED_BYTES: u64 = 64 << 20;
 
 /// What all machines of a run agree on.
@@ -76,6 +76,7 @@ pub struct MachineResult {
     pub logs: LogDigest,
     /// What the machine was doing when it wrote the result.
     pub step: String,
+    pub finished_steps: Vec<StepUsage>,
     /// The largest possible distance of this machine's clock from the reference clock during the run.
     pub clock_error_us: u64,
 }
@@ -94,6 +95,7 @@ impl MachineResult {
             audit_measurements,
             logs,
             step,
+            finished_steps: Vec::new(),
             backlog: BacklogFigures::default(),
             planned_phase_count: None,
             clock_error_us: 0,

@@ -5,6 +5,7 @@ use super::{
     audits::{CheckOutcome, format_outcome},
     machines::MachineSummary,
     overview::Overview,
+    steps::StepSummary,
 };
 use crate::{
     check::Verdict,
@@ -264,6 +265,7 @@ pub struct Report {
     pub audits: Vec<AuditSummary>,
     /// The machines by what they were doing when they wrote their results.
     pub steps: BTreeMap<String, Vec<u32>>,
+    pub finished_steps: Vec<StepSummary>,
     pub logs: LogDigest,
     /// Machines without a result, or that were lost before the last audit. The figures have only what they had written.
     pub missing_machines: Vec<u32>,
@@ -336,6 +338,7 @@ impl Report {
             outcome,
             audits: audited.audits.clone(),
             steps,
+            finished_steps: StepSummary::summarize_all(results),
             logs,
             verdict,
             missing_machines: (0..description.machine_count).filter(is_missing).collect(),

@@ -6,7 +6,9 @@ use super::{
     machines::format_machines,
     overload::format_overload,
     overview::format_overviews,
+    steps::format_steps,
     summary::{Latency, Resources},
+    time_shares::format_time_shares,
 };
 use crate::measure::ClusterSample;
 use std::collections::BTreeMap;
@@ -33,6 +35,12 @@ pub fn format_report(report: &Report, has_timeline: bool, has_logs: bool) -> Str
     if is_fleet {
         lines.extend(format_logs(report, has_logs));
         lines.push(String::new());
+        lines.extend(format_steps(&report.finished_steps));
+        lines.push(String::new());
+        for overview in &report.overviews {
+            lines.extend(format_time_shares(&overview.name, &overview.time_shares));
+            lines.push(String::new());
+        }
         lines.extend(format_overviews(&report.overviews));
         lines.push(String::new());
         lines.extend(format_progress(report));
