@@ -5,6 +5,7 @@ mod base_latency;
 mod errors;
 mod fan_out_pauses;
 mod latency_window;
+mod overload_log;
 mod pending;
 mod session_counters;
 mod silence;
@@ -22,6 +23,7 @@ use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, Request, Response};
 use listcast_wire::{Backoff, Endpoint, HomeIndex, Lane, RoundTripEstimator, Time, Timers};
+use overload_log::{LineLimiter, OverloadRule};
 use pending::PendingCalls;
 use rustc_hash::FxHashMap;
 use silence::{MIN_SILENCE_TIMEOUT, Silence};
@@ -118,6 +120,8 @@ pub(crate) struct Calls {
     sample_time: Time,
     /// Whether the last reply reported overload. A late reply is then queued, and repeating its call would add load.
     has_seen_overload: bool,
+    refusal_lines: LineLimiter,
+    slow_call_lines: LineLimiter,
     session_counters: session_counters::SessionCounters,
     pub transients: transients::TransientSends,
     pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
@@ -188,9 +192,11 @@ impl Calls {
             let message = format!(
                 "this peer has {total_bytes} bytes of unresolved operations, {group_bytes} for group {group:?}"
             );
+            self.log_refusal(context, shard, OverloadRule::PendingLimit);
             return Err(create_local_error(request, false, ErrorCode::Overloaded, message));
         }
         if is_new_load(request) && window.is_some_and(|window| window.is_pause_too_long(context.now, context.now)) {
+            self.log_refusal(context, shard, OverloadRule::PrimaryPause);
             return Err(OperationError::refused(ErrorCode::Overloaded, OVERLOAD_MESSAGE));
         }
         self.check_admission(context, request)?;
@@ -206,6 +212,7 @@ impl Calls {
         let shard = queue.map_or_else(|| context.directory.find_group_shard(&request.group), |queue| queue.shard);
         if self.windows.get(&shard).is_some_and(|window| window.is_queue_full(queue, get_request_size(request))) {
             self.backlogs.record_refusal(context.now, request.source);
+            self.log_refusal(context, shard, OverloadRule::GrowingBacklog);
             return Err(OperationError::refused(ErrorCode::Overloaded, OVERLOAD_MESSAGE));
         }
         Ok(())
@@ -263,8 +270,9 @@ impl Calls {
                 && window.is_overdue(context.now, submission_time)
                 && self.backlogs.is_overloading(context.now, request.source);
             match transmit_time {
-                None if is_excess => self.refuse_excess(context.now, counter),
+                None if is_excess => self.refuse_excess(context, counter),
                 None if is_new_load(request) && window.is_pause_too_long(context.now, submission_time) => {
+                    self.log_refusal(context, shard, OverloadRule::PrimaryPause);
                     self.fail_call(counter, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into())
                 }
                 None if is_too_late => {
@@ -347,7 +355,7 @@ impl Calls {
         fan_out: Option<FanOut>,
         credit: Credit,
     ) -> Option<(GroupName, Operation)> {
-        let (PendingCall { token, request, transmit_time, .. }, shard) = self.remove_call(counter)?;
+        let (PendingCall { token, request, submission_time, transmit_time, .. }, shard) = self.remove_call(counter)?;
         let (size, Request { group, operation, .. }) = (get_request_size(&request), request);
         // The replies that one stall has delayed are one sample.
         if let Some(time) = transmit_time.filter(|&time| context.now - self.sample_time >= (context.now - time) / 8) {
@@ -370,9 +378,15 @@ impl Calls {
                 outbox.record_saturation(context.now);
             }
         }
+        if let Some(time) = transmit_time.filter(|_| !operation.is_read()) {
+            self.log_slow_call(context, shard, submission_time, time);
+        }
         self.end_silence(context, outbox, shard);
         self.fill_window(context, outbox, shard);
         let result = result.map_err(|refusal| refusal.into_error(&group));
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
+            self.log_refusal(context, shard, OverloadRule::PrimaryRefusal);
+        }
         if let (&Ok(Response::Sent { sequence }), Some(send), Some(fan_out)) = (&result, operation.as_send(), fan_out) {
             if let Some(primary) = fan_out.needs_confirmation.then(|| outbox.find_primary(context, &group)).flatten() {
                 outbox.send_to_shard(primary, Lane::Recoverable, ToShard::ConfirmFanOut(group.clone(), sequence));
@@ -477,7 +491,7 @@ impl Calls {
         }
         while let Some((_, counter)) = self.overdue_times.pop_front_if(|(time, _)| *time <= context.now) {
             if self.pending.get(counter).is_some_and(|call| call.transmit_time.is_none()) {
-                self.refuse_excess(context.now, counter);
+                self.refuse_excess(context, counter);
             }
         }
         while let Some(group) = self.retries.pop_due(context.now) {
@@ -493,8 +507,10 @@ impl Calls {
     }
 
     /// Refuses a waiting send of an overloading caller.
-    fn refuse_excess(&mut self, now: Time, counter: u64) {
-        self.backlogs.record_refusal(now, self.pending[counter].request.source);
+    fn refuse_excess(&mut self, context: &Context, counter: u64) {
+        let request = &self.pending[counter].request;
+        self.backlogs.record_refusal(context.now, request.source);
+        self.log_refusal(context, self.queues[&request.group].shard, OverloadRule::GrowingBacklog);
         self.fail_call(counter, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into());
     }
 

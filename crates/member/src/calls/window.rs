@@ -107,6 +107,17 @@ impl ShardWindow {
             && now - self.last_answer_time >= IDLE_LIFETIME
     }
 
+    pub fn describe_state(&self) -> String {
+        format!(
+            "pending_bytes={} in_flight_bytes={} window_bytes={} latency_ms={} pause_ms={}",
+            self.pending_bytes,
+            self.in_flight_bytes,
+            self.get_window_bytes(),
+            self.latest_latency.as_millis(),
+            self.resume_time.map_or(0, |time| (time - self.last_answer_time).as_millis()),
+        )
+    }
+
     fn get_window_bytes(&self) -> usize {
         self.credit_bytes.min(self.latency_window.get_bytes())
     }

@@ -49,6 +49,10 @@ impl PeerCore {
     pub fn finish_batch(&mut self, now: Time, datagram_count: usize, has_more_input: bool) {
         let has_backlog = has_more_input && datagram_count >= MAX_BATCH_DATAGRAMS;
         self.forwarder.delivered_bytes = 0;
+        if !has_backlog && self.input_backlog.is_shed(now) {
+            let duration = self.input_backlog.get_duration(now);
+            tracing::info!(?duration, "datagrams arrived faster than this node could handle them, so it shed load");
+        }
         self.input_backlog.start_time = has_backlog.then(|| self.input_backlog.start_time.unwrap_or(now));
         if self.input_backlog.is_shed(now) {
             self.network.transport.defer_handshakes(now);
