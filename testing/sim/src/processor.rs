@@ -31,6 +31,13 @@ impl CpuCost {
         let [per_iteration, per_datagram, per_kilobyte] = [20, 3, 10].map(|cost| Duration::from_micros(cost) * divisor);
         Self { per_iteration, per_datagram, per_kilobyte }
     }
+
+    /// Returns the cost on a host that gets only `percentage` of its CPU time.
+    pub fn with_cpu_percentage(self, percentage: u32) -> Self {
+        let [per_iteration, per_datagram, per_kilobyte] =
+            [self.per_iteration, self.per_datagram, self.per_kilobyte].map(|cost| cost * 100 / percentage);
+        Self { per_iteration, per_datagram, per_kilobyte }
+    }
 }
 
 /// The cores of one host, which serve its processes in the order of their wake-ups. Each holds the end of its reservations.

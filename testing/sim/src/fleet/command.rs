@@ -36,6 +36,8 @@ enum Scenario {
     LargeFaults(LargeFaultOptions),
     /// Sends to one very large group under churn, while some hosts are saturated.
     SaturatedHosts(SaturationOptions),
+    /// The whole reference load on busy hosts, of which some lose a part of their CPU time.
+    SlowedHosts(SlowedHostOptions),
     /// Bursts of joins and leaves.
     Joins(JoinOptions),
     /// The memory and idle CPU time of one peer.
@@ -71,6 +73,7 @@ impl FleetCommand {
             Scenario::LargeGroup(options) => run_large_group(&fleet, options),
             Scenario::LargeFaults(options) => run_large_faults(&fleet, options),
             Scenario::SaturatedHosts(options) => run_saturated_hosts(&fleet, options),
+            Scenario::SlowedHosts(options) => run_slowed_hosts(&fleet, options),
             Scenario::Joins(options) => run_joins(&fleet, options),
             Scenario::Footprint => run_footprint(&fleet),
             Scenario::Durability(options) => run_durability(&fleet, options),

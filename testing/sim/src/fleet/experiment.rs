@@ -21,6 +21,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_GROUP_RATE: f64 = 500.0;
 /// The set-up creates this many groups per peer and second.
 const CREATIONS_PER_PEER_SECOND: f64 = 1.0;
+/// The regular sends of the peers on saturated hosts are recorded in a phase with a number that is greater by this.
+pub const SLOW_SENDER_PHASE_OFFSET: u8 = 128;
 
 pub struct Experiment {
     pub options: FleetOptions,
@@ -118,6 +120,11 @@ impl Experiment {
         self.phase
     }
 
+    /// Returns the phase of a new send by `sender`.
+    pub fn get_sender_phase(&self, sender: u32) -> u8 {
+        self.phase + SLOW_SENDER_PHASE_OFFSET * u8::from(self.measurements.saturated_peers.contains(&(sender as usize)))
+    }
+
     pub fn take_phase(&mut self, phase: u8) -> PhaseRecord {
         self.measurements.phases.remove(&phase).unwrap_or_default()
     }
@@ -141,19 +148,20 @@ impl Experiment {
     }
 
     fn schedule_sends(&mut self, end_time: Time) {
-        let Some((traffic, next_seconds)) = &mut self.traffic else { return };
-        while *next_seconds < get_seconds(end_time)
+        let Some((mut traffic, mut next_seconds)) = self.traffic.take() else { return };
+        while next_seconds < get_seconds(end_time)
             && let Some(send) = traffic.next()
         {
             self.fleet.schedule_send(
-                Time((*next_seconds * 1e6) as u64),
+                Time((next_seconds * 1e6) as u64),
                 send.sender,
                 send.group,
                 send.payload_bytes,
-                self.phase,
+                self.get_sender_phase(send.sender),
             );
-            *next_seconds -= (1.0 - self.random.random::<f64>()).ln() / traffic.get_rate();
+            next_seconds -= (1.0 - self.random.random::<f64>()).ln() / traffic.get_rate();
         }
+        self.traffic = Some((traffic, next_seconds));
     }
 
     fn log_progress(&mut self) {

@@ -76,7 +76,7 @@ fn schedule_call(experiment: &mut Experiment, delay: Duration, peer: u32, group:
 }
 
 /// Changes the busiest groups, where a mistake would show.
-fn schedule_changes(experiment: &mut Experiment, group_count: u32, duration: Duration) {
+pub(super) fn schedule_changes(experiment: &mut Experiment, group_count: u32, duration: Duration) {
     for group in 0..group_count.min(experiment.workload.regular_group_count()) {
         let Some(peer) = experiment.workload.get_roster(group).iter_non_members().next() else { continue };
         let join_delay = duration.mul_f64(experiment.random.random());

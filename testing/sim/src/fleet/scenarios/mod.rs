@@ -12,6 +12,7 @@ mod large_faults;
 mod large_group;
 mod relay;
 mod saturated_hosts;
+mod slowed_hosts;
 mod traffic;
 
 pub use catch_up::{BacklogOptions, ManyGroupsOptions, RestartOptions, run_backlog, run_many_groups, run_restarts};
@@ -26,6 +27,7 @@ pub use large_faults::{LargeFault, LargeFaultOptions, run_large_faults};
 pub use large_group::{LargeGroupOptions, run_large_group};
 pub use relay::run_relay;
 pub use saturated_hosts::{SaturationOptions, run_saturated_hosts};
+pub use slowed_hosts::{SlowedHostOptions, run_slowed_hosts};
 pub use traffic::run_traffic;
 
 use crate::fleet::churn::Churn;
