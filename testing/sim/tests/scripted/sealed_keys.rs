@@ -153,7 +153,10 @@ fn overtake_second_lookup(
     simulation.apply_fault(stall.clone())?;
     start_read(simulation)?;
     simulation.advance_time(MILLISECOND * 50)?;
-    apply_faults(simulation, [resume.clone(), stall])?;
+    simulation.apply_fault(resume.clone())?;
+    // The disk sees a condition at the peer's next flush, and takes at least 500 µs for the read that it then starts.
+    simulation.advance_time(MILLISECOND / 10)?;
+    simulation.apply_fault(stall)?;
     simulation.advance_time(MILLISECOND * 50)?;
     assert_eq!(get_primary_counter(simulation, "shard_segment_rewrite_count"), 0);
     set_holder_condition(simulation, DiskCondition::Healthy)?;
