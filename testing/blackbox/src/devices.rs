@@ -88,8 +88,7 @@ impl Device<'_> {
     }
 
     async fn open_connection(&mut self) -> Result<Socket> {
-        let node = self.cluster.get_nodes().choose(&mut self.random).cloned().context("the cluster has no node")?;
-        let address = node.lock_process().get_mqtt_address().context("the node serves no MQTT")?;
+        let address = *self.cluster.list_edges().choose(&mut self.random).context("no node serves MQTT")?;
         let mut socket = Framed::new(TcpStream::connect(address).await?, v5::Codec::default());
         let connect = v5::Connect {
             client_id: self.name.as_str().into(),

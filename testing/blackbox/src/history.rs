@@ -68,6 +68,8 @@ pub enum Entry {
     AdminReturn { marker: AdminMarker, outcome: Outcome },
     /// The answer to a read of the admins.
     AdminRead { call_time: Microseconds, marker: AdminMarker },
+    /// The answer to the creation of a namespace with a home site.
+    HomeCreation { call_time: Microseconds, prefix: Name, outcome: Outcome },
     /// A send with `durable: false`. `message` increases with each one of a peer.
     TransientCall { message: u64, connection: u64, group: Name },
     /// The answer to an [`Entry::TransientCall`], unless its outcome is unknown.
@@ -92,6 +94,8 @@ pub enum Entry {
     WorkloadEnd,
     /// The answer to `GET /v1/cluster` after the workload.
     Health { unavailable_shard_count: u64, under_replicated_shard_count: u64 },
+    /// The number of sealed segments in an answer to `GET /v1/cluster` after the workload.
+    Segments { count: u64 },
     /// The highest resident set size of any local node.
     PeakMemory { bytes: u64 },
     /// A violation that the recorder observed directly.
@@ -141,6 +145,9 @@ impl GroupKind {
     }
 }
 
+/// Every prefix that gets a home site starts with this.
+pub const HOME_PREFIX: &str = "home-";
+
 /// Returns the key of `message` in a compact group. Each key is half as frequent as the one before.
 pub fn get_message_key(message: u64) -> u32 {
     message.trailing_zeros()
@@ -149,9 +156,12 @@ pub fn get_message_key(message: u64) -> u32 {
 /// A page of a history, or the whole state of a compact group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
-    /// When it was requested.
+    /// When it was requested, or when its backup started.
     pub call_time: Microseconds,
-    /// Only [`Event::Message`].
+    /// Whether it was read from the restore of a backup.
+    #[serde(default)]
+    pub is_restored: bool,
+    /// Only [`Event::Message`] and [`Event::DeletedMessage`].
     pub messages: Vec<Event>,
     /// What the page claims to cover.
     pub range: PageRange,
@@ -197,6 +207,7 @@ pub enum Operation {
     Join { peer: Name },
     Leave { peer: Name },
     Send { message: u64, length: usize, digest: u32, has_key: bool, expected_sequence: Option<u64> },
+    DeleteMessage { sequence: u64 },
     Ack { sequence: u64, has_id: bool },
     Show,
 }
@@ -235,6 +246,7 @@ impl Outcome {
 #[expect(missing_docs, reason = "the names are those of the API")]
 pub enum Event {
     Message { sequence: u64, sender: Name, message: u64, digest: u32 },
+    DeletedMessage { sequence: u64, sender: Name },
     Gap { first_sequence: u64, last_sequence: u64, reason: Name },
     Joined { first_sequence: u64, event_id: u64 },
     Left { last_sequence: u64, event_id: u64 },
@@ -244,7 +256,9 @@ impl Event {
     /// Returns a pair that sorts the events of a group in their order. Its second part is the ID of a membership event.
     pub fn get_position(&self) -> (u64, Option<u64>) {
         match *self {
-            Self::Message { sequence, .. } | Self::Gap { last_sequence: sequence, .. } => (sequence, None),
+            Self::Message { sequence, .. }
+            | Self::DeletedMessage { sequence, .. }
+            | Self::Gap { last_sequence: sequence, .. } => (sequence, None),
             Self::Joined { first_sequence, event_id } => (first_sequence.saturating_sub(1), Some(event_id)),
             Self::Left { last_sequence, event_id } => (last_sequence, Some(event_id)),
         }
@@ -253,7 +267,7 @@ impl Event {
     /// Returns the first and last sequence that a message or a gap notice covers.
     pub fn get_range(&self) -> Option<(u64, u64)> {
         match *self {
-            Self::Message { sequence, .. } => Some((sequence, sequence)),
+            Self::Message { sequence, .. } | Self::DeletedMessage { sequence, .. } => Some((sequence, sequence)),
             Self::Gap { first_sequence, last_sequence, .. } => Some((first_sequence, last_sequence)),
             Self::Joined { .. } | Self::Left { .. } => None,
         }

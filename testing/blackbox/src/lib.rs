@@ -24,6 +24,9 @@
 //! | `Condition` | A send with `expected_sequence` is saved only as that sequence, and refused only if it would get another. | Each saved one has its sequence, and each `sequence_conflict` fits a last sequence that the group can have had. |
 //! | `History` | A history returns every saved message, unless it was purged. | A page is consecutive, starts where it should, and says that it is the last only at the group's end. Its messages count as deliveries for `Integrity`, `OneOrder` and `Refusal`. |
 //! | `CompactState` | The state of a compact group has each key's last value. | It equals the sends up to its `last_sequence`, which is not stale. `Delivery` demands each key's last value within each membership. |
+//! | `Deletion` | Only its sender or an admin deletes a message, and no read that starts after the answer has its payload. | Each deleted message has its sender and an earlier deletion. Each answer fits the caller, and in a history, the purges. |
+//! | `Backup` | A backup has everything that was acknowledged before it started. | The pages of a restored cluster pass `History`, `CompactState` and `Deletion` as reads from the backup's start. |
+//! | `HomeSite` | A prefix gets a site only if it has no group. Its shards serve without the site, and return to it. | Each success and each `group_exists` fits the groups' creations. The recorder observes the rest. |
 //! | `Receipts` | Exactly the members of a message that have not acknowledged it are pending. | No pending peer is a non-member or has an answered ack, and each other member has sent an ack. |
 //! | `Admins` | Exactly one replacement of the same `expected_admins` takes effect. | Each list has one successor, no read is stale or returns a refused list, and each conflict has a contender. |
 //! | `Timeout` | Every operation ends within its timeout. | Each call has an answer within the timeout plus 10 s, not counting pauses. |
@@ -35,7 +38,7 @@
 //! A transient message need not arrive. One that does is checked for `Integrity`, `Refusal`, `SendOrder`, `Membership` and
 //! `ExactlyOnce`, across all subscriptions of its receiver.
 //!
-//! The devices of `run` use MQTT, and move between the nodes. They are checked for `Integrity`, `OneOrder`, `Idempotency`,
+//! The devices use MQTT, and move between the nodes. They are checked for `Integrity`, `OneOrder`, `Idempotency`,
 //! `Refusal`, `SendOrder`, `Delivery`, `ExactlyOnce` and `Recovery`, in groups of their own.
 //!
 //! A subscription may skip, without a gap notice, what the application has acknowledged since it subscribed, and what it

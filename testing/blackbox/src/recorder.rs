@@ -10,6 +10,7 @@ use std::time::Duration;
 use crate::parse_duration;
 use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
+use futures_util::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
@@ -119,6 +120,12 @@ pub struct RecordArguments {
     /// One --host name for all started nodes. Default: a different one for each
     #[arg(long)]
     host: Option<String>,
+    /// Make the started nodes serve anonymous MQTT clients, 1,000 ports above their own
+    #[arg(long)]
+    mqtt: bool,
+    /// IP:PORT of nodes with --mqtt, to which this machine connects devices. For one machine only, which must not fail
+    #[arg(long, value_delimiter = ',')]
+    edges: Vec<SocketAddr>,
 }
 
 impl CommonArguments {
@@ -141,8 +148,11 @@ impl CommonArguments {
                 actions_per_second: self.rate.into(),
                 has_short_retention: self.retention < SHORT_RETENTION_LIMIT,
                 is_before_upgrade: Arc::new(self.initial_binary.is_some().into()),
+                is_activated: Arc::new((self.initial_binary.is_none() && self.previous_binary.is_none()).into()),
+                home_groups: Arc::default(),
             },
-            has_devices: false,
+            has_mqtt: false,
+            external_edges: Vec::new(),
             seed: self.seed,
         }
     }
@@ -160,6 +170,7 @@ impl CommonArguments {
             Fault::Offline => self.retention < SHORT_RETENTION_LIMIT,
             Fault::Upgrade => self.initial_binary.is_some(),
             Fault::RollingUpgrade => self.previous_binary.is_some(),
+            Fault::SiteLoss => self.sites.len() > 1,
             _ => has_namespaces || !fault.needs_namespaces(),
         };
         let Some(faults) = &self.faults else { return Ok(default.into_iter().filter(is_possible).collect()) };
@@ -167,6 +178,7 @@ impl CommonArguments {
             Some(Fault::Offline) => bail!("the fault Offline needs a --retention below {SHORT_RETENTION_LIMIT:?}"),
             Some(Fault::Upgrade) => bail!("the fault Upgrade needs --initial-binary"),
             Some(Fault::RollingUpgrade) => bail!("the fault RollingUpgrade needs --previous-binary"),
+            Some(Fault::SiteLoss) => bail!("the fault SiteLoss needs at least two --sites"),
             Some(fault) => bail!("the fault {fault:?} needs `run --namespaces`"),
             None => Ok(faults.clone()),
         }
@@ -194,7 +206,7 @@ pub async fn run_cluster(arguments: &RunArguments) -> Result<Report> {
         && common.retention >= SHORT_RETENTION_LIMIT;
     let (cluster, history_path) = common.open_cluster(ClusterOptions {
         hosts,
-        has_devices,
+        has_mqtt: has_devices,
         ..common.create_cluster_options("node", addresses)
     })?;
     let has_workload_ended = AtomicBool::new(false);
@@ -207,17 +219,10 @@ pub async fn run_cluster(arguments: &RunArguments) -> Result<Report> {
             let end_time = cluster.history.start_time + to_microseconds(common.duration);
             Injector::new(&cluster, common.retention, common.seed).run_schedule(&faults, end_time, true).await?;
         }
-        end_workload(&cluster);
-        has_workload_ended.store(true, Ordering::Relaxed);
+        end_workload(&cluster, &has_workload_ended);
         wait_until_complete(&cluster, &history_path).await
     };
-    supervise_recording(&cluster, async {
-        tokio::select! {
-            result = recording => result,
-            () = run_devices(&cluster, &has_workload_ended), if has_devices => unreachable!("the devices never end"),
-        }
-    })
-    .await?;
+    supervise_recording(&cluster, recording, has_devices.then_some(&has_workload_ended)).await?;
     let report = check_history(&read_history(&history_path)?, 0);
     if report.violations.is_empty() {
         std::fs::remove_dir_all(&cluster.options.data_directory)?;
@@ -230,15 +235,20 @@ pub async fn run_cluster(arguments: &RunArguments) -> Result<Report> {
 pub async fn record_machine(arguments: &RecordArguments) -> Result<()> {
     let common = &arguments.common;
     let faults = common.select_faults(Vec::new(), false)?;
-    ensure!(arguments.nodes > 0 || !arguments.attach.is_empty(), "--nodes 0 needs --attach");
+    let has_devices = !arguments.edges.is_empty();
+    ensure!(arguments.nodes > 0 || !arguments.attach.is_empty() || has_devices, "--nodes 0 needs --attach or --edges");
+    ensure!(arguments.nodes > 0 || faults.is_empty(), "--faults needs --nodes above 0");
     let (cluster, _) = common.open_cluster(ClusterOptions {
         data_directory: arguments.data_directory.clone(),
         secret_file: arguments.secret_file.clone(),
         external_seeds: arguments.seed_nodes.clone(),
         hosts: Vec::from_iter(arguments.host.clone()),
+        has_mqtt: arguments.mqtt,
+        external_edges: arguments.edges.clone(),
         ..common.create_cluster_options(&arguments.name, AddressPlan::ConsecutivePorts(arguments.listen))
     })?;
-    supervise_recording(&cluster, async {
+    let has_workload_ended = AtomicBool::new(false);
+    let recording = async {
         if arguments.init {
             cluster.initialize(common.retention, common.replicas, common.write_quorum)?;
         }
@@ -251,19 +261,26 @@ pub async fn record_machine(arguments: &RecordArguments) -> Result<()> {
         let end_time = cluster.history.start_time + to_microseconds(common.duration);
         let seed = xxhash_rust::xxh3::xxh3_64_with_seed(arguments.name.as_bytes(), common.seed);
         Injector::new(&cluster, common.retention, seed).run_schedule(&faults, end_time, false).await?;
-        end_workload(&cluster);
+        end_workload(&cluster, &has_workload_ended);
         let remaining = end_time + to_microseconds(common.recovery_timeout) - cluster.history.get_time();
         sleep(Duration::from_micros(remaining.max(0) as u64)).await;
         Ok(())
-    })
-    .await
+    };
+    supervise_recording(&cluster, recording, has_devices.then_some(&has_workload_ended)).await
 }
 
-/// Runs `recording` while the nodes are supervised, and stops them however it ends.
-async fn supervise_recording(cluster: &Cluster, recording: impl Future<Output = Result<()>>) -> Result<()> {
+/// Runs `recording` while the nodes are supervised, and stops them however it ends. With `has_workload_ended`, it also
+/// runs the devices.
+async fn supervise_recording(
+    cluster: &Cluster,
+    recording: impl Future<Output = Result<()>>,
+    has_workload_ended: Option<&AtomicBool>,
+) -> Result<()> {
+    let devices = OptionFuture::from(has_workload_ended.map(|flag| run_devices(cluster, flag)));
     let mut termination = signal(SignalKind::terminate())?;
     let result = tokio::select! {
         result = recording => result,
+        Some(()) = devices => unreachable!("the devices never end"),
         result = cluster.supervise_nodes() => result,
         _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("received SIGINT")),
         _ = termination.recv() => Err(anyhow::anyhow!("received SIGTERM")),
@@ -273,7 +290,8 @@ async fn supervise_recording(cluster: &Cluster, recording: impl Future<Output = 
     result
 }
 
-fn end_workload(cluster: &Cluster) {
+fn end_workload(cluster: &Cluster, has_workload_ended: &AtomicBool) {
+    has_workload_ended.store(true, Ordering::Relaxed);
     cluster.history.report_fault("the workload ends".into());
     cluster.get_nodes().iter().for_each(|node| node.client.end_workload());
 }

@@ -39,13 +39,23 @@ fn keeps_every_promise_through_process_and_disk_faults() {
         "--recovery-timeout",
         "120s",
     ]);
-    assert!(report.contains("transient deliveries"), "{report}");
+    assert!(
+        ["transient deliveries", "deliveries of deleted messages"].iter().all(|name| report.contains(name)),
+        "{report}"
+    );
 }
 
 #[test]
 fn keeps_every_promise_through_skips_of_sequences() {
     let report = run_blackbox(&["--faults", "reboot,kill,reboot,restart-all", "--recovery-timeout", "120s"]);
     assert!(report.contains("skips of a group"), "{report}");
+}
+
+#[test]
+fn keeps_every_promise_with_home_sites_and_in_a_backup() {
+    let faults = "home-site,home-site,backup,site-loss";
+    let report = run_blackbox(&["--faults", faults, "--sites", "a,b,c", "--recovery-timeout", "120s"]);
+    assert!(["home sites", "pages read from backups"].iter().all(|name| report.contains(name)), "{report}");
 }
 
 #[test]

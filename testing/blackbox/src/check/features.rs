@@ -32,6 +32,7 @@ pub fn check_features(model: &Model, group: &Group, order: &Order, report: &mut 
         };
         if let Some(problem) = problem {
             let (name, range, time) = (group.name, page.range, model.format_time(page.call_time));
+            let promise = if page.is_restored { Promise::Backup } else { promise };
             report.add_violation(promise, format!("{range:?} of {name:?} at {time} {problem}: {sequences:?}"));
         }
     }

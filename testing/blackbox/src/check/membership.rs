@@ -180,6 +180,8 @@ fn check_existence(model: &Model, group: &Group, changes: &[&Call], report: &mut
         let exists = match (call.operation, call.outcome.get_denial()) {
             _ if !call.outcome.is_definite() => continue,
             (Operation::Ack { .. }, _) => continue,
+            // A deleted group can still retain the message.
+            (Operation::DeleteMessage { .. }, None | Some("forbidden")) => continue,
             (_, Some("group_not_found")) | (Operation::Create { .. }, None) => false,
             // A repeated leave and a retried send succeed without the group.
             (Operation::Leave { .. } | Operation::Send { has_key: true, .. }, None) => continue,
@@ -234,6 +236,7 @@ fn check_permissions(model: &Model, group: &Group, changes: &[&Call], peer: &str
             Operation::Join { .. } | Operation::Leave { .. } | Operation::Delete | Operation::Purge => {
                 is_possible(&own, true)
             }
+            Operation::DeleteMessage { .. } => true,
             _ => !is_forbidden,
         };
         if !is_explained {
@@ -256,7 +259,7 @@ fn check_membership_events(
         let (causes, sequence) = match event {
             Event::Joined { first_sequence, .. } => (&member.setters, *first_sequence),
             Event::Left { last_sequence, .. } => (&member.clearers, *last_sequence),
-            Event::Message { .. } | Event::Gap { .. } => continue,
+            Event::Message { .. } | Event::DeletedMessage { .. } | Event::Gap { .. } => continue,
         };
         let is_cause = |call: &&Call| {
             call.call_time <= time + model.clock_error

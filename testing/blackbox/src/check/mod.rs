@@ -1,10 +1,12 @@
 //! Checks merged histories against the promises listed in the crate's documentation.
 
 mod admins;
+mod deletions;
 mod delivery;
 mod devices;
 mod events;
 mod features;
+mod homes;
 mod liveness;
 mod membership;
 mod model;
@@ -47,6 +49,9 @@ pub enum Promise {
     Condition,
     History,
     CompactState,
+    Deletion,
+    Backup,
+    HomeSite,
     Receipts,
     Admins,
     Timeout,
@@ -107,7 +112,9 @@ pub fn check_history(records: &[Record], clock_error: Microseconds) -> Report {
         let membership = Membership::check(&model, group, &order, &mut report);
         delivery::check_deliveries(&model, group, &order, &membership, &mut report);
         features::check_features(&model, group, &order, &mut report);
+        deletions::check_deletions(&model, group, &order, &mut report);
     }
+    homes::check_home_creations(&model, records, &mut report);
     admins::check_admins(&model, records, &mut report);
     transients::check_transients(&model, records, &mut report);
     devices::check_devices(records, &mut report);
@@ -117,7 +124,7 @@ pub fn check_history(records: &[Record], clock_error: Microseconds) -> Report {
 }
 
 fn summarize_records(records: &[Record], report: &mut Report) {
-    let mut peak_memory = 0;
+    let (mut peak_memory, mut segment_count) = (0, 0);
     for record in records {
         let name: &str = match &record.entry {
             Entry::Return { outcome: Outcome::Acknowledged(_), .. } => "calls acknowledged",
@@ -128,6 +135,8 @@ fn summarize_records(records: &[Record], report: &mut Report) {
             Entry::Subscribe { .. } => "subscriptions",
             Entry::Event { event: Event::Message { .. }, .. } => "deliveries",
             Entry::Event { event: Event::Gap { reason, .. }, .. } => &format!("gap notices: {reason}"),
+            Entry::Event { event: Event::DeletedMessage { .. }, .. } => "deliveries of deleted messages",
+            Entry::Page { page, .. } if page.is_restored => "pages read from backups",
             Entry::Page { .. } => "pages read",
             Entry::Receipts { .. } => "receipts read",
             Entry::Release => "groups released by shared subscribers",
@@ -135,6 +144,10 @@ fn summarize_records(records: &[Record], report: &mut Report) {
             Entry::Retirement => "peers replaced",
             Entry::PeakMemory { bytes } => {
                 peak_memory = peak_memory.max(*bytes);
+                continue;
+            }
+            Entry::Segments { count } => {
+                segment_count = segment_count.max(*count);
                 continue;
             }
             Entry::Anomaly { promise, description } => {
@@ -146,4 +159,5 @@ fn summarize_records(records: &[Record], report: &mut Report) {
         report.add_count(name, 1);
     }
     report.add_count("MiB peak RSS of a node", peak_memory >> 20);
+    report.add_count("sealed segments at the end", segment_count);
 }

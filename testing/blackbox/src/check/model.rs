@@ -67,6 +67,13 @@ impl<'a> Group<'a> {
         self.calls.iter().filter(|call| *call.operation == Operation::Purge && !call.is_refused())
     }
 
+    /// Returns the creations and the deletions of the group that were not refused.
+    pub fn list_creations_and_deletions(&self) -> (Vec<&Call<'a>>, Vec<&Call<'a>>) {
+        let is_selected = |call: &&Call| matches!(call.operation, Operation::Create { .. } | Operation::Delete);
+        let calls = self.calls.iter().filter(is_selected).filter(|call| !call.is_refused());
+        calls.partition(|call| *call.operation != Operation::Delete)
+    }
+
     /// Returns the events of all subscriptions and the messages of all pages.
     pub fn iter_events(&self) -> impl Iterator<Item = (&'a str, Microseconds, &'a Event)> {
         let delivered = self.streams.iter().flat_map(|(peer, streams)| {
@@ -174,6 +181,7 @@ impl<'a> Model<'a> {
                 peer.is_cluster_healthy = *unavailable_shard_count == 0 && *under_replicated_shard_count == 0;
             }
             Entry::Anchor { .. } | Entry::Upgrade | Entry::MarkerLoss | Entry::Release => {}
+            Entry::HomeCreation { .. } | Entry::Segments { .. } => {}
             Entry::AdminCall { .. } | Entry::AdminReturn { .. } | Entry::AdminRead { .. } => {}
             Entry::TransientCall { .. } | Entry::TransientReturn { .. } | Entry::Transient { .. } => {}
             Entry::Fault { .. } | Entry::PeakMemory { .. } | Entry::Anomaly { .. } | Entry::Device(_) => {}

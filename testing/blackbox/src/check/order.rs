@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::model::{Call, Group, Model, NEVER, PrefixMaximum};
 use super::{Promise, Report};
-use crate::history::{Event, Microseconds, Operation, Outcome};
+use crate::history::{Event, HOME_PREFIX, Microseconds, Operation, Outcome};
 
 /// A sender and its message number.
 type MessageId<'a> = (&'a str, u64);
@@ -123,22 +123,23 @@ impl<'a> Order<'a> {
 }
 
 /// Returns an upper bound of the sequences that `group` may have skipped: a create starts above those of the groups that
-/// were deleted seven retention periods earlier.
+/// were deleted seven retention periods earlier, or at any earlier time if its prefix may have a home site.
 fn compute_floor_bound(model: &Model, group: &Group) -> u64 {
+    let min_age = if group.name.starts_with(HOME_PREFIX) { 0 } else { 7 * model.retention };
     let creates =
         group.calls.iter().filter(|call| matches!(call.operation, Operation::Create { .. }) && !call.is_refused());
     let Some(create_time) = creates
         .map(|call| call.effect_deadline)
         .max()
         .min(model.peers.values().map(|peer| peer.last_record_time).max())
-        .filter(|time| model.start_time + 7 * model.retention - model.clock_error <= *time)
+        .filter(|time| model.start_time + min_age - model.clock_error <= *time)
     else {
         return 0;
     };
     let is_old_deletion = |call: &Call| {
         matches!(call.operation, Operation::Delete)
             && !call.is_refused()
-            && call.call_time + 7 * model.retention - model.clock_error <= create_time
+            && call.call_time + min_age - model.clock_error <= create_time
     };
     let folded_groups =
         model.groups.values().filter(|other| other.name != group.name && other.calls.iter().any(is_old_deletion));
@@ -278,11 +279,7 @@ fn check_retries(model: &Model, messages: &BTreeMap<MessageId, Message>, report:
 
 /// An equal send is refused as `idempotency_conflict` only if it was saved, and its group was deleted and created again since.
 fn check_key_conflicts(model: &Model, group: &Group, messages: &BTreeMap<MessageId, Message>, report: &mut Report) {
-    let list_calls = |is_kind: fn(&Operation) -> bool| {
-        Vec::from_iter(group.calls.iter().filter(|call| is_kind(call.operation) && !call.is_refused()))
-    };
-    let deletes = list_calls(|operation| matches!(operation, Operation::Delete));
-    let creates = list_calls(|operation| matches!(operation, Operation::Create { .. }));
+    let (creates, deletes) = group.list_creations_and_deletions();
     let may_precede = |first: &Call, second: &Call| !model.is_before(second, first);
     let is_conflict = |call: &&Call| matches!(call.outcome, Outcome::Refused(code) if code == "idempotency_conflict");
     for call in group.calls.iter().filter(is_conflict) {

@@ -45,9 +45,9 @@ impl Skips {
 
     fn renumber_event(&self, event: &mut Event) {
         match event {
-            Event::Message { sequence, .. } | Event::Left { last_sequence: sequence, .. } => {
-                self.renumber_last(sequence)
-            }
+            Event::Message { sequence, .. }
+            | Event::DeletedMessage { sequence, .. }
+            | Event::Left { last_sequence: sequence, .. } => self.renumber_last(sequence),
             Event::Joined { first_sequence, .. } => self.renumber_first(first_sequence),
             Event::Gap { first_sequence, last_sequence, .. } => {
                 self.renumber_first(first_sequence);
@@ -113,7 +113,9 @@ fn renumber_records(records: &[Record], skips: &BTreeMap<&str, Skips>) -> Vec<Re
                 let returns_first_sequence = matches!(operation, Operation::Create { .. } | Operation::Join { .. });
                 calls.insert((peer.clone(), *id), (skips, returns_first_sequence));
                 match operation {
-                    Operation::Ack { sequence, .. } => skips.renumber_last(sequence),
+                    Operation::Ack { sequence, .. } | Operation::DeleteMessage { sequence } => {
+                        skips.renumber_last(sequence)
+                    }
                     Operation::Send { expected_sequence: Some(sequence), .. } => skips.renumber_first(sequence),
                     _ => {}
                 }

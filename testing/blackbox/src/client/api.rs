@@ -44,12 +44,19 @@ pub type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 #[derive(Clone)]
 pub struct Api {
     data_directory: PathBuf,
+    token_file_name: &'static str,
     http: reqwest::Client,
 }
 
 impl Api {
     pub fn new(data_directory: PathBuf) -> Result<Self> {
-        Ok(Self { data_directory, http: reqwest::Client::builder().no_proxy().timeout(HTTP_TIMEOUT).build()? })
+        let http = reqwest::Client::builder().no_proxy().timeout(HTTP_TIMEOUT).build()?;
+        Ok(Self { data_directory, token_file_name: "api.token", http })
+    }
+
+    /// Returns the same API with the operator's token.
+    pub fn to_operator(&self) -> Self {
+        Self { token_file_name: "operator.token", ..self.clone() }
     }
 
     pub async fn get_json(&self, path: &str) -> Result<Value> {
@@ -72,7 +79,7 @@ impl Api {
 
     fn read_address_and_token(&self) -> Result<(String, String)> {
         let addresses: Value = serde_json::from_slice(&std::fs::read(self.data_directory.join("addresses.json"))?)?;
-        let token = std::fs::read_to_string(self.data_directory.join("api.token"))?;
+        let token = std::fs::read_to_string(self.data_directory.join(self.token_file_name))?;
         Ok((addresses["api"].as_str().context("addresses.json has no \"api\"")?.into(), token.trim().into()))
     }
 }
@@ -131,6 +138,7 @@ impl Client {
             Operation::Send { message, length, .. } => {
                 json!({"op": "send", "payload": BASE64_STANDARD.encode(create_payload(*message, *length))})
             }
+            Operation::DeleteMessage { sequence } => json!({"op": "delete_message", "sequence": sequence}),
             Operation::Ack { sequence, has_id: false } => {
                 return json!({"op": "ack", "group": group, "sequence": sequence});
             }
@@ -154,9 +162,12 @@ impl Client {
         let field = match operation {
             Operation::Create { .. } | Operation::Join { .. } => "first_sequence",
             Operation::Delete | Operation::Purge | Operation::Leave { .. } | Operation::Show => "last_sequence",
-            Operation::Send { .. } | Operation::Ack { .. } => "sequence",
+            Operation::Send { .. } | Operation::DeleteMessage { .. } | Operation::Ack { .. } => "sequence",
         };
-        let code = answer["code"].as_str().filter(|code| EXPECTED_CODES.contains(code));
+        // The group may no longer retain the message.
+        let may_be_invalid = matches!(operation, Operation::DeleteMessage { .. });
+        let is_expected = |code: &&str| EXPECTED_CODES.contains(code) || (may_be_invalid && *code == "invalid_request");
+        let code = answer["code"].as_str().filter(is_expected);
         match (answer[field].as_u64(), code, answer["outcome"].as_str()) {
             (Some(sequence), None, None) => Outcome::Acknowledged(sequence),
             (_, Some(code), Some("refused")) => Outcome::Refused(code.into()),
@@ -204,6 +215,7 @@ impl Client {
             Operation::Send { message, length, .. } => {
                 build_request(Method::POST, "/messages")?.body(create_payload(*message, *length))
             }
+            Operation::DeleteMessage { sequence } => build_request(Method::DELETE, &format!("/messages/{sequence}"))?,
             Operation::Show => build_request(Method::GET, "")?,
             Operation::Ack { .. } => bail!("ack has no HTTP route"),
         };
@@ -232,10 +244,14 @@ impl Client {
     /// Decodes a message of a subscription or of a page. Returns `None` if it is malformed or has the wrong key.
     pub(super) fn decode_message(&self, group: &str, fields: &Value) -> Option<Event> {
         let payload = BASE64_STANDARD.decode(fields["payload"].as_str()?).ok()?;
+        let (sequence, sender) = (fields["sequence"].as_u64()?, self.register_peer(fields["sender"].as_str()?));
+        if fields["deleted"] == true {
+            return payload.is_empty().then_some(Event::DeletedMessage { sequence, sender });
+        }
         let message = u64::from_le_bytes(*payload.first_chunk()?);
         (fields["key"].as_str() == format_message_key(group, message).as_deref()).then_some(Event::Message {
-            sequence: fields["sequence"].as_u64()?,
-            sender: self.register_peer(fields["sender"].as_str()?),
+            sequence,
+            sender,
             message,
             digest: compute_digest(&payload),
         })

@@ -2,6 +2,7 @@
 
 mod admins;
 mod api;
+mod homes;
 mod pages;
 mod requester;
 mod shared;
@@ -37,6 +38,10 @@ pub struct WorkloadOptions {
     pub has_short_retention: bool,
     /// Whether the nodes still run `--initial-binary`, which gets only the requests of release 0.1.0.
     pub is_before_upgrade: Arc<AtomicBool>,
+    /// Whether the protocol version of `--binary` is active.
+    pub is_activated: Arc<AtomicBool>,
+    /// The groups whose prefixes may have a home site.
+    pub home_groups: Arc<Mutex<Vec<Name>>>,
 }
 
 pub struct Client {
@@ -100,6 +105,11 @@ impl Client {
         self.peer_ids.lock().unwrap()[peer].clone()
     }
 
+    /// Returns every peer seen so far.
+    pub fn list_peers(&self) -> Vec<Name> {
+        self.peer_ids.lock().unwrap().keys().cloned().collect()
+    }
+
     /// Returns the send of a new message.
     pub fn create_send(&self, length: usize, has_key: bool, expected_sequence: Option<u64>) -> Operation {
         let message = self.allocate_number();
@@ -113,6 +123,10 @@ impl Client {
 
     fn is_before_upgrade(&self) -> bool {
         self.options.is_before_upgrade.load(Ordering::Relaxed)
+    }
+
+    fn is_activated(&self) -> bool {
+        self.options.is_activated.load(Ordering::Relaxed)
     }
 
     fn allocate_number(&self) -> u64 {

@@ -1,12 +1,16 @@
 //! Reads of a history, of a compact group's state and of receipts.
 
 use reqwest::Method;
-use serde_json::Value;
+use serde_json::{Value, json};
+use tokio::time::sleep;
 
-use super::Client;
 use super::api::format_group_path;
+use super::workload::LASTING_GROUPS;
+use super::{Api, Client, RECONNECT_INTERVAL};
 use crate::check::Promise;
-use crate::history::{Entry, GroupKind, Name, Page, PageRange, Receipts};
+use crate::history::{Entry, GroupKind, Microseconds, Name, Page, PageRange, Receipts};
+
+const RESTORED_PAGE_LIMIT: u32 = 200;
 
 impl Client {
     /// Returns the body of a successful GET of `path`.
@@ -29,17 +33,55 @@ impl Client {
         Some(())
     }
 
-    /// Records the state of a compact `group`, or up to `limit` messages after `after`, unless the read fails.
-    pub(super) async fn read_page(&self, group: &Name, after: u64, limit: u32) -> Option<()> {
-        let is_state = GroupKind::from_name(group) == GroupKind::Compact;
-        let path = match is_state {
-            true => format_group_path(group, "/state"),
-            false => format!("{}&after={after}&limit={limit}", format_group_path(group, "/messages")),
-        };
+    /// Records and returns the state of a compact `group`, or up to `limit` messages after `after`, unless the read fails.
+    pub(super) async fn read_page(&self, group: &Name, after: u64, limit: u32) -> Option<Page> {
         let call_time = self.history.get_time();
-        let answer = self.read_json(&path).await?;
-        let decode_page = || {
-            let (field, range) = if is_state {
+        let answer = self.read_json(&format_page_path(group, after, limit)).await?;
+        let page = self.decode_page(group, after, call_time, &answer)?;
+        self.record(Entry::Page { group: group.clone(), page: page.clone() });
+        Some(page)
+    }
+
+    /// Records all pages of the groups that are neither purged nor deleted. `api` belongs to the restore of a backup
+    /// that started at `call_time`. A read that fails is repeated.
+    pub async fn read_restored_groups(&self, api: &Api, call_time: Microseconds) {
+        for group in LASTING_GROUPS.map(Name::const_new) {
+            let mut next_after = Some(0);
+            while let Some(after) = next_after {
+                let Some(page) = self.read_restored_page(api, &group, after, call_time).await else {
+                    sleep(RECONNECT_INTERVAL).await;
+                    continue;
+                };
+                next_after = if let PageRange::History { next_after, .. } = page.range { next_after } else { None };
+                self.record(Entry::Page { group: group.clone(), page });
+            }
+        }
+    }
+
+    /// A missing group counts as empty. The page omits the restore's skip of sequences, which the original cluster lacks.
+    async fn read_restored_page(&self, api: &Api, group: &Name, after: u64, call_time: Microseconds) -> Option<Page> {
+        let request = api.build_request(Method::GET, &format_page_path(group, after, RESTORED_PAGE_LIMIT)).ok()?;
+        let mut answer: Value = request.send().await.ok()?.json().await.ok()?;
+        match answer["code"].as_str() {
+            None => {}
+            Some("group_not_found") => {
+                answer = json!({"entries": [], "last_sequence": 0, "messages": [], "first_available_sequence": 0})
+            }
+            Some(_) => return None,
+        }
+        let mut page = Page { is_restored: true, ..self.decode_page(group, after, call_time, &answer)? };
+        match (&mut page.range, page.messages.iter().map(|message| message.get_position().0).max()) {
+            (PageRange::State { last_sequence }, highest_sequence) => *last_sequence = highest_sequence.unwrap_or(0),
+            (PageRange::History { first_available_sequence, .. }, None) => *first_available_sequence = 0,
+            (PageRange::History { .. }, Some(_)) => {}
+        }
+        Some(page)
+    }
+
+    /// Reports an `answer` that is malformed.
+    fn decode_page(&self, group: &Name, after: u64, call_time: Microseconds, answer: &Value) -> Option<Page> {
+        let decode_fields = || {
+            let (field, range) = if GroupKind::from_name(group) == GroupKind::Compact {
                 ("entries", PageRange::State { last_sequence: answer["last_sequence"].as_u64()? })
             } else {
                 let first_available_sequence = answer["first_available_sequence"].as_u64()?;
@@ -47,12 +89,19 @@ impl Client {
                 ("messages", PageRange::History { after, first_available_sequence, next_after })
             };
             let messages = answer[field].as_array()?.iter().map(|message| self.decode_message(group, message));
-            Some(Page { call_time, messages: messages.collect::<Option<_>>()?, range })
+            Some(Page { call_time, is_restored: false, messages: messages.collect::<Option<_>>()?, range })
         };
-        match decode_page() {
-            Some(page) => self.record(Entry::Page { group: group.clone(), page }),
-            None => self.history.report_anomaly(&self.peer, Promise::Protocol, format!("{path} returned {answer}")),
-        }
-        Some(())
+        decode_fields().or_else(|| {
+            let description = format!("the page of {group:?} after {after} is {answer}");
+            self.history.report_anomaly(&self.peer, Promise::Protocol, description);
+            None
+        })
+    }
+}
+
+fn format_page_path(group: &str, after: u64, limit: u32) -> String {
+    match GroupKind::from_name(group) {
+        GroupKind::Compact => format_group_path(group, "/state"),
+        _ => format!("{}&after={after}&limit={limit}", format_group_path(group, "/messages")),
     }
 }

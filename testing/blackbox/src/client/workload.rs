@@ -2,7 +2,7 @@
 //!
 //! All clients share the same group names, with Zipf-distributed traffic. They need no coordination: a client creates a
 //! group that it finds missing, and learns the other peers from the messages that it receives. A quarter of the actions go
-//! to three compact groups and two with a history, one of which is purged.
+//! to three compact groups and two with a history, one of which is purged. Another 15% go to the groups of home sites, if any.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,13 +10,13 @@ use std::time::Duration;
 use compact_str::format_compact;
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Client, MAXIMUM_PAYLOAD_LENGTH};
-use crate::history::{Entry, GroupKind, Name, Operation, Outcome};
+use crate::history::{Entry, Event, GroupKind, Name, Operation, Outcome, Page};
 
 /// Actions beyond this number are skipped.
 const CONCURRENT_ACTION_LIMIT: usize = 512;
@@ -27,6 +27,8 @@ const PROBE_GROUP_COUNT: usize = 4;
 const FEATURE_GROUPS: [(usize, &str); 5] =
     [(0, "compact/0"), (1, "compact/1"), (2, "compact/2"), (0, "history/0"), (1, PURGED_GROUP)];
 const PURGED_GROUP: &str = "history/purged";
+/// The feature groups that are neither purged nor deleted.
+pub const LASTING_GROUPS: [&str; 3] = ["compact/0", "compact/1", "history/0"];
 
 pub async fn run_workload(client: Arc<Client>, mut random: StdRng) {
     let mut actions = JoinSet::new();
@@ -49,6 +51,11 @@ fn get_group_name(index: usize) -> Name {
     format_compact!("é/{index}")
 }
 
+/// Returns a group of a home site with its index, which selects its mix of operations.
+fn choose_home_group(client: &Client, random: &mut StdRng) -> Option<(usize, Name)> {
+    client.options.home_groups.lock().unwrap().iter().cloned().enumerate().choose(random)
+}
+
 /// One step of the workload on one group, with its retries.
 struct Action {
     client: Arc<Client>,
@@ -61,8 +68,14 @@ impl Action {
     fn new(client: Arc<Client>, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let group_index = ((client.options.group_count + 1) as f64).powf(random.random()) as usize - 1;
-        let (group_index, group) = match FEATURE_GROUPS.get(random.random_range(0..4 * FEATURE_GROUPS.len())) {
+        let kind_index = random.random_range(0..4 * FEATURE_GROUPS.len());
+        let (group_index, group) = match FEATURE_GROUPS.get(kind_index) {
             Some(&(index, name)) if !client.is_before_upgrade() => (index, name.into()),
+            None if kind_index.is_multiple_of(4)
+                && let Some(entry) = choose_home_group(&client, &mut random) =>
+            {
+                entry
+            }
             _ => (group_index, get_group_name(group_index)),
         };
         Self { client, random, group_index, group }
@@ -100,7 +113,8 @@ impl Action {
             17..23 => vec![Operation::Show],
             23..38 => (0..self.random.random_range(2..16)).map(|_| self.create_send()).collect(),
             38..48 if kind == GroupKind::History || (kind == GroupKind::Compact && self.group_index == 0) => {
-                return self.read_page().await;
+                self.read_page().await;
+                return;
             }
             48..53 if !self.client.is_before_upgrade() => {
                 let expected_sequence = Some(self.read_last_sequence().await + 1);
@@ -108,10 +122,17 @@ impl Action {
             }
             53..55 if has_receipts && !self.client.is_before_upgrade() => return self.read_receipts().await,
             55..57 if !self.client.is_before_upgrade() => {
-                self.client.replace_admins([self.random.random(), self.random.random()]).await;
+                // A recorder that continues after a power loss repeats its random numbers.
+                let nonces = [(); 2].map(|()| self.random.random::<u64>() ^ self.client.allocate_number());
+                self.client.replace_admins(nonces).await;
                 return;
             }
             57..63 if self.group == PURGED_GROUP => vec![self.create_send(), Operation::Purge, self.create_send()],
+            63..73 if kind == GroupKind::History && self.client.is_activated() => {
+                self.delete_stored_message().await;
+                return;
+            }
+            63..65 if kind == GroupKind::Plain && self.client.is_activated() => return self.delete_new_message().await,
             _ => vec![self.create_send()],
         };
         let outcomes = self.call_all(&operations).await;
@@ -166,12 +187,31 @@ impl Action {
         }
     }
 
+    /// Deletes a message while it is being delivered.
+    async fn delete_new_message(&mut self) {
+        let send = self.create_send();
+        if let Some(Outcome::Acknowledged(sequence)) = self.client.call(&self.group, send).await {
+            self.call_all(&[Operation::DeleteMessage { sequence }]).await;
+        }
+    }
+
+    /// Deletes a message of a page, which is mostly the peer's own, and reads it again.
+    async fn delete_stored_message(&mut self) -> Option<()> {
+        let (mut messages, own_peer) = (self.read_page().await?.messages, self.client.peer.clone());
+        if self.random.random_bool(0.7) {
+            messages.retain(|message| matches!(message, Event::Message { sender, .. } if *sender == own_peer));
+        }
+        let (sequence, _) = messages.choose(&mut self.random)?.get_position();
+        self.call_all(&[Operation::DeleteMessage { sequence }]).await;
+        self.client.read_page(&self.group, sequence - 1, 1).await.map(drop)
+    }
+
     /// Half of the pages are at the end of the history.
-    async fn read_page(&mut self) {
+    async fn read_page(&mut self) -> Option<Page> {
         let last_sequence = self.read_last_sequence().await;
         let first_after = if self.random.random() { last_sequence.saturating_sub(10) } else { 0 };
         let after = self.random.random_range(first_after..=last_sequence);
-        self.client.read_page(&self.group, after, self.random.random_range(1..100)).await;
+        self.client.read_page(&self.group, after, self.random.random_range(1..100)).await
     }
 
     async fn read_receipts(&mut self) {
@@ -206,8 +246,10 @@ impl Action {
 
 /// Reads every group, sends to new ones and waits for full replication, each until it succeeds.
 async fn probe_recovery(client: &Client) {
-    for group in (0..client.options.group_count).map(get_group_name).chain(FEATURE_GROUPS.map(|(_, name)| name.into()))
-    {
+    let mut groups = client.options.home_groups.lock().unwrap().clone();
+    groups.extend((0..client.options.group_count).map(get_group_name));
+    groups.extend(FEATURE_GROUPS.map(|(_, name)| name.into()));
+    for group in groups {
         call_until_definite(client, &group, || Operation::Show).await;
     }
     for index in 0..PROBE_GROUP_COUNT {
@@ -221,6 +263,7 @@ async fn probe_recovery(client: &Client) {
             && let Some(unavailable_shard_count) = status["unavailable_shard_count"].as_u64()
             && let Some(under_replicated_shard_count) = status["under_replicated_shard_count"].as_u64()
         {
+            client.record(Entry::Segments { count: status["segments"]["segment_count"].as_u64().unwrap_or(0) });
             client.record(Entry::Health { unavailable_shard_count, under_replicated_shard_count });
             if unavailable_shard_count == 0 && under_replicated_shard_count == 0 {
                 return;

@@ -5,7 +5,7 @@ mod node;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -49,12 +49,15 @@ pub struct ClusterOptions {
     pub sites: Vec<String>,
     pub recovery_timeout: Duration,
     pub workload: WorkloadOptions,
-    pub has_devices: bool,
+    pub has_mqtt: bool,
+    /// The MQTT addresses of nodes on other machines.
+    pub external_edges: Vec<SocketAddr>,
     pub seed: u64,
 }
 
 pub struct Node {
     pub name: String,
+    pub site: String,
     pub data_directory: PathBuf,
     pub client: Arc<Client>,
     /// `None` for a node that another program runs.
@@ -76,14 +79,12 @@ pub struct Cluster {
     node_count: AtomicU32,
     address_count: AtomicU32,
     peak_memory: AtomicU64,
-    /// Whether a rolling upgrade has ended.
-    pub is_activated: AtomicBool,
 }
 
 impl Cluster {
     pub fn new(options: ClusterOptions, history: Arc<HistoryWriter>) -> Self {
-        let (nodes, node_count, address_count, peak_memory, is_activated) = Default::default();
-        Self { options, history, nodes, node_count, address_count, peak_memory, is_activated }
+        let (nodes, node_count, address_count, peak_memory) = Default::default();
+        Self { options, history, nodes, node_count, address_count, peak_memory }
     }
 
     /// Runs `listcast init` for the first node, unless its data directory exists.
@@ -100,8 +101,11 @@ impl Cluster {
 
     pub fn get_binary(&self) -> PathBuf {
         let is_before_upgrade = self.options.workload.is_before_upgrade.load(Ordering::Relaxed);
-        let previous_binary =
-            self.options.previous_binary.as_ref().filter(|_| !self.is_activated.load(Ordering::Relaxed));
+        let previous_binary = self
+            .options
+            .previous_binary
+            .as_ref()
+            .filter(|_| !self.options.workload.is_activated.load(Ordering::Relaxed));
         self.options
             .initial_binary
             .as_ref()
@@ -142,7 +146,7 @@ impl Cluster {
             arguments: arguments.into(),
             address: self.allocate_address(),
             seeds: self.list_seeds(),
-            has_mqtt: options.has_devices,
+            has_mqtt: options.has_mqtt,
             disk_quota: None,
             may_fail: false,
             is_draining: false,
@@ -181,7 +185,9 @@ impl Cluster {
         let (client, tasks) =
             Client::start(api, peer_id, self.history.clone(), self.options.workload.clone(), uses_session, seed);
         self.history.report_fault(format!("{name} is peer {}", client.peer));
-        let node = Node { name, data_directory, client, process: process.map(Mutex::new), tasks: Mutex::new(tasks) };
+        let site = status["site"].as_str().unwrap_or_default().into();
+        let node =
+            Node { name, site, data_directory, client, process: process.map(Mutex::new), tasks: Mutex::new(tasks) };
         self.nodes.lock().unwrap().push(Arc::new(node));
         Ok(())
     }
@@ -211,6 +217,12 @@ impl Cluster {
         let local_seeds = nodes.iter().filter(|node| node.process.is_some()).take(3);
         let local_seeds = local_seeds.map(|node| node.lock_process().address.to_string());
         local_seeds.chain(self.options.external_seeds.iter().cloned()).collect()
+    }
+
+    pub fn list_edges(&self) -> Vec<SocketAddr> {
+        let nodes = self.get_nodes().into_iter().filter(|node| node.process.is_some());
+        let local_edges = nodes.filter_map(|node| node.lock_process().get_mqtt_address());
+        local_edges.chain(self.options.external_edges.iter().copied()).collect()
     }
 
     /// Starts a stopped node. Without `has_seeds` it depends on the peers that it remembers.

@@ -8,6 +8,8 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
+const MQTT_PORT_OFFSET: u16 = 1000;
+
 /// A node's command line and its process, which ends when this is dropped.
 pub struct NodeProcess {
     pub binary: PathBuf,
@@ -18,7 +20,7 @@ pub struct NodeProcess {
     /// The UDP address for peers and the TCP address of the API.
     pub address: SocketAddr,
     pub seeds: Vec<String>,
-    /// Whether it serves anonymous MQTT clients, which needs a loopback address of its own.
+    /// Whether it serves anonymous MQTT clients.
     pub has_mqtt: bool,
     pub disk_quota: Option<&'static str>,
     /// Whether the node may exit with an error, as on a full disk. It may never panic.
@@ -48,7 +50,7 @@ impl NodeProcess {
     }
 
     pub fn get_mqtt_address(&self) -> Option<SocketAddr> {
-        self.has_mqtt.then(|| (self.address.ip(), self.address.port() + 1).into())
+        self.has_mqtt.then(|| (self.address.ip(), self.address.port() + MQTT_PORT_OFFSET).into())
     }
 
     pub fn send_signal(&self, signal: Signal) {

@@ -4,6 +4,7 @@
 //! All other faults follow each other without waiting for recovery, and overlap with network faults.
 
 mod backlog;
+mod backup;
 mod delay;
 mod disk;
 mod lease;
@@ -11,9 +12,11 @@ mod network;
 mod overload;
 mod process;
 mod rehearsal;
+mod sites;
 mod upgrade;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -46,6 +49,12 @@ pub enum Fault {
     RollingUpgrade,
     /// SIGKILL of a further node that has a lease and a leased key
     Lease,
+    /// A backup, sometimes during restarts, which is restored as another cluster and read
+    Backup,
+    /// A new namespace with a home site, which races with the creation of its groups
+    HomeSite,
+    /// SIGKILL of all nodes of one site, until the others serve (needs --sites)
+    SiteLoss,
     /// A return with only identity.key, on a new address
     EmptyDisk,
     /// A return with an older copy of the data directory
@@ -192,6 +201,9 @@ impl<'a> Injector<'a> {
             Fault::Upgrade => self.upgrade_all_nodes().await,
             Fault::RollingUpgrade => self.continue_rolling_upgrade().await,
             Fault::Lease => self.expire_lease().await,
+            Fault::Backup => self.restore_backup().await,
+            Fault::HomeSite => self.create_home_site().await,
+            Fault::SiteLoss => self.lose_site().await,
             Fault::Quota => self.limit_quota().await,
             Fault::Offline => self.approach_retention().await,
             Fault::Backlog => self.build_backlog().await,
@@ -214,6 +226,10 @@ impl<'a> Injector<'a> {
         nodes.shuffle(&mut self.random);
         nodes.truncate(self.random.random_range(1..=maximum_count.max(1)));
         nodes
+    }
+
+    fn is_activated(&self) -> bool {
+        self.cluster.options.workload.is_activated.load(Ordering::Relaxed)
     }
 
     fn choose_node(&mut self) -> Arc<Node> {

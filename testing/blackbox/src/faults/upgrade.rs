@@ -64,7 +64,8 @@ impl Injector<'_> {
                 command.args(["cluster", "upgrade", "--activate", "--data-dir"]).arg(&nodes[0].data_directory),
             );
             if result.is_ok() {
-                self.cluster.is_activated.store(true, Ordering::Relaxed);
+                self.cluster.wait_until_healthy().await;
+                self.cluster.options.workload.is_activated.store(true, Ordering::Relaxed);
                 break;
             }
         }

@@ -7,11 +7,16 @@ impl History {
     fn read_page(&mut self, range: PageRange, sequences: &[u64]) {
         let create_message =
             |&sequence: &u64| Event::Message { sequence, sender: "a".into(), message: sequence, digest: 7 };
-        let page = Page { call_time: self.time + 1, messages: sequences.iter().map(create_message).collect(), range };
+        let page = Page {
+            call_time: self.time + 1,
+            is_restored: false,
+            messages: sequences.iter().map(create_message).collect(),
+            range,
+        };
         self.add("b", Entry::Page { group: GROUP, page });
     }
 
-    fn rename_group(mut self, name: &str) -> Self {
+    pub(super) fn rename_group(mut self, name: &str) -> Self {
         for record in &mut self.records {
             if let Entry::Call { group, .. } | Entry::Event { group, .. } | Entry::Page { group, .. } =
                 &mut record.entry

@@ -1,6 +1,8 @@
 //! Each test plants one violation in a correct history, and expects exactly the promise that it breaks.
 
+mod deletions;
 mod features;
+mod homes;
 mod reads;
 mod skips;
 mod transients;
