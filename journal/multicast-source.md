@@ -66,3 +66,27 @@ Measured at half load with churn, one run each, in this order:
 | With it, and no batch interval under load | 8 | 123 | 442 |
 | With it | 19 | 152 | 590 |
 | With it, profile-guided | 19 | 111 | 229 |
+
+## Large clusters
+
+From 1,024 live peers on, a primary multicasts the messages of groups under 512 members itself, up to 64 Mbit/s for each process. The senders multicast the rest.
+
+The earlier choice of the sender looked at dense clusters and at a primary's uplink. A sparse fleet has three further reasons against it:
+
+- A sender and a member of a rarely used group have no pair key. That was 1.9 to 2.3 agreements per send in [the full fleet](full-load-fleet.md), or about 8% of the nodes' time (calculated). A primary has the keys of all its members, for their reports.
+- A slow sender multicasts late, and the group's later messages wait behind that one at every member. So one slow host delays the deliveries between healthy ones.
+- A primary's batch has several messages of a busy group, which share their datagrams and the members' wake-ups.
+
+The budget answers the earlier objection. It is twice the mean of the reference fleet's primaries, and leaves room for the replication on a link of 100 Mbit/s.
+A smaller cluster keeps the sender: its peers soon have all keys, and its few primaries would limit the rate.
+
+Measured with two simultaneous clusters on the same four cores of a busy machine, one with `--primary-multicast`. Each had 150 nodes, one shard, and 500 sends/s with at most 10 for one group. Their keys were agreed, so the first reason is not in these figures.
+
+| Source | Datagrams per send | Context switches per send | CPU of the nodes per delivery, µs | p99, ms |
+|---|---|---|---|---|
+| Sender | 14.5; 14.1; 14.3 | 16.5; 16.0; 16.2 | 117; 87; 87 | 84; 63; 201 |
+| Primary | 11.4; 11.3; 11.4 | 13.0; 13.2; 13.6 | 104; 85; 86 | 76; 66; 61 |
+
+The primary took 0.04 cores more. With only 150 members, messages of different groups share datagrams too, which a fleet's do not.
+
+Two variants were rejected on paper. Leaving the busy groups to their senders keeps the second and third costs. Returning to the senders while a primary is overloaded would start the key agreements when the machines can least afford them.

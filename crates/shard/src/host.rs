@@ -146,6 +146,7 @@ impl ShardHost {
                 outputs: VecDeque::new(),
                 statistics: ShardStatistics::default(),
                 multicast_source: MulticastSource::default(),
+                multicast_budget: Default::default(),
                 read_wall_clock: Continuity::default().read_wall_clock,
                 overload_time: None,
                 check_budget: Default::default(),

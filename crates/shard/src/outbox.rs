@@ -9,7 +9,7 @@ use listcast_group::protocol::ToMember;
 use listcast_group::transient::{ConfirmedMembers, MemberAnswer};
 use listcast_replication::ReplicaMessage;
 use listcast_storage::Storage;
-use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex, Time};
+use listcast_wire::{DestinationSet, Endpoint, Lane, PeerIndex, RateBudget, Time};
 use std::collections::VecDeque;
 
 /// A message that the driver must send. An endpoint may be the local process.
@@ -73,7 +73,8 @@ impl ShardOutput {
 /// Who starts the multicast of a saved message. Peers with different values interoperate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum MulticastSource {
-    /// The sender, which gets the destinations with its acknowledgment.
+    /// The sender, which gets the destinations with its acknowledgment. From 1,024 peers on, the primary is the source of
+    /// up to 64 Mbit/s of copies, and the senders of the rest.
     #[default]
     Sender,
     /// The shard's primary, which packs the messages of many senders for one member into one datagram. That saves 40% of
@@ -88,6 +89,8 @@ pub(crate) struct Environment {
     pub outputs: VecDeque<ShardOutput>,
     pub statistics: ShardStatistics,
     pub multicast_source: MulticastSource,
+    /// Limits the multicasts that the primaries start instead of their senders.
+    pub multicast_budget: RateBudget,
     /// See [`listcast_replication::Continuity::read_wall_clock`].
     pub read_wall_clock: std::sync::Arc<dyn Fn(Time) -> std::time::Duration + Send + Sync>,
     /// When this process last shed an input or made senders pause.

@@ -6,7 +6,7 @@ use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::ToMember;
 use listcast_group::{Operation, Response, SessionId, SessionTag};
 use listcast_shard::{MulticastSource, ShardOutput};
-use listcast_wire::{PeerId, PeerIndex};
+use listcast_wire::{PeerId, PeerIndex, ThresholdKind};
 use std::time::Duration;
 
 #[test]
@@ -54,6 +54,43 @@ fn primary_that_is_the_source_multicasts_and_gives_the_sender_no_destinations() 
         }
     }
     assert_eq!((sequences, reply_count), (vec![1, 2, 3], 3));
+}
+
+#[test]
+fn primary_of_a_large_cluster_is_the_source_until_its_budget_is_exhausted() {
+    /// Returns how many of 20 simultaneous sends the primary multicasts, and how many it leaves to the sender.
+    fn count_sources(harness: &mut Harness) -> (usize, usize) {
+        harness.advance_time(Duration::from_millis(200));
+        harness.outputs.clear();
+        (0..20).for_each(|_| harness.submit_call("room", create_send()));
+        harness.advance_time(Duration::from_millis(10));
+        let is_multicast = |output: &&ShardOutput| matches!(output, ShardOutput::Multicast { .. });
+        let has_fan_out = |output: &&ShardOutput| {
+            matches!(output, ShardOutput::ToMember { message: ToMember::Reply { fan_out: Some(_), .. }, .. })
+        };
+        (harness.outputs.iter().filter(is_multicast).count(), harness.outputs.iter().filter(has_fan_out).count())
+    }
+    ThresholdKind::set_lowered(&[ThresholdKind::Cluster]);
+    let mut harness = Harness::new(DAY);
+    assert_eq!(count_sources(&mut harness), (0, 20));
+    (2..6).for_each(|number| harness.admit_peer(number));
+    assert_eq!([(); 2].map(|()| count_sources(&mut harness)), [(10, 10); 2]);
+    ThresholdKind::set_lowered(&[]);
+}
+
+#[test]
+fn primary_that_takes_a_large_multicast_from_its_sender_does_not_repeat_it() {
+    let mut harness = Harness::create_large_group();
+    ThresholdKind::set_lowered(&[ThresholdKind::Cluster]);
+    harness.submit_call("room", create_send());
+    harness.advance_time(Duration::from_secs(1));
+    ThresholdKind::set_lowered(&[]);
+    let bodies = harness.outputs.iter().filter_map(|output| match output {
+        ShardOutput::Multicast { body, .. } => listcast_wire::decode::<Broadcast>(body).ok(),
+        _ => None,
+    });
+    let bodies = Vec::from_iter(bodies.filter(|body| !matches!(body, Broadcast::Head { .. })));
+    assert!(matches!(bodies[..], [Broadcast::Message(_)]), "{bodies:?}");
 }
 
 #[test]

@@ -266,8 +266,11 @@ impl Server<'_> {
         self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
         let fan_out = self.begin_fan_out(name, sequence, saved_at_ms)?;
         self.charge_fan_out(name, (sequence, send.payload.len()), fan_out.destinations.indexes().len());
-        if self.choose_multicast_source(from, &fan_out) == MulticastSource::Sender {
+        if self.choose_multicast_source(from, &fan_out, send.payload.len()) == MulticastSource::Sender {
             return Some(fan_out);
+        }
+        if fan_out.needs_confirmation {
+            self.confirm_fan_out(name, sequence);
         }
         let body = fan_out.encode_message(name, sequence, sender, send);
         self.hold_output(ShardOutput::Multicast { destinations: fan_out.destinations, lane: Lane::Data, body }, None);

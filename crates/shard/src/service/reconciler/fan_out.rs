@@ -9,7 +9,9 @@ use crate::state::group::Recipient;
 use listcast_group::delivery::{BehindMask, FanOut, SizeClass};
 use listcast_group::protocol::ToMember;
 use listcast_group::{GroupName, Position, Sequence};
-use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, PeerIndex, RelaySeed, Time};
+use listcast_wire::{
+    DestinationSet, DirectoryVersion, Endpoint, Lane, PeerIndex, RelaySeed, Threshold, ThresholdKind, Time,
+};
 use std::time::Duration;
 
 /// In a smaller group, the members soon have keys for all their neighbors, whichever relays a sender chooses.
@@ -22,6 +24,13 @@ const SHARED_BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// A sender is distant if the round trip to its site exceeds that within the primary's by this much.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(45);
+
+/// From this cluster size on, a sender often lacks the keys of its group's members. Their primary has them for the reports.
+const MIN_PRIMARY_SOURCE_PEER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Cluster, 1024, 5);
+/// A process sends at most 64 Mbit/s of such copies, which is twice the mean of a primary in the reference fleet.
+const COPY_BYTE_COST: Duration = Duration::from_nanos(125);
+const COPY_OVERHEAD_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Cluster, 100, 80_000);
+const COPY_BURST_DURATION: Duration = Duration::from_millis(100);
 
 /// The live peers that are owed a range of messages.
 pub(super) struct Destinations {
@@ -137,17 +146,33 @@ impl Server<'_> {
         (!fan_out.destinations.indexes().is_empty()).then_some(fan_out)
     }
 
-    /// The primary multicasts a distant sender's message to a small group itself, which saves the way there and back. See
-    /// `journal/multicast-source.md`. It is also the root of shared relays: it knows which of the first hops are slow, and no
-    /// slow sender's message holds up the later ones.
-    pub(in crate::service) fn choose_multicast_source(&self, sender: Endpoint, fan_out: &FanOut) -> MulticastSource {
+    /// The primary multicasts a message to a small group itself if the sender is distant, which saves the way there and back,
+    /// and in a large cluster while its budget lasts. See `journal/multicast-source.md`. It is also the root of shared relays:
+    /// it knows which of the first hops are slow, and no slow sender's message holds up the later ones.
+    pub(in crate::service) fn choose_multicast_source(
+        &mut self,
+        sender: Endpoint,
+        fan_out: &FanOut,
+        payload_bytes: usize,
+    ) -> MulticastSource {
         let get_round_trip = |endpoint| self.context.get_round_trip(endpoint).smoothed_time();
         let is_distant = get_round_trip(sender) >= get_round_trip(self.context.local) + MIN_DISTANT_ROUND_TRIP;
-        if fan_out.destinations.relay_seed().is_some() || (is_distant && !fan_out.needs_confirmation) {
+        if fan_out.destinations.relay_seed().is_some()
+            || (is_distant && !fan_out.needs_confirmation)
+            || self.try_charge_copies(fan_out, payload_bytes)
+        {
             MulticastSource::Primary
         } else {
             self.environment.multicast_source
         }
+    }
+
+    fn try_charge_copies(&mut self, fan_out: &FanOut, payload_bytes: usize) -> bool {
+        let copy_count = fan_out.destinations.indexes().len();
+        let cost = COPY_BYTE_COST * (COPY_OVERHEAD_BYTES.get() + payload_bytes) as u32 * copy_count as u32;
+        copy_count < MIN_SHARED_MEMBER_COUNT
+            && self.context.directory.live_peer_count() >= MIN_PRIMARY_SOURCE_PEER_COUNT.get()
+            && self.environment.multicast_budget.try_charge_cost(self.context.now, cost, COPY_BURST_DURATION)
     }
 
     /// Returns what the multicast of the saved message `sequence` needs, for a sender that has repeated its call.
