@@ -248,7 +248,11 @@ impl Application {
                 if (error.outcome, error.code) == (Outcome::Refused, ErrorCode::Overloaded) {
                     statistics.refusal_latency.record_duration(latency_us);
                 } else {
-                    *statistics.failures.entry(format!("{:?} {:?}", error.outcome, error.code)).or_default() += 1;
+                    let count = statistics.failures.entry(format!("{:?} {:?}", error.outcome, error.code)).or_default();
+                    *count += 1;
+                    if *count == 1 {
+                        eprintln!("a send of peer {} failed: {error}", self.peer);
+                    }
                 }
                 measurements.get_second(call.scheduled_us).failed_count += 1;
             }
