@@ -1,4 +1,5 @@
 //! MQTT clients that move between the nodes. Half of them use QoS 2, and the others QoS 1 with idempotency keys.
+//! No connection discards its will.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU16;
@@ -93,6 +94,7 @@ impl Device<'_> {
         let connect = v5::Connect {
             client_id: self.name.as_str().into(),
             session_expiry_interval_secs: u32::MAX,
+            last_will: self.is_subscribed.then(|| self.create_will()),
             user_properties: vec![("listcast-metadata".into(), "true".into())],
             ..<_>::default()
         };
@@ -103,6 +105,25 @@ impl Device<'_> {
             self.report_anomaly(Promise::Delivery, "has lost its session".into());
         }
         Ok(socket)
+    }
+
+    fn create_will(&mut self) -> v5::LastWill {
+        self.last_message += 1;
+        let (group, message) = (GROUPS[self.last_message as usize % GROUPS.len()], self.last_message);
+        self.record(DeviceEntry::Will { group: group.into(), message });
+        v5::LastWill {
+            qos: self.qos,
+            retain: false,
+            topic: group.into(),
+            message: format!("{} {message}", self.name).into(),
+            will_delay_interval_sec: None,
+            correlation_data: None,
+            message_expiry_interval: None,
+            content_type: None,
+            user_properties: Vec::new(),
+            is_utf8_payload: None,
+            response_topic: None,
+        }
     }
 
     async fn run_connection(&mut self) -> Result<()> {

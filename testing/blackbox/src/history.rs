@@ -109,6 +109,8 @@ pub enum Entry {
 pub enum DeviceEntry {
     /// The device exists.
     Start,
+    /// The will of the next CONNECT, which has no delay. It is numbered like a publication.
+    Will { group: Name, message: u64 },
     /// A CONNACK.
     Connected,
     /// The SUBACK for all groups of the devices.

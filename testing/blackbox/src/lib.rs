@@ -39,7 +39,7 @@
 //! `ExactlyOnce`, across all subscriptions of its receiver.
 //!
 //! The devices use MQTT, and move between the nodes. They are checked for `Integrity`, `OneOrder`, `Idempotency`,
-//! `Refusal`, `SendOrder`, `Delivery`, `ExactlyOnce` and `Recovery`, in groups of their own.
+//! `Refusal`, `SendOrder`, `Delivery`, `ExactlyOnce` and `Recovery`, in groups of their own. That includes their wills.
 //!
 //! A subscription may skip, without a gap notice, what the application has acknowledged since it subscribed, and what it
 //! has acknowledged of a membership that has ended.
