@@ -1,0 +1,76 @@
+# The last check of the promises for 0.5.0
+
+A model that wrote none of the product's code listed the promises, extended the black-box test, and ran both recorders on real processes. All figures are measured.
+
+## The promises and their recorded checks
+
+**B** is `listcast-blackbox`, with the name of its check, and **H** is `tests/history`. A dash means that no recorded history covers the promise; the last column then names other tests, which this check did not review.
+
+### The brief
+
+| Promise | B | H | Not in a record |
+|---|---|---|---|
+| Each member gets a saved send exactly once, through crashes, or a gap after the retention period | `Delivery`, `ExactlyOnce`, `Gap` | Deliveries | A real 24 h. The runs use periods of 2 and 8 s |
+| One sender's messages arrive in send order | `SendOrder`, `OneOrder` | Order | |
+| Sends after a join reach the member, and none after a leave | `Membership`, `RealTime` | Deliveries | |
+| A send is refused, never silently dropped | `Refusal`, `Timeout` | Refusals, timeouts | |
+| Relays keep no group state; lists are split by next hop | – | – | Simulator. A client cannot see it |
+| 150,000 peers, groups of 40,000, churn, join bursts | – | Groups with 700 offline members | `listcast bench` checks each delivery in the fleet's runs. The recorders have at most about 20 live nodes |
+
+### The guarantees
+
+| Promise | B | H | Not in a record |
+|---|---|---|---|
+| One order per group, for denials and reads too | `OneOrder`, `RealTime`, `Denial`, `Permission` | Order, refusals, reads | |
+| An unknown send reaches all or none, and follows no later send | `Delivery`, `SendOrder` | Order | |
+| What was saved before a leave or a deletion is delivered | `Delivery` | Deliveries | |
+| A gap means that something was missed | `Gap` | Early expiry, reasons | Late expiry |
+| A retry takes effect once, by key or session | `Idempotency` | Retries | Keys beyond the cluster's retention period |
+| `joined`, `left` and `long_absence` | `MembershipEvents` | With `long_absence` and dormancy | A needless `long_absence` |
+| Answered acks hold; one subscriber; shared workers | `DurableAck`, `SingleSubscriber` | Three libraries, workers | Which worker holds a group; subscriptions by prefix |
+| Kills, pauses, partitions, loss, delay; the cluster heals | `Recovery`, `Process` | Recovery, slow primaries | Duplication, reordering and clock steps need separate machines |
+| Empty, old, truncated, corrupt and full disks; quotas | Seven faults | Empty and old disks | Slow and failing disks: `tests/availability`, `tests/durability` |
+| Power loss | `record`, on separate machines | – | |
+| Sequences skip only after a reboot, and never recur | `OneOrder` | Reports every skip | |
+| `cluster recover` loses nothing; drains; decommissions | Drains, replacements | All three | |
+| What members get after a forced recovery or a restore | – | – | `tests/exactly_once`, `tests/notices`, simulator |
+| A successor does not disturb its predecessor | Fault `rehearsal` | – | |
+| The threat model; limits; malformed input | `Protocol`, `Process` | – | `tests/access_control`, fuzzing |
+
+### Features
+
+| Promise | B | H | Not in a record |
+|---|---|---|---|
+| Histories and purges | `History` | Also backward pages, unread counts, timestamps | |
+| Compact groups | `CompactState` | Also removals and paged state | |
+| Conditions, admins, receipts | `Condition`, `Admins`, `Receipts` | The same | |
+| Lists, member pages, settings, `max_bytes` | – | Yes | `public`, and `create=true` on a join |
+| Sealed segments change no answer | Every check, with a seal size of 1 MiB | The same | |
+| Threads change no answer | Every check, with `LISTCAST_THREADS` | The same | |
+| A transient message arrives at most once, in order, at members only | Yes | Yes | |
+| Only its sender or an admin deletes a message, and no later read has its payload | `Deletion` (new) | Yes | Deletions in compact groups and for devices |
+| A deleted payload leaves the files | – | `--erasure-timeout-s` | |
+| A lease ends in time and never early, and removes its keys | Fault `lease` | Members with a lease that does not end | `--peer-expiry`; an expiry during a failover |
+| A revoked token is refused | – | Profile `tokens` | Rights, expiry and TLS: `tests/access_control` |
+| A prefix gets a home site only without groups; its primaries fail over and return | `HomeSite` (new) | Home prefixes under the loss of a site | The latency; a second site for a prefix |
+| A namespace's quota | – | – | `tests/retention` |
+| A backup has all that was acknowledged before its start | `Backup` (new) | Members and histories | S3, restores in parts, and the backup's cursors, keys and sessions: `tests/durability` |
+| Adjacent releases share a cluster, in both directions | Fault `rolling-upgrade` | Profile `upgrade` | Devices during an upgrade |
+| Devices get each message in order on any edge, at QoS 2 exactly once; a publication is saved once | Yes | With Paho | Retained values, filter changes, JWTs, and groups shared with peers: `tests/mqtt`, simulator |
+| A will is saved once, before the publications of later connections | Yes (new) | – | Delayed and discarded wills |
+
+## New checks
+
+| Check | Planted anomalies that it catches |
+|---|---|
+| `Deletion` | A payload in a later read; a deleted message without a deletion, or with another sender; a success for a stranger; a refusal of the sender, the admin, or a retained message |
+| `Backup` | A restored history that lacks a message. With real nodes, a wrapper that made each backup after the first do nothing gave 3 `Backup` and 4 `Deletion` violations |
+| `HomeSite` | A success beside an existing group; `group_exists` without one; a first sequence above 1 without a deleted group. With real nodes, a wrapper that restarted the home site without storage |
+| Wills | One that is missing, saved twice, or saved after a later connection's publication |
+
+The backup's pages are checked as reads that started with the backup, so they need no model of their own. No anomaly is planted for the wait for a site's failover.
+
+Two reports were errors of the test:
+
+- `Deletion` added 1 to the bound of a purge, which is `u64::MAX` if the purge's outcome is unknown. It then called seven right refusals wrong.
+- A recorder that continued after a power loss repeated its random nonces, so `Admins` took an old list for a refused one.
