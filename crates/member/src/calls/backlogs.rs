@@ -12,7 +12,7 @@ use std::time::Duration;
 pub(super) const LATE_WAIT: Duration = Duration::from_millis(280);
 /// A smaller backlog drains within a few round trips once a slow primary has handed over, so it is an overload only if one of its
 /// sends has waited for [`SMALL_BACKLOG_WAIT`]. See `journal/slowed-tenth.md`.
-const MAX_SMALL_BACKLOG_BYTES: usize = 256 << 10;
+pub(super) const MAX_SMALL_BACKLOG_BYTES: usize = 256 << 10;
 const SMALL_BACKLOG_WAIT: Duration = Duration::from_secs(2);
 /// No bounded backlog is larger. A peer takes little more for one group, so it could not see further growth.
 const MAX_BOUNDED_BYTES: usize = 30 << 20;

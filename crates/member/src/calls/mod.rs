@@ -12,6 +12,7 @@ mod silence;
 #[cfg(test)]
 mod tests;
 mod transients;
+mod usual_rate;
 mod window;
 
 use crate::outbox::{MemberOutput, Outbox};
@@ -356,7 +357,7 @@ impl Calls {
         credit: Credit,
     ) -> Option<(GroupName, Operation)> {
         let (PendingCall { token, request, submission_time, transmit_time, .. }, shard) = self.remove_call(counter)?;
-        let (size, Request { group, operation, .. }) = (get_request_size(&request), request);
+        let (size, Request { group, operation, source, .. }) = (get_request_size(&request), request);
         // The replies that one stall has delayed are one sample.
         if let Some(time) = transmit_time.filter(|&time| context.now - self.sample_time >= (context.now - time) / 8) {
             self.reply_latency.add_sample(context.now - time);
@@ -373,7 +374,9 @@ impl Calls {
         let window = self.windows.entry(shard).or_default();
         window.set_credit(context.now, credit);
         if let Some(time) = transmit_time {
-            window.record_answer(context.now, size, context.now - time, self.queues.get_mut(&group));
+            let is_light = self.pending_bytes <= backlogs::MAX_SMALL_BACKLOG_BYTES
+                && !self.backlogs.is_overloading(context.now, source);
+            window.record_answer(context.now, (size, context.now - time), self.queues.get_mut(&group), is_light);
             if window.is_saturating() {
                 outbox.record_saturation(context.now);
             }

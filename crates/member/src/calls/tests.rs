@@ -77,6 +77,8 @@ struct Model {
     slow_ms: Range<u64>,
     /// The shard does no work during this time, so it takes its queue at its usual rate afterwards.
     pause_ms: Range<u64>,
+    /// The senders' host is slow during this time, so each answer takes a second longer.
+    slow_sender_ms: Range<u64>,
     timeout: Duration,
 }
 
@@ -87,6 +89,7 @@ const MODEL: Model = Model {
     stall_ms: 0..0,
     slow_ms: 0..0,
     pause_ms: 0..0,
+    slow_sender_ms: 0..0,
     timeout: Duration::from_secs(10),
 };
 
@@ -109,12 +112,16 @@ impl Model {
         let mut senders: Vec<Sender> = (0..self.sender_count).map(|_| Sender::default()).collect();
         let (mut controller, mut queue, mut results) = (CreditController::default(), VecDeque::new(), Vec::new());
         let (mut submitted_count, mut log_index, mut busy_until_us) = (0usize, 0, 0);
+        let mut answers = VecDeque::new();
         for time_ms in 0..30_000 {
             let now = Time(time_ms * 1000);
             let committed_count = queue.partition_point(|&(commit_time, _, _)| commit_time <= now);
             controller.handle_commit(now, log_index - (queue.len() - committed_count) as u64);
-            for (_, index, counter) in queue.drain(..committed_count) {
-                Sender::acknowledge_send(&mut senders[index], time_ms, counter, controller.get_credit());
+            let due_ms = time_ms + 1000 * u64::from(self.slow_sender_ms.contains(&time_ms));
+            let credit = controller.get_credit();
+            answers.extend(queue.drain(..committed_count).map(|(_, index, counter)| (due_ms, index, counter, credit)));
+            while let Some((_, index, counter, credit)) = answers.pop_front_if(|answer| answer.0 <= time_ms) {
+                Sender::acknowledge_send(&mut senders[index], time_ms, counter, credit);
             }
             for _ in 0..count_calls(time_ms, submitted_count - results.len()) {
                 submitted_count += 1;
@@ -196,6 +203,14 @@ fn primary_that_is_slow_until_its_handover_causes_no_refusal() {
     let results = model.run_load(|time_ms, _| usize::from(time_ms < 20_000 && time_ms % 2 == 0));
     assert_eq!(results.count_calls(0..20_000, None), 10_000);
     assert!(results.get_max_latency(0..20_000) < 2000 && results.get_max_latency(6000..20_000) < 100);
+}
+
+#[test]
+fn steady_sender_on_a_slow_host_keeps_its_rate() {
+    let results = Model { slow_sender_ms: 10_000..25_000, ..MODEL }
+        .run_load(|time_ms, _| usize::from(time_ms < 25_000 && time_ms % 5 == 0));
+    assert_eq!(results.count_calls(0..25_000, None), 5000);
+    assert!(results.get_max_latency(15_000..25_000) < 1100, "{} ms", results.get_max_latency(15_000..25_000));
 }
 
 #[test]

@@ -5,6 +5,7 @@ use super::backlogs::LATE_WAIT;
 use super::base_latency::BaseLatency;
 use super::latency_window::LatencyWindow;
 use super::silence::Silence;
+use super::usual_rate::UsualRate;
 use listcast_group::GroupName;
 use listcast_group::credit::{Credit, MIN_REFUSING_PAUSE};
 use listcast_wire::{Endpoint, Time};
@@ -21,6 +22,9 @@ const QUEUE_DURATION: Duration = Duration::from_millis(100);
 const IDLE_LIFETIME: Duration = Duration::from_secs(1);
 /// A sender gets this rate for a group at any latency.
 const MIN_GROUP_BYTES_PER_SECOND: f32 = 1e6;
+/// At any latency, the window of a peer with a small backlog grows to this multiple of its usual rate. Its calls have not made
+/// the latency rise: a slow host has, which takes large batches at less cost. The credit still applies. See `journal/slow-hosts.md`.
+const USUAL_RATE_FACTOR: f32 = 2.0;
 /// More than this in flight is a pipeline, which needs the transport's order and congestion control.
 pub(super) const MAX_BURST_BYTES: usize = 8 << 10;
 /// A quarter of what a transport queues for a neighbor. More would be dropped, or be so late that its calls are repeated.
@@ -34,6 +38,7 @@ pub(super) struct ShardWindow {
     primary: Option<Endpoint>,
     base_latency: Option<BaseLatency>,
     latest_latency: Duration,
+    usual_rate: UsualRate,
     is_shared: bool,
     /// The end of the pause, if the shard's last answer reported overload.
     resume_time: Option<Time>,
@@ -59,6 +64,7 @@ impl Default for ShardWindow {
             primary: None,
             base_latency: None,
             latest_latency: Duration::ZERO,
+            usual_rate: UsualRate::default(),
             is_shared: false,
             resume_time: None,
             last_answer_time: Time::default(),
@@ -74,8 +80,15 @@ impl Default for ShardWindow {
 }
 
 impl ShardWindow {
-    /// Adapts this window and that of the call's group, if that has further calls, to an answer.
-    pub fn record_answer(&mut self, now: Time, call_bytes: usize, latency: Duration, queue: Option<&mut GroupQueue>) {
+    /// Adapts this window and that of the call's group, if that has further calls, to an answer. `is_light` says that this
+    /// peer has a small backlog, and that the caller is not overloading.
+    pub fn record_answer(
+        &mut self,
+        now: Time,
+        (call_bytes, latency): (usize, Duration),
+        queue: Option<&mut GroupQueue>,
+        is_light: bool,
+    ) {
         let latency = latency.max(Duration::from_micros(1));
         let queue = queue.filter(|queue| self.is_limiting_group(queue));
         let is_group_limited = queue.as_ref().is_some_and(|queue| {
@@ -84,7 +97,10 @@ impl ShardWindow {
         let is_shard_limited = 2 * (self.in_flight_bytes + call_bytes) >= self.latency_window.get_bytes();
         let base = self.base_latency.get_or_insert_with(|| BaseLatency::new(now, latency));
         base.add_sample(now, latency, is_group_limited || is_shard_limited);
-        self.latency_window.record_answer(call_bytes, self.in_flight_bytes, latency, base.get_shard_target());
+        let usual_bytes = self.usual_rate.add_bytes(now, call_bytes) * latency.as_secs_f32();
+        let keeps_rate = is_light && (self.latency_window.get_bytes() as f32) < USUAL_RATE_FACTOR * usual_bytes;
+        let target = base.get_shard_target().max(2 * latency * u32::from(keeps_rate));
+        self.latency_window.record_answer(call_bytes, self.in_flight_bytes, latency, target);
         if let Some(queue) = queue {
             queue.window.record_answer(call_bytes, queue.sent_bytes, latency, base.get_group_target());
         }
