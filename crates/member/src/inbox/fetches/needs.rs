@@ -32,6 +32,18 @@ pub(super) enum Need {
     Repeat(usize),
 }
 
+/// Returns the round-trip timeout of the farthest site.
+fn get_longest_timeout(context: &Context) -> Duration {
+    let sites = (0..context.directory.site_count()).map(|index| SiteId(index as u16));
+    sites.map(|site| context.network.get_round_trip(site).get_timeout()).max().unwrap_or_default()
+}
+
+/// Returns the queueing delay as far as all neighbors show it. The network's follows the slowest one, and a member would wait
+/// that long for each message that a slow sender or relay holds.
+fn get_common_queueing_delay(context: &Context) -> Duration {
+    context.network.queueing_delay.min(get_longest_timeout(context))
+}
+
 impl Inbox {
     /// Returns whether deliveries or acks wait for a status that is taken from now on.
     fn awaits_status(&self, key: Key) -> bool {
@@ -140,19 +152,18 @@ impl Inbox {
     pub(super) fn choose_spread_delay(&mut self, context: &Context, key: Key, attempt_count: u32) -> Duration {
         let spread = SPREAD_PER_MEMBER * self.table.entries[key].size_class.get_member_count();
         let doubling_count =
-            attempt_count + context.network.queueing_delay.div_duration_f32(QUEUEING_PER_DOUBLING) as u32;
+            attempt_count + get_common_queueing_delay(context).div_duration_f32(QUEUEING_PER_DOUBLING) as u32;
         Backoff::compute_delay(spread, 8 * spread, doubling_count).mul_f32(self.rng.random())
     }
 
     /// Returns for how long one sender's multicast can be behind another's.
     pub(super) fn choose_hole_delay(&mut self, context: &Context, key: Key, attempt_count: u32) -> Duration {
-        let sites = (0..context.directory.site_count()).map(|index| SiteId(index as u16));
-        let skew = sites.map(|site| context.network.get_round_trip(site).get_timeout()).max().unwrap_or_default();
         let membership = &self.table.entries[key];
         // No multicast brings a status.
         let hop_count =
             if membership.lacks_status() { 0 } else { 1 + membership.size_class.get_member_count().ilog(16) };
-        (skew + context.network.queueing_delay) * hop_count + self.choose_spread_delay(context, key, attempt_count)
+        (get_longest_timeout(context) + get_common_queueing_delay(context)) * hop_count
+            + self.choose_spread_delay(context, key, attempt_count)
     }
 
     /// Returns whether the messages behind the first hole have tripled since the head was `awaited`. The missing one is
