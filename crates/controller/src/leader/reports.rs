@@ -5,7 +5,7 @@ use super::draft::Draft;
 use super::repair::{appoint_primary, has_copy};
 use super::shard_table::ShardTable;
 use listcast_directory::control::{FromController, Sender};
-use listcast_directory::{Assignment, Change, Configuration, Directory, ShardReport};
+use listcast_directory::{Assignment, Change, Configuration, Directory, ShardId, ShardReport};
 use listcast_wire::Endpoint;
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ const MAX_ENDPOINT_COUNT: usize = 512;
 const MAX_PROMISED_EPOCH: u64 = 1 << 62;
 /// The time without a finished sync after which a primary resigns.
 const STALLED_DISK_LATENCY: Duration = Duration::from_millis(1500);
+/// A handover takes three round trips of the old primary, so a slower one is replaced without them. See `journal/slow-hosts.md`.
+const MAX_HANDOVER_LATENCY: Duration = Duration::from_millis(100);
 
 impl ShardTable {
     pub fn handle_report(&mut self, draft: &mut Draft, sender: Sender, from: Endpoint, report: ShardReport) {
@@ -129,7 +131,7 @@ impl ShardTable {
     }
 
     /// Hands the primary roles of the host of `primary` to other members, unless the load is the cause of its `latency`.
-    fn penalize_slow_primary(&mut self, draft: &Draft, primary: Endpoint, latency: Duration) {
+    fn penalize_slow_primary(&mut self, draft: &mut Draft, primary: Endpoint, latency: Duration) {
         let Some(host) = draft.directory.get_peer(primary.index).map(|record| record.host) else { return };
         let shards = Vec::from_iter(self.iter_primary_assignments(primary).map(|assignment| assignment.shard));
         if !self.schedule.is_waiting_for_turnover()
@@ -139,6 +141,24 @@ impl ShardTable {
             let peer_id = draft.directory.get_peer(primary.index).map(|record| record.peer_id);
             tracing::warn!(?peer_id, ?latency, "moving the primary roles of a slow host");
             self.relieve_slow_host(draft, primary.index);
+            if latency >= MAX_HANDOVER_LATENCY {
+                shards.into_iter().for_each(|shard| self.appoint_preferred_primary(draft, shard));
+            }
+        }
+    }
+
+    /// Appoints the first target of `shard` if that is a backup. It fences the primary, as after a failure.
+    fn appoint_preferred_primary(&mut self, draft: &mut Draft, shard: ShardId) {
+        self.repair_shard(draft, shard);
+        let Some(mut assignment) = self.copy_assignment(shard).filter(Assignment::is_activated) else { return };
+        let is_ready = |next: &Endpoint| {
+            *next != assignment.primary
+                && assignment.iter_complete_replicas(&draft.directory).any(|other| other == *next)
+        };
+        if let Some(successor) = assignment.target.first().copied().filter(is_ready) {
+            appoint_primary(&draft.directory, &mut assignment, successor, true);
+            draft.changes.push(Change::SetPrimary { shard, primary: Some(successor.index) });
+            self.store_assignment(draft.now, assignment, true);
         }
     }
 

@@ -20,14 +20,20 @@ const SAMPLES_PER_LATE_SAMPLE: usize = 12;
 const MIN_LATE_COUNT: usize = 3;
 /// Its late share must exceed that by this multiple of the followers', which is taken over [`SAMPLE_LIFETIME`].
 const LATE_SHARE_FACTOR: usize = 4;
+/// It is also slow if, for [`MIN_WINDOW`], each round trip has exceeded this multiple of the followers' by the margin.
+const VERY_LATE_FACTOR: u32 = 10;
+const VERY_LATE_MARGIN: Duration = Duration::from_millis(100);
 /// The primary's round trips in a verdict span at least the first time and, unless they are too few, at most the second.
 const MIN_WINDOW: Duration = Duration::from_millis(600);
 const MAX_WINDOW: Duration = Duration::from_secs(1);
 /// Older samples, an unanswered probe and the last entry no longer count after this time.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 /// A process that replicates and transfers this much may be late because of its own load, which would follow its shards or end
-/// by itself. It hands over only if even its fastest round trip is much slower than the followers'.
+/// by itself. Flow control keeps that delay below the second value.
 const BUSY_BYTES_PER_SECOND: f32 = 1e6;
+const MAX_OWN_LOAD_DELAY: Duration = Duration::from_millis(500);
+/// With this many shards, only transfers count. The controllers then compare the primary with others that are as busy.
+const MIN_COMPARED_SHARD_COUNT: usize = 16;
 const PROBE_INTERVAL: Duration = Duration::from_millis(15);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// At most this much of a round trip to another site counts as distance, beyond twice the followers' round trip.
@@ -60,6 +66,8 @@ pub(crate) struct RoundTrips {
     pub released_bytes: u64,
     /// Whether one of the samples is late.
     is_suspicious: bool,
+    /// When the load was last high. The samples up to then may be late because of it.
+    busy_time: Option<Time>,
     report_time: Time,
     /// Until this time, this process or even the fastest followers are known to be often late, so no follower is an outlier.
     pub common_lateness_deadline: Time,
@@ -67,7 +75,7 @@ pub(crate) struct RoundTrips {
 
 impl RoundTrips {
     /// Returns the median delay of the late round trips, if they show this process to be slow, and whether its load may be the cause.
-    fn add_sample(&mut self, now: Time, sample: Sample) -> Option<(Duration, bool)> {
+    fn add_sample(&mut self, now: Time, sample: Sample, shard_count: usize) -> Option<(Duration, bool)> {
         self.samples.retain(|earlier| now - earlier.start_time < SAMPLE_LIFETIME);
         self.samples.push_back(sample);
         let samples = Vec::from_iter(self.samples.iter().filter(|other| other.sites == sample.sites));
@@ -92,21 +100,33 @@ impl RoundTrips {
         let released_bytes = sample.released_bytes - recent[0].released_bytes;
         let transferred_bytes = sample.transferred_bytes - recent[0].transferred_bytes;
         // A transfer fills a narrow link at any rate.
-        let is_busy = transferred_bytes > released_bytes
-            || (released_bytes + transferred_bytes) as f32 >= BUSY_BYTES_PER_SECOND * window.as_secs_f32();
+        let own_bytes = transferred_bytes + released_bytes * u64::from(shard_count < MIN_COMPARED_SHARD_COUNT);
+        if transferred_bytes > released_bytes || own_bytes as f32 > BUSY_BYTES_PER_SECOND * window.as_secs_f32() {
+            self.busy_time = Some(now);
+        }
+        let is_busy = self.busy_time >= Some(recent[0].start_time);
         // A queue on the link of the asked follower delays both round trips of a probe.
         let is_only_own_late = |sample: &&&Sample| {
             sample.own_round_trip > own_distance + max_delay
                 && sample.reference_round_trip <= reference_distance + max_delay
         };
         let late_count = recent.iter().filter(is_only_own_late).count();
-        let is_slow = late_count >= MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + excused_count
+        let is_often_late = late_count >= MIN_LATE_COUNT.max(own.len() / SAMPLES_PER_LATE_SAMPLE) + excused_count
             && window >= MIN_WINDOW;
-        let may_be_own_load = is_busy && !is_much_slower(own[0] - own_distance, reference[reference.len() - 1]);
+        // The slower a primary is, the fewer probes it completes. So one may suffice, and the controllers wait for the next.
+        let is_very_late = |sample: &&&Sample| {
+            let reference_delay = sample.reference_round_trip - reference_distance;
+            sample.own_round_trip > own_distance + VERY_LATE_FACTOR * reference_delay + VERY_LATE_MARGIN
+        };
+        let first_very_late = samples.iter().rev().take_while(is_very_late).last();
+        let is_always_late = first_very_late.is_some_and(|first| now - first.start_time >= MIN_WINDOW);
+        let is_slow = is_often_late || is_always_late;
+        let may_be_own_load = is_busy && !(is_always_late && sample.own_round_trip >= MAX_OWN_LOAD_DELAY);
         if is_slow && !may_be_own_load {
             self.common_lateness_deadline = now + SAMPLE_LIFETIME;
         }
-        is_slow.then(|| (late_own[late_own.len() / 2] - own_distance, may_be_own_load))
+        let latency = if is_always_late { Some(&sample.own_round_trip) } else { late_own.get(late_own.len() / 2) };
+        latency.filter(|_| is_slow).map(|latency| (*latency - own_distance, may_be_own_load))
     }
 }
 
@@ -160,7 +180,7 @@ impl Primary {
         let transferred_bytes = environment.context.network.transferred_bytes;
         let sample =
             Sample { start_time, sites, own_round_trip, reference_round_trip, released_bytes, transferred_bytes };
-        let verdict = round_trips.add_sample(now, sample);
+        let verdict = round_trips.add_sample(now, sample, environment.context.directory.shard_count());
         let Some((latency, may_be_own_load)) = verdict.filter(|_| now >= round_trips.report_time + REPORT_INTERVAL)
         else {
             return;
@@ -168,7 +188,7 @@ impl Primary {
         round_trips.report_time = now;
         let (shard, epoch) = (self.assignment.shard, self.assignment.epoch);
         if environment.context.directory.is_version_5_active() {
-            tracing::debug!(%shard, ?latency, "this primary is slower than its followers");
+            tracing::debug!(%shard, ?latency, ?own_round_trip, ?reference_round_trip, may_be_own_load, "this primary is slower than its followers");
             environment.send_report(ShardReport::SlowPrimary { shard, epoch, latency, may_be_own_load });
         } else if is_much_slower(own_round_trip.min(latency), reference_round_trip) {
             self.report_slow(environment, environment.context.local, latency);
@@ -180,8 +200,18 @@ impl Primary {
 mod tests {
     use super::*;
 
-    /// Returns whether any of 2 s of probes finds the primary slow. `get_millis` gives both round trips of each probe.
     fn is_found_slow(sites: [u16; 3], get_millis: impl Fn(u64) -> (u64, u64)) -> bool {
+        !list_verdicts(sites, 1, get_millis, |_| 0).is_empty()
+    }
+
+    /// Returns `may_be_own_load` of each probe within 2 s that finds the primary slow. `get_millis` gives both round trips of
+    /// each probe, and `get_released_bytes` the size of the entries up to a time.
+    fn list_verdicts(
+        sites: [u16; 3],
+        shard_count: usize,
+        get_millis: impl Fn(u64) -> (u64, u64),
+        get_released_bytes: impl Fn(Time) -> u64,
+    ) -> Vec<bool> {
         let (mut round_trips, mut now) = (RoundTrips::default(), Time(0));
         (0..)
             .map_while(|index| {
@@ -192,13 +222,14 @@ mod tests {
                     sites: sites.map(SiteId),
                     own_round_trip,
                     reference_round_trip,
-                    released_bytes: 0,
+                    released_bytes: get_released_bytes(now),
                     transferred_bytes: 0,
                 };
                 now = now + PROBE_INTERVAL.max(own_round_trip + reference_round_trip);
-                (now.0 <= 2_000_000).then(|| round_trips.add_sample(now, sample))
+                (now.0 <= 2_000_000).then(|| round_trips.add_sample(now, sample, shard_count))
             })
-            .any(|verdict| verdict.is_some())
+            .filter_map(|verdict| Some(verdict?.1))
+            .collect()
     }
 
     #[test]
@@ -207,6 +238,20 @@ mod tests {
         assert!(is_found_slow([0, 0, 0], |index| (1 + get_delay(index), 1)));
         assert!(is_found_slow([0, 0, 1], |index| (1 + get_delay(index), 30)));
         assert!(is_found_slow([0, 1, 2], |_| (400, 60)));
+    }
+
+    #[test]
+    fn each_probe_of_a_very_slow_primary_is_a_verdict() {
+        assert_eq!(list_verdicts([0, 0, 0], 1, |_| (900, 5), |_| 0), [false; 2]);
+    }
+
+    #[test]
+    fn entries_count_as_own_load_also_just_after_their_end_and_only_among_few_shards() {
+        let get_millis = |index| (if index < 20 { 50 } else { 1 }, 1);
+        for (shard_count, is_own_load) in [(8, true), (50, false)] {
+            let verdicts = list_verdicts([0, 0, 0], shard_count, get_millis, |time| 2 * time.0.min(1_000_000));
+            assert!(!verdicts.is_empty() && verdicts.iter().all(|&verdict| verdict == is_own_load), "{verdicts:?}");
+        }
     }
 
     #[test]
