@@ -1,7 +1,7 @@
 //! Entering the directory, and the ways in which a process loses its entry.
 
 use crate::leader::LeaderLocator;
-use crate::retry::{MAX_DELAY, Retry};
+use crate::retry::{FIRST_DELAY, MAX_DELAY, Retry};
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
 use listcast_directory::{Directory, InheritedRemovals, PeerState, ProtocolVersion, Removal};
 use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
@@ -21,7 +21,10 @@ const RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(64);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The limit on the backoff while other controllers name a leader that does not answer, which suggests overload.
 const MAX_OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// A storage peer reaches that limit only in a directory of 150,000 peers.
+/// The backoff starts here if the leader may be overloaded. Its answer takes a commit, and each repetition goes to several
+/// controllers. See `journal/moving-roles.md`.
+const FIRST_OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A storage peer reaches [`MAX_OVERLOAD_RETRY_DELAY`] only in a directory of 150,000 peers.
 const OVERLOAD_RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(200);
 /// A directory of fewer peers has no overloaded leader.
 const MIN_OVERLOAD_PEER_COUNT: u32 = 256;
@@ -66,7 +69,7 @@ pub(crate) struct Admission {
     request: AdmissionRequest,
     retry: Retry,
     progress: Progress,
-    /// Whether the last informed redirect named a leader.
+    /// Whether the last informed redirect named a leader, or a leader has answered since.
     is_leader_known: bool,
     /// The largest directory that a redirect has reported.
     reported_peer_count: Option<u32>,
@@ -166,7 +169,7 @@ impl Admission {
         let is_own_cluster = self.request.expected_cluster_id.is_none_or(|expected| expected == cluster_id);
         let is_new = is_own_cluster && self.endpoint.is_none() && !self.is_fetching_directory();
         if is_new {
-            (self.progress, self.retry) = (Progress::FetchingDirectory, Retry::default());
+            (self.progress, self.retry, self.is_leader_known) = (Progress::FetchingDirectory, Retry::default(), true);
         }
         is_new
     }
@@ -263,7 +266,11 @@ impl Admission {
         directory: Option<&Directory>,
         random: &mut SmallRng,
     ) -> Option<(u32, ToController)> {
-        let attempt = self.retry.poll_attempt_with_limit(now, self.get_max_retry_delay(directory), random)?;
+        let peer_count = directory.map(Directory::index_limit).or(self.reported_peer_count);
+        let may_be_overloaded = self.is_leader_known && peer_count >= Some(MIN_OVERLOAD_PEER_COUNT);
+        let first_delay = if may_be_overloaded { FIRST_OVERLOAD_RETRY_DELAY } else { FIRST_DELAY };
+        let attempt =
+            self.retry.poll_attempt_within(now, first_delay..=self.get_max_retry_delay(peer_count), random)?;
         let position = self.lost_position.or(directory.and_then(Directory::get_position));
         let mut inherited_removals = InheritedRemovals::new(&self.inherited_removals);
         if !std::mem::take(&mut self.are_removals_requested) {
@@ -272,8 +279,8 @@ impl Admission {
         Some((attempt, ToController::Admit(AdmissionRequest { position, inherited_removals, ..self.request.clone() })))
     }
 
-    fn get_max_retry_delay(&self, directory: Option<&Directory>) -> Duration {
-        match directory.map(Directory::index_limit).or(self.reported_peer_count) {
+    fn get_max_retry_delay(&self, peer_count: Option<u32>) -> Duration {
+        match peer_count {
             // A forced recovery waits only for seconds before it gives up a storage peer's copies.
             Some(peer_count) if self.is_leader_known && self.request.is_storage => {
                 (OVERLOAD_RETRY_DELAY_PER_PEER * peer_count).clamp(MAX_DELAY, MAX_OVERLOAD_RETRY_DELAY)

@@ -3,9 +3,10 @@
 use listcast_wire::{Backoff, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-const FIRST_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const FIRST_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const MAX_DELAY: Duration = Duration::from_secs(2);
 
 /// When to send the next attempt of a request. The default is stopped.
@@ -44,14 +45,19 @@ impl Retry {
 
     /// If an attempt is due, schedules the next one and returns the number of earlier attempts.
     pub fn poll_attempt(&mut self, now: Time, random: &mut SmallRng) -> Option<u32> {
-        self.poll_attempt_with_limit(now, MAX_DELAY, random)
+        self.poll_attempt_within(now, FIRST_DELAY..=MAX_DELAY, random)
     }
 
-    /// Like [`Self::poll_attempt`], with a backoff of up to `max_delay`.
-    pub fn poll_attempt_with_limit(&mut self, now: Time, max_delay: Duration, random: &mut SmallRng) -> Option<u32> {
+    /// Like [`Self::poll_attempt`], with a backoff over the range `delays`.
+    pub fn poll_attempt_within(
+        &mut self,
+        now: Time,
+        delays: RangeInclusive<Duration>,
+        random: &mut SmallRng,
+    ) -> Option<u32> {
         self.deadline.filter(|&deadline| deadline <= now)?;
         let attempt = self.attempt_count;
-        let delay = Backoff::compute_delay(FIRST_DELAY, max_delay, attempt);
+        let delay = Backoff::compute_delay(*delays.start(), *delays.end(), attempt);
         self.deadline = Some(now + Backoff::add_jitter(delay, random.random()));
         self.attempt_count = attempt.saturating_add(1);
         Some(attempt)

@@ -384,6 +384,20 @@ fn stored_directory_is_refreshed_with_deltas_before_admission() {
 }
 
 #[test]
+fn request_to_the_leader_of_a_large_cluster_is_repeated_later_than_in_a_small_one() {
+    for (peer_count, is_repeated) in [(10, true), (1000, false)] {
+        let mut client = create_peer(2);
+        take_outputs(&mut client, Time(0));
+        let (leader, peer_count) = (Some(create_sender(7).address), Some(peer_count));
+        let redirect = FromController::Redirect { leader, controllers: Vec::new(), peer_count };
+        client.handle_controller_message(Time(0), create_sender(0), redirect);
+        let has_request =
+            [0, 300_000, 700_000].map(|micros| !list_requests(take_outputs(&mut client, Time(micros))).is_empty());
+        assert_eq!(has_request, [true, is_repeated, true], "{peer_count:?} peers");
+    }
+}
+
+#[test]
 fn restarted_peer_downloads_a_snapshot_only_if_a_second_source_lacks_the_deltas_too() {
     let (stored, mut latest) = (create_directory(1000), create_directory(1000));
     latest.apply_delta(&create_delta(1000, 2)).unwrap();

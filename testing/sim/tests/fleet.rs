@@ -191,7 +191,7 @@ fn join_sends_the_same_bytes_in_a_small_and_a_large_group() {
 
 #[test]
 fn growth_splits_shards_and_costs_the_leader_a_few_datagrams_per_peer() {
-    let options = GrowthOptions { start_seconds: 1, offer_directory: false, skip_restart: false };
+    let options = GrowthOptions { start_seconds: 1, ..Default::default() };
     let report = run_growth(&create_fleet(1200, 1), &options).unwrap();
     assert_figure(&report, "growth: shards", 18.0..=18.0);
     assert_figure(&report, "primaries per host: most", 2.0..=3.0);
@@ -204,7 +204,7 @@ fn growth_splits_shards_and_costs_the_leader_a_few_datagrams_per_peer() {
 
 #[test]
 fn peers_that_start_at_once_are_shed_and_then_admitted() {
-    let options = GrowthOptions { start_seconds: 0, offer_directory: true, skip_restart: true };
+    let options = GrowthOptions { offer_directory: true, skip_restart: true, ..Default::default() };
     let report = run_growth(&create_fleet(6000, 1), &options).unwrap();
     assert_figure(&report, "growth: transport_handshakes_shed", 1.0..=f64::MAX);
     assert_figure(&report, "growth: all peers ready, s", 0.0..=10.0);

@@ -20,8 +20,9 @@ pub(super) const MAX_ELECTION_TIMEOUT: Duration = MIN_ELECTION_TIMEOUT.saturatin
 pub(super) const LEADER_TIMEOUT: Duration = MIN_ELECTION_TIMEOUT.saturating_mul(4);
 /// Voters time out one after another, this far apart, so that votes rarely split even between distant sites.
 const ELECTION_STAGGER: Duration = Duration::from_millis(45);
-/// The election timeout is at least this multiple of the longest recent gap between a leader's messages. On a machine
-/// that is short of CPU, a new leader would be just as late.
+/// The election timeout is at least this multiple of the longest recent gap between messages of leaders. On a machine
+/// that is short of CPU, a new leader would be just as late. An election is such a gap, so its winner has the time to read
+/// every peer's record.
 const CONTACT_GAP_MULTIPLE: u32 = 3;
 /// The longest recent gap shrinks by this fraction of the time that passes.
 const CONTACT_GAP_DECAY_DIVISOR: u32 = 20;
@@ -82,10 +83,9 @@ impl<M: StateMachine> Instance<M> {
     pub(super) fn record_leader_contact(&mut self, now: Time) {
         let timers = &mut self.timers;
         let gap = now - std::mem::replace(&mut timers.last_contact_time, now);
-        timers.max_contact_gap = timers.max_contact_gap.saturating_sub(gap / CONTACT_GAP_DECAY_DIVISOR);
-        if std::mem::replace(&mut timers.last_leader_id, self.node.raft.leader_id) == self.node.raft.leader_id {
-            timers.max_contact_gap = timers.max_contact_gap.max(gap.min(MAX_ELECTION_TIMEOUT / CONTACT_GAP_MULTIPLE));
-        }
+        let earlier_gap = timers.max_contact_gap.saturating_sub(gap / CONTACT_GAP_DECAY_DIVISOR);
+        timers.max_contact_gap = earlier_gap.max(gap.min(MAX_ELECTION_TIMEOUT / CONTACT_GAP_MULTIPLE));
+        timers.last_leader_id = self.node.raft.leader_id;
         timers.may_defer = true;
         timers.backoff.reset();
         self.reset_election_timer(now);
@@ -154,8 +154,10 @@ impl<M: StateMachine> Instance<M> {
         self.timers.deadline =
             now + if self.leadership.has_other_nodes() { HEARTBEAT_INTERVAL } else { LEADER_TIMEOUT };
         self.leadership.is_query_due = true;
-        if now > self.timers.transfer_deadline {
-            self.node.raft.abort_leader_transfer();
+        // raft-rs asks a successor only once, and that ignores the request until it has applied each change of the voters.
+        if let Some(successor) = self.node.raft.lead_transferee.take().filter(|_| now <= self.timers.transfer_deadline)
+        {
+            self.node.transfer_leader(successor);
         }
         self.expire_snapshot_transfers(now);
         self.node.ping();

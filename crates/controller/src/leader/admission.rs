@@ -146,6 +146,9 @@ impl Roster {
         let decommission_version = decommission.map(|decommission| decommission.version).or(forgotten_expiry);
         request.position.map_or(Ok(()), |position| self.check_position(&draft.directory, peer_id, position))?;
         self.diverged_peers.remove(&peer_id);
+        if let Some(answer) = self.request_download(&draft.directory, random, sender, &request) {
+            return Ok(answer);
+        }
         let nonce = request.nonce;
         let snapshot_sources = choose_snapshot_sources(&draft.directory, random, &peer_id, &request);
         let endpoint = match find_peer(&draft.directory, &peer_id) {
@@ -154,12 +157,6 @@ impl Roster {
                     self.mark_alive(draft, peer_id, index, false);
                 }
                 record.get_endpoint(index)
-            }
-            _ if !request.has_directory && self.index_limit >= LARGE_DIRECTORY_PEER_COUNT.get() => {
-                return Ok(FromController::FetchDirectory {
-                    cluster_id: draft.directory.cluster_id(),
-                    snapshot_sources,
-                });
             }
             Some((index, record))
                 if request.replaced_incarnation != Some(record.incarnation)
@@ -199,6 +196,26 @@ impl Roster {
             directory_version,
             snapshot_sources,
             decommission_version,
+        })
+    }
+
+    /// Returns the answer to a valid `request` of a new process that must download the directory before its admission.
+    pub fn request_download(
+        &self,
+        directory: &Directory,
+        random: &mut SmallRng,
+        sender: &Sender,
+        request: &AdmissionRequest,
+    ) -> Option<FromController> {
+        let needs_download = !request.has_directory
+            && self.index_limit >= LARGE_DIRECTORY_PEER_COUNT.get()
+            && find_peer(directory, &sender.peer_id)
+                .is_none_or(|(_, record)| record.exchange_key != sender.exchange_key)
+            && validate_admission(directory, &sender.peer_id, request, None).is_ok()
+            && request.position.is_none_or(|position| directory.contains_position(&position));
+        needs_download.then(|| FromController::FetchDirectory {
+            cluster_id: directory.cluster_id(),
+            snapshot_sources: choose_snapshot_sources(directory, random, &sender.peer_id, request),
         })
     }
 

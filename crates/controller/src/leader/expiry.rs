@@ -130,7 +130,7 @@ impl Leader {
         }
         expiries.next_scan_time = Some(draft.now + SCAN_INTERVAL);
         // The request of a returning peer may be queued.
-        let queued_requests = self.admissions.iter().chain(&self.peer_requests).map(|(sender, _)| sender);
+        let queued_requests = self.admissions.iter_senders().chain(self.peer_requests.iter().map(|(sender, _)| sender));
         let queued_requests = queued_requests.chain(self.inheriting_admissions.iter().map(|(sender, _)| sender));
         let queued_peers = rustc_hash::FxHashSet::from_iter(queued_requests.map(|sender| sender.peer_id));
         let backoff = if draft.directory.index_limit() < MIN_LARGE_PEER_COUNT { SMALL_BACKOFF } else { LARGE_BACKOFF };

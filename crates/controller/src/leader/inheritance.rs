@@ -19,7 +19,7 @@ impl Leader {
             let is_own_cluster = request.expected_cluster_id.is_none_or(|id| id == self.draft.directory.cluster_id());
             let inherited = request.inherited_removals.take();
             match inherited.filter(|inherited| is_own_cluster && !self.inherited_hashes.contains(&inherited.hash)) {
-                None => _ = super::push_bounded(&mut self.admissions, (sender, ToController::Admit(request))),
+                None => _ = self.admissions.push_request(sender, ToController::Admit(request)),
                 Some(inherited) if inherited.removals.is_empty() => self.request_removals(sender, request.nonce),
                 Some(mut inherited) => {
                     while change_count < MAX_BATCH_ITEM_COUNT

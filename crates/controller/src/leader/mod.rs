@@ -4,6 +4,7 @@
 //! answers are withheld until it commits.
 
 mod admission;
+mod admission_queue;
 mod blockage;
 mod commands;
 mod connectivity;
@@ -44,6 +45,7 @@ use crate::output::OutputQueue;
 use crate::state::{Batch, State, find_peer};
 use crate::{ControllerOptions, ControllerOutput};
 use admission::Roster;
+use admission_queue::AdmissionQueue;
 use connectivity::ConnectivityChecks;
 use decommissions::DecommissionProgress;
 use detector::Detector;
@@ -92,7 +94,7 @@ pub(crate) struct Leader {
     survey: SiteSurvey,
     sweep: SiteSweep,
     /// Admissions have their own queue, so that a cold start delays nothing else.
-    admissions: VecDeque<(Sender, ToController)>,
+    admissions: AdmissionQueue,
     peer_requests: VecDeque<(Sender, ToController)>,
     shard_reports: VecDeque<(Sender, Endpoint, ShardReport)>,
     status_queries: VecDeque<(Sender, u64)>,
@@ -145,7 +147,7 @@ impl Leader {
             group: GroupPlanner::default(),
             survey: SiteSurvey::default(),
             sweep: SiteSweep::default(),
-            admissions: VecDeque::new(),
+            admissions: AdmissionQueue::default(),
             peer_requests: VecDeque::new(),
             shard_reports: VecDeque::new(),
             status_queries: VecDeque::new(),
@@ -191,7 +193,15 @@ impl Leader {
             (ToController::Admit(request), _) if request.inherited_removals.is_some() => {
                 return push_bounded(&mut self.inheriting_admissions, (sender, request));
             }
-            (request @ ToController::Admit(_), _) => return push_bounded(&mut self.admissions, (sender, request)),
+            (ToController::Admit(request), _) => {
+                // This answer reveals no change, so it waits for no commit.
+                let Some(message) =
+                    self.roster.request_download(&self.draft.directory, &mut self.random, &sender, &request)
+                else {
+                    return self.admissions.push_request(sender, ToController::Admit(request));
+                };
+                outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });
+            }
             (ToController::QueryStatus { token }, _) => return push_bounded(&mut self.status_queries, (sender, token)),
             (ToController::ReadState { token, cursor }, endpoint) => {
                 let record = endpoint.and_then(|endpoint| self.draft.directory.get_peer(endpoint.index));
@@ -409,12 +419,13 @@ impl Leader {
         let is_roster_due = self.get_roster_deadline().is_some_and(|deadline| deadline <= self.draft.now);
         let local = self.get_local_endpoint();
         let Self { draft, roster, shards, random, expiries, .. } = self;
-        for queue in [&mut self.peer_requests, &mut self.admissions].into_iter().filter(|_| is_roster_due) {
-            for (sender, request) in take_batch(queue) {
-                let lifecycle = (state, &mut expiries.update);
-                if let Some(deferred_request) = roster.handle_request(draft, shards, random, lifecycle, sender, request)
-                {
-                    queue.push_back((sender, deferred_request));
+        if is_roster_due {
+            for (sender, request) in take_batch(&mut self.peer_requests).into_iter().chain(self.admissions.take_batch())
+            {
+                match roster.handle_request(draft, shards, random, (state, &mut expiries.update), sender, request) {
+                    Some(request @ ToController::Admit(_)) => _ = self.admissions.push_request(sender, request),
+                    Some(request) => self.peer_requests.push_back((sender, request)),
+                    None => {}
                 }
             }
         }

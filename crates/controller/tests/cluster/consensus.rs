@@ -257,6 +257,35 @@ fn draining_voters_leave_the_election_to_one_that_stays() {
     }
 }
 
+/// Raft ignores a request to campaign that arrives with the commit of a change of the voters.
+#[test]
+fn draining_leader_repeats_its_request_to_campaign() {
+    let mut cluster = Cluster::start_settled(1, 9, 1);
+    let leader = cluster.find_leader().unwrap();
+    cluster.drain_node(leader);
+    let now = cluster.now;
+    let controller = &mut cluster.get_process(leader).controller;
+    controller.flush(now);
+    assert!(std::iter::from_fn(|| controller.poll_output()).count() > 0, "the test drops the first request");
+    assert!(cluster.run_until(Duration::from_millis(200), |cluster| cluster.find_leader() != Some(leader)));
+}
+
+/// A new leader reads every peer's record before it sends its next heartbeat, which takes that long on a busy host.
+#[test]
+fn leader_that_stalls_after_its_election_is_not_deposed() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::start_settled(seed, 9, 1);
+        let leader = cluster.find_leader().unwrap();
+        cluster.kill_node(leader);
+        let find_leaders = |cluster: &Cluster| cluster.find_nodes(|process| process.controller.is_leader());
+        assert!(cluster.run_until(Duration::from_secs(2), |cluster| !find_leaders(cluster).is_empty()));
+        let successor = find_leaders(&cluster)[0];
+        cluster.nodes[successor].pause_deadline = cluster.now + Duration::from_millis(700);
+        cluster.wait_until_settled();
+        assert_eq!(count_leaderships(&cluster), 1, "seed {seed}");
+    }
+}
+
 /// The test drives the copies by hand, because the harness has one process for each peer.
 #[test]
 fn started_copies_of_running_controllers_depose_no_leader() {

@@ -1,24 +1,37 @@
 //! A cluster that grows from three peers under traffic, and a restart of the whole fleet.
 
+use crate::CpuCost;
 use crate::fleet::experiment::Experiment;
 use crate::fleet::{FleetOptions, Report};
 use crate::usage::Usage;
 use crate::worker::Command;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use listcast_wire::Time;
 use listcast_workload::Workload;
 use rand::RngExt;
 use std::time::Duration;
 
 const FIRST_PEER_COUNT: u32 = 3;
+const LOCAL_SEED_COUNT: usize = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const START_TIMEOUT: Duration = Duration::from_secs(300);
 const IDLE_DURATION: Duration = Duration::from_secs(3);
 
 /// Options of [`run_growth`].
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct GrowthOptions {
     /// The time over which the hosts start, one after another and site by site.
     #[arg(long, default_value_t = 1)]
     pub start_seconds: u64,
+    /// Lets each host start this many peers at a time instead, as `listcast bench fleet` does.
+    #[arg(long, conflicts_with = "start_seconds")]
+    pub start_concurrency: Option<usize>,
+    /// The usual duration of an fsync.
+    #[arg(long = "sync-ms")]
+    pub sync_millis: Option<u64>,
+    /// Gives each peer one part in this many of a core, which limits it instead of its link.
+    #[arg(long)]
+    pub core_divisor: Option<u32>,
     /// Gives the peers the directory from the simulator, which is needed above about 30,000 peers.
     #[arg(long, requires = "skip_restart")]
     pub offer_directory: bool,
@@ -37,10 +50,22 @@ pub fn run_growth(fleet_options: &FleetOptions, options: &GrowthOptions) -> Resu
     experiment.start_peers(0..FIRST_PEER_COUNT, Duration::ZERO);
     experiment.wait_for_ready_peers(FIRST_PEER_COUNT)?;
     experiment.create_groups(0..experiment.workload.group_count())?;
+    if let Some(millis) = options.sync_millis {
+        experiment.fleet.simulation.cluster.configuration.sync_latency = Duration::from_millis(millis);
+    }
+    if let Some(cost) = options.core_divisor.map(CpuCost::from_core_divisor) {
+        (0..peer_count as usize).for_each(|peer| experiment.fleet.simulation.set_cpu_cost(peer, cost));
+        experiment.fleet.set_bandwidth_limited(false);
+    }
     let phase = experiment.begin_phase();
     experiment.start_traffic()?;
-    start_hosts(&mut experiment, start_duration);
-    measure_start(&mut experiment, &mut report, "growth")?;
+    measure_start(&mut experiment, &mut report, "growth", |experiment, report| {
+        match options.start_concurrency {
+            Some(concurrency) => report.add_latencies("start of a peer", start_peers_in_turn(experiment, concurrency)?),
+            None => start_hosts(experiment, start_duration),
+        }
+        Ok(())
+    })?;
     measure_balance(&experiment, &mut report);
     experiment.check_deliveries()?;
     report.add_phase("growth", experiment.take_phase(phase));
@@ -58,7 +83,7 @@ pub fn run_growth(fleet_options: &FleetOptions, options: &GrowthOptions) -> Resu
         (0..peer_count).for_each(|peer| experiment.fleet.schedule_command(experiment.fleet.now(), peer, Command::Kill));
         experiment.run_for(Duration::from_secs(1))?;
         experiment.start_peers(0..peer_count, start_duration);
-        measure_start(&mut experiment, &mut report, "restart")?;
+        measure_start(&mut experiment, &mut report, "restart", |_, _| Ok(()))?;
         experiment.start_traffic()?;
         experiment.run_for(Duration::from_secs(1))?;
         experiment.check_deliveries()?;
@@ -75,6 +100,29 @@ fn start_hosts(experiment: &mut Experiment, duration: Duration) {
         let share = (f64::from(position) + random.random::<f64>()) / f64::from(options.peer_count);
         fleet.schedule_start(fleet.now() + duration.mul_f64(share), peer, &[0, 1, 2]);
     }
+}
+
+/// Each host starts its next peer when fewer than `concurrency` are not ready. Returns the time that each took, in microseconds.
+fn start_peers_in_turn(experiment: &mut Experiment, concurrency: usize) -> Result<Vec<u32>> {
+    let (peer_count, host_count) = (experiment.options.peer_count, experiment.options.get_host_count());
+    let list_peers = |host| (host..peer_count).step_by(host_count as usize).filter(|&peer| peer >= FIRST_PEER_COUNT);
+    let mut hosts = Vec::from_iter((0..host_count).map(|host| (host, list_peers(host), Vec::<(u32, Time)>::new())));
+    let mut latencies = Vec::new();
+    while latencies.len() < (peer_count - FIRST_PEER_COUNT) as usize {
+        let (now, fleet) = (experiment.fleet.now(), &mut experiment.fleet);
+        for (host, waiting_peers, starting_peers) in &mut hosts {
+            let is_ready = |&mut (peer, _): &mut (u32, Time)| fleet.get_peer(peer).is_some_and(|peer| peer.is_ready());
+            latencies.extend(starting_peers.extract_if(.., is_ready).map(|(_, time)| (now - time).as_micros() as u32));
+            ensure!(starting_peers.iter().all(|&(_, time)| now - time < START_TIMEOUT), "host {host} is not ready");
+            for peer in waiting_peers.take(concurrency - starting_peers.len()) {
+                let local_seeds = (*host..peer).step_by(host_count as usize).take(LOCAL_SEED_COUNT);
+                fleet.schedule_start(now, peer, &Vec::from_iter(local_seeds.chain(0..FIRST_PEER_COUNT)));
+                starting_peers.push((peer, now));
+            }
+        }
+        experiment.run_for(POLL_INTERVAL)?;
+    }
+    Ok(latencies)
 }
 
 fn measure_balance(experiment: &Experiment, report: &mut Report) {
@@ -95,11 +143,17 @@ fn get_leader_state(experiment: &Experiment) -> (Time, Usage) {
     (experiment.fleet.now(), experiment.fleet.sum_leader_usage())
 }
 
-fn measure_start(experiment: &mut Experiment, report: &mut Report, label: &str) -> Result<()> {
+fn measure_start(
+    experiment: &mut Experiment,
+    report: &mut Report,
+    label: &str,
+    start_peers: impl FnOnce(&mut Experiment, &mut Report) -> Result<()>,
+) -> Result<()> {
     let (start_time, start_usage) = get_leader_state(experiment);
     let (peer_count, start_total) = (experiment.options.peer_count, experiment.fleet.sum_usage());
-    let ready_duration = experiment.wait_for_ready_peers(peer_count)?;
-    report.add_figure(format!("{label}: all peers ready, s"), ready_duration.as_secs_f64());
+    start_peers(experiment, report)?;
+    experiment.wait_for_ready_peers(peer_count)?;
+    report.add_figure(format!("{label}: all peers ready, s"), (experiment.fleet.now() - start_time).as_secs_f64());
     experiment.wait_until_settled()?;
     let (duration, usage) = (experiment.fleet.now() - start_time, experiment.fleet.sum_leader_usage() - start_usage);
     report.add_figure(format!("{label}: all shards settled, s"), duration.as_secs_f64());
@@ -112,10 +166,14 @@ fn measure_start(experiment: &mut Experiment, report: &mut Report, label: &str) 
     let counters = experiment.fleet.sum_counters();
     tracing::debug!(?counters);
     for name in [
+        "cluster_catch_up_requests",
+        "cluster_controller_requests",
+        "cluster_snapshots_installed",
         "cluster_suspicions_reported",
         "controller_leadership_count",
         "shard_activation_count",
         "transport_handshakes_shed",
+        "transport_key_agreements",
     ] {
         report.add_figure(format!("{label}: {name}"), counters[name] as f64);
     }
