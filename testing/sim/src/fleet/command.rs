@@ -38,6 +38,8 @@ enum Scenario {
     SaturatedHosts(SaturationOptions),
     /// The whole reference load on busy hosts, of which some lose a part of their CPU time.
     SlowedHosts(SlowedHostOptions),
+    /// A rolling restart and the loss of hosts, on busy hosts.
+    MovingRoles(MovingRoleOptions),
     /// Bursts of joins and leaves.
     Joins(JoinOptions),
     /// The memory and idle CPU time of one peer.
@@ -74,6 +76,7 @@ impl FleetCommand {
             Scenario::LargeFaults(options) => run_large_faults(&fleet, options),
             Scenario::SaturatedHosts(options) => run_saturated_hosts(&fleet, options),
             Scenario::SlowedHosts(options) => run_slowed_hosts(&fleet, options),
+            Scenario::MovingRoles(options) => run_moving_roles(&fleet, options),
             Scenario::Joins(options) => run_joins(&fleet, options),
             Scenario::Footprint => run_footprint(&fleet),
             Scenario::Durability(options) => run_durability(&fleet, options),
