@@ -152,7 +152,8 @@ impl Transport {
 
         let mut frames = FrameList::new();
         let is_introduced = self.neighbors[id].session.endpoint().is_none();
-        if header.segment.is_some() || header.is_probe || header.probe_reply.is_some() || is_introduced {
+        let is_for_link = header.segment.is_some() || header.is_probe || header.probe_reply.is_some() || is_introduced;
+        if is_for_link {
             self.update_path(now, directory, id, (incoming, route), &header);
         }
         if header.is_stall_probe
@@ -171,8 +172,15 @@ impl Transport {
                 frames.extend(chunks.filter_map(|chunk| self.fragments.add_chunk(now, id, number, &chunk)));
             }
         }
-        self.neighbors.reschedule_link(now, id);
-        let needs_poll = self.neighbors[id].link.is_some() || !self.events.is_empty();
+        // A link outlasts its last reliable frame by seconds, in which the unacknowledged ones do not concern it.
+        let has_link_input = is_for_link || header.is_stall_probe || header.ack.is_some();
+        let is_link_active = self.neighbors[id].link.as_ref().is_some_and(|link| {
+            has_link_input || link.deadline.is_some() || link.is_in_ready_queue || !link.sender.is_idle()
+        });
+        if is_link_active {
+            self.neighbors.reschedule_link(now, id);
+        }
+        let needs_poll = is_link_active || !self.events.is_empty();
         Ok(ReceivedFrames { source: self.neighbors[id].session.source(), frames, needs_poll })
     }
 

@@ -1,6 +1,6 @@
 //! The unacknowledged lanes.
 
-use crate::network::{Network, create_frame};
+use crate::network::{Network, create_frame, get_address};
 use bytes::Bytes;
 use listcast_transport::Destination;
 use listcast_wire::Lane;
@@ -31,6 +31,24 @@ fn frames_of_every_size_need_no_ack_link_or_timer() {
     assert!(network.list_frames(1) == expected);
     assert_eq!([0, 1].map(|node| network.get_statistics(node).link_count), [0, 0]);
     assert_eq!(network.get_statistics(1).datagrams_sent, 0);
+}
+
+#[test]
+fn idle_link_needs_no_poll_after_an_unacknowledged_frame() {
+    let mut network = Network::new(2, 0);
+    let needs_poll = [Lane::Data, Lane::LastHop, Lane::Data].map(|lane| {
+        network.send_frame(0, 1, lane, "frame".into());
+        let (now, [sender, receiver]) = (network.now, &mut network.nodes[..]) else { panic!("expected two nodes") };
+        let mut datagram = Vec::new();
+        sender.transport.poll_transmit(now, sender.directory.as_ref(), &mut datagram).unwrap();
+        let received =
+            receiver.transport.handle_datagram(now, receiver.directory.as_ref(), get_address(0), &mut datagram);
+        let needs_poll = received.unwrap().needs_poll;
+        network.run_for_millis(100);
+        assert_eq!(network.get_statistics(1).link_count, 1);
+        needs_poll
+    });
+    assert_eq!(needs_poll, [true, false, true]);
 }
 
 #[test]
