@@ -96,3 +96,14 @@ Measured afterwards: 18.8 s.
 A message of 4 KB takes four datagrams of 1,232 bytes, and would take three of 1,452. Segmentation offload is already used in both directions.
 With 4 KB payloads at 5,000 sends/s, switching to the larger size during a run gave 50.5 datagrams per send instead of 58.0, and both were overloaded (92% and 97% acknowledged).
 It would need a probe per pair of peers, most of which exchange too little, so it was not built. A later run with 1,232 had 59 datagrams, 99.3% and a p99 of 1.6 s.
+
+## One host's loss doubled a fleet's deliveries
+
+On 50 machines at 50,000 sends/s, with primaries as the multicasts' source, a phase of 25 s had 21.9 datagrams per send instead of 15.6 (measured, one run).
+Of those, 5.1 were copies, although the nodes measured 3,018 losses in 27 million datagrams. The busiest primary measured none, and sent 128,541 copies.
+
+The wrong guess was that a signal cannot spread to other shards. It applies to everything that its receiver sends in the next 20 ms, and a primary sends to about 200 peers in that time.
+The 300 peers of one lossy host make 1,000 calls a second, which keeps 50 primaries copying for a third of the time (calculated). Their members' calls then signal the other primaries.
+
+A process with 1,024 recent packets in its own estimate now ignores signals. So loss only on the paths from a busy primary no longer causes copies: the reconciler repairs it.
+A unit test shows the rule. Averaging the signals over a primary's packets was rejected on paper: it needs a second estimator, and members seldom have enough packets to signal at all.

@@ -113,6 +113,12 @@ impl LossEstimator {
         }
     }
 
+    /// Returns whether half a window of recent packets is behind [`Self::get_loss_rate`], so that it would show a loss of 1%.
+    pub fn has_enough_packets(&self, now: Time) -> bool {
+        let Counts { packet_count, queued_packet_count, .. } = self.totals;
+        packet_count + queued_packet_count >= WINDOW_PACKET_COUNT / 2.0 && now < self.interval_end + WINDOW_DURATION
+    }
+
     /// Returns the part of a loss rate that must cause no copies at the present load.
     pub fn get_rate_discount(&self, now: Time) -> f32 {
         let Counts { packet_count, queued_packet_count, .. } = self.totals;

@@ -2,8 +2,9 @@
 //! `journal/loss-redundancy.md`.
 //!
 //! Only a busy process, such as a primary, receives enough packets to measure that rate. It puts a [`LossSignal`] into
-//! its own, and their receivers apply it to what they send in response. So the signal follows a message to its members,
-//! but can neither sustain itself nor spread to other shards' traffic.
+//! its own, and their receivers apply it to what they send in response. So the signal follows a message to its members.
+//! A busy process ignores the signals of others. Otherwise one lossy host would reach every primary through its peers' calls,
+//! and double the whole cluster's traffic.
 
 use crate::loss::{LossEstimator, normalize_value};
 use listcast_wire::{Lane, Time};
@@ -44,7 +45,9 @@ pub(crate) struct Redundancy {
 
 impl Redundancy {
     pub fn record_signal(&mut self, now: Time, signal: LossSignal) {
-        if now - self.received_signal_time >= SIGNAL_LIFETIME || signal.hop_count >= self.received_signal.hop_count {
+        let is_preferred =
+            now - self.received_signal_time >= SIGNAL_LIFETIME || signal.hop_count >= self.received_signal.hop_count;
+        if is_preferred && !self.estimator.has_enough_packets(now) {
             (self.received_signal, self.received_signal_time) = (signal, now);
         }
     }

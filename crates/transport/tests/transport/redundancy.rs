@@ -145,3 +145,18 @@ fn loss_signal_follows_a_frame_for_a_bounded_number_of_hops() {
     network.run_for_millis(100);
     assert!(!is_frame_copied(&mut network, 2, 3, Lane::LastHop));
 }
+
+#[test]
+fn busy_process_that_measures_no_loss_ignores_a_signal() {
+    let (mut network, busy_node, quiet_node) = (create_lossy_network(5, 0, 0.05), 2, 3);
+    network.loss_rate = 0.0;
+    for _ in 0..2000 {
+        network.send_frame(4, busy_node, Lane::LastHop, "frame".into());
+        network.run_for_millis(1);
+    }
+    let is_copied = [busy_node, quiet_node].map(|node| {
+        assert!(is_frame_copied(&mut network, 1, node, Lane::LastHop));
+        is_frame_copied(&mut network, node, 4, Lane::LastHop)
+    });
+    assert_eq!(is_copied, [false, true]);
+}
