@@ -23,7 +23,8 @@ S3_ENDPOINT, S3_KEY = "http://127.0.0.1:8333", "test-key"
 
 
 def run_json_command(node, *arguments):
-    return json.loads(node.run_command(*arguments, "--json"))
+    """Parses only the standard output. The standard error has a log line for each repeated S3 request."""
+    return json.loads(subprocess.check_output(node.build_command(*arguments, "--json"), timeout=90))
 
 
 def replace_storage_nodes(cluster, source, part_count, added_count=0):
