@@ -93,6 +93,7 @@ impl Cluster {
                     self.leader.responder = Some(from.address);
                 }
             }
+            FromController::Admitted { endpoint, .. } if self.is_own_controller_forked(from, endpoint) => {}
             FromController::Admitted {
                 nonce, cluster_id, endpoint, snapshot_sources, decommission_version, ..
             } => {
@@ -289,6 +290,16 @@ impl Cluster {
                 self.reachability.start_check(now);
             }
         }
+    }
+
+    /// Returns whether the local controller has admitted this process as `endpoint` in another history than the directory's.
+    /// That of an image of the founder leads alone until it has seen the cluster's directory.
+    fn is_own_controller_forked(&self, from: Sender, endpoint: Endpoint) -> bool {
+        let directory = self.follower.directory().filter(|directory| directory.version() >= endpoint.incarnation);
+        let lacks_process = |directory: &Directory| {
+            directory.get_peer(endpoint.index).is_none_or(|record| record.exchange_key != from.exchange_key)
+        };
+        from.peer_id == self.peer_id && directory.is_some_and(lacks_process)
     }
 
     fn handle_refusal(&mut self, now: Time, source: Recipient, refusal: Refusal) {
