@@ -12,3 +12,9 @@ The simulator then found an image that led alone for good, because the real cont
 **Cost.** Those queries.
 
 **Test.** `process_that_an_image_of_the_founder_has_admitted_restarts_in_the_real_directory` in crates/cluster; `image_of_the_founder_alone_finds_a_cluster_that_no_longer_contacts_it` in testing/sim/tests/scripted/histories.rs.
+
+## The other order
+
+The same exit came in 4 of 58 restores of release 0.5.0 on a loaded machine (measured). A trace showed that the real directory had arrived in the iteration in which the image's controller committed the admission.
+The process then never saw itself in the image's directory, so it had no generation to compare. It now ignores an admission by its own controller that its directory contradicts, and asks again: 0 of 80 restores failed.
+The test is `admission_by_an_image_of_the_founder_is_ignored_after_the_real_directory`.

@@ -1,6 +1,6 @@
 //! The cluster role on its own, with the test playing the controllers and the network.
 
-use listcast_cluster::{Cluster, ClusterMessage, ClusterOptions, ClusterOutput};
+use listcast_cluster::{Cluster, ClusterMessage, ClusterOptions, ClusterOutput, FatalError};
 use listcast_directory::control::{AdmissionRequest, FromController, Refusal, Sender, ToController};
 use listcast_directory::{
     Assignment, Change, ClusterSettings, Delta, Directory, HostId, PeerState, ShardDirective, ShardId, ShardReport,
@@ -69,18 +69,21 @@ fn create_peer(index: u32) -> Cluster {
     Cluster::new(Time(0), options)
 }
 
-/// Creates an admitted peer that is told to fetch the directory from peer 1, unless it is given `directory`.
-fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
-    let (mut cluster, endpoint) = (create_peer(index), create_sender(index).endpoint);
-    let admitted = FromController::Admitted {
+fn create_admission(index: u32) -> FromController {
+    FromController::Admitted {
         nonce: 1,
         cluster_id: CLUSTER_ID,
-        endpoint: endpoint.unwrap(),
+        endpoint: create_sender(index).endpoint.unwrap(),
         directory_version: 1,
         snapshot_sources: vec![create_sender(1).address],
         decommission_version: None,
-    };
-    cluster.handle_controller_message(Time(0), create_sender(0), admitted);
+    }
+}
+
+/// Creates an admitted peer that is told to fetch the directory from peer 1, unless it is given `directory`.
+fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
+    let mut cluster = create_peer(index);
+    cluster.handle_controller_message(Time(0), create_sender(0), create_admission(index));
     if let Some(directory) = directory {
         cluster.offer_directory(Time(0), directory);
         take_outputs(&mut cluster, Time(0));
@@ -445,6 +448,20 @@ fn process_that_an_image_of_the_founder_has_admitted_restarts_in_the_real_direct
         later.apply_changes(vec![Change::SetFinalId { final_id: [1; 16] }, restart]).unwrap();
         cluster.offer_directory(Time(0), &later);
         assert_eq!((cluster.needs_restart(), cluster.get_fatal_error().is_none()), (is_forked, is_forked));
+    }
+}
+
+#[test]
+fn admission_by_an_image_of_the_founder_is_ignored_after_the_real_directory() {
+    let mut real = create_directory(1);
+    let restart = Change::Restart { index: PeerIndex(0), exchange_key: [9; 32] };
+    real.apply_changes(vec![Change::SetFinalId { final_id: [1; 16] }, restart]).unwrap();
+    for (controller_index, expected_error) in [(0, None), (1, Some(&FatalError::Superseded))] {
+        let mut cluster = create_peer(0);
+        cluster.offer_directory(Time(0), &real);
+        cluster.handle_controller_message(Time(0), create_sender(controller_index), create_admission(0));
+        assert_eq!(cluster.get_fatal_error(), expected_error);
+        assert!(!cluster.is_ready());
     }
 }
 
