@@ -42,6 +42,15 @@ pub(super) fn iter_named_endpoints(assignment: &Assignment) -> impl Iterator<Ite
 }
 
 impl LoadIndex {
+    /// Sets the first `candidates`, by index. It must precede [`Self::set_remote_sites`].
+    pub fn set_first_candidates(&mut self, candidates: Vec<Option<Location>>) {
+        let mut locations = Vec::from_iter(candidates.iter().flatten().copied());
+        locations.sort_unstable_by_key(|location| (location.site, location.host));
+        self.replicas.insert_first_candidates(&locations);
+        self.primaries.insert_first_candidates(&locations);
+        self.candidates = candidates;
+    }
+
     /// Makes the peer a candidate for replicas, or with `None` stops that.
     pub fn set_candidate(&mut self, index: PeerIndex, location: Option<Location>) {
         self.candidates.resize(self.candidates.len().max(index.0 as usize + 1), None);

@@ -94,6 +94,26 @@ impl LoadTree {
         }
     }
 
+    /// Fills a tree without candidates, several times faster than single insertions. `locations` are sorted by site and host.
+    pub fn insert_first_candidates(&mut self, locations: &[Location]) {
+        assert!(self.sites.is_empty(), "the tree has candidates");
+        for locations in locations.chunk_by(|first, second| (first.site, first.host) == (second.site, second.host)) {
+            let endpoints = locations.iter().map(|location| location.endpoint);
+            let host = Host {
+                load: endpoints.clone().map(|endpoint| self.get_loads(endpoint.index).1).sum(),
+                peers: endpoints
+                    .map(|endpoint| (self.get_load(endpoint.index), get_rank(endpoint), endpoint))
+                    .collect(),
+            };
+            let (site, host_id) = (self.sites.entry(locations[0].site).or_default(), locations[0].host);
+            let (addition_cost, removal_cost) = host.get_sort_keys().expect("a chunk is not empty");
+            site.hosts_by_addition_cost.insert((addition_cost, host_id));
+            site.hosts_by_removal_cost.insert((removal_cost, host_id));
+            (site.load, site.peer_count) = (site.load + host.load, site.peer_count + locations.len());
+            assert!(site.hosts.insert(host_id, host).is_none(), "the locations are not sorted");
+        }
+    }
+
     pub fn insert_candidate(&mut self, location: &Location) {
         self.replace_entry(location, None, Some(self.get_loads(location.endpoint.index)));
     }
@@ -204,5 +224,31 @@ impl LoadTree {
             donors.take(limit)
         });
         donors.map(|&(.., endpoint)| endpoint.index).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_candidates_are_ordered_like_single_insertions() {
+        let locations = Vec::from_iter((0..60).map(|index| Location {
+            endpoint: Endpoint { index: PeerIndex(index), incarnation: 1 },
+            site: SiteId((index / 30) as _),
+            host: HostId(index / 7),
+        }));
+        let mut trees = [LoadTree::default(), LoadTree::default()];
+        for tree in &mut trees {
+            (0..20).for_each(|number| tree.add_load(PeerIndex(number * number % 60), None, 1, 3));
+        }
+        trees[0].insert_first_candidates(&locations);
+        locations.iter().for_each(|location| trees[1].insert_candidate(location));
+        let [first, second] = trees.map(|tree| {
+            let recipients = Vec::from_iter(tree.iter_sites().flat_map(|site| tree.iter_recipients(site, &[])));
+            let costs = Vec::from_iter(locations.iter().map(|location| tree.get_addition_cost(location)));
+            (recipients, costs, tree.find_donors(60))
+        });
+        assert_eq!(first, second);
     }
 }

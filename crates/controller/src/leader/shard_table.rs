@@ -12,7 +12,7 @@ use super::segments::SegmentSummaries;
 use super::slowness::{RecentlySlowHosts, SlownessReports};
 use crate::state::{SiteDistances, State};
 use listcast_directory::control::FromController;
-use listcast_directory::{Assignment, Directory, Epoch, HostId, ShardDirective, ShardId, SiteId};
+use listcast_directory::{Assignment, Directory, Epoch, HostId, Location, ShardDirective, ShardId, SiteId};
 use listcast_wire::{Endpoint, PeerIndex, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -103,7 +103,14 @@ impl ShardTable {
                 table.arm_watch(now, assignment.shard);
             }
         }
-        (0..state.directory.index_limit()).for_each(|index| table.update_candidate(&state.directory, PeerIndex(index)));
+        let indexes = (0..state.directory.index_limit()).map(PeerIndex);
+        let candidates = indexes.map(|index| table.find_candidate(&state.directory, index)).collect();
+        table.loads.set_first_candidates(candidates);
+        if table.loads.candidate_count() > 0 {
+            table.imperfect_shards.extend(table.assignments.keys());
+            table.schedule.has_new_candidate = true;
+        }
+        table.schedule.is_due = state.directory.index_limit() > 0;
         table
     }
 
@@ -137,12 +144,16 @@ impl ShardTable {
         assignments.map(Arc::as_ref).filter(move |assignment| assignment.primary == primary)
     }
 
+    fn find_candidate(&self, directory: &Directory, index: PeerIndex) -> Option<Location> {
+        let is_healthy = !self.full_peers.contains(&index) && !self.stalled_peers.contains(index);
+        find_eligible_peer(directory, index).filter(|_| is_healthy)
+    }
+
     fn update_candidate(&mut self, directory: &Directory, index: PeerIndex) {
         if !self.stalled_peers.contains(index) {
             self.refusing_peers.remove(&index);
         }
-        let is_healthy = !self.full_peers.contains(&index) && !self.stalled_peers.contains(index);
-        let location = find_eligible_peer(directory, index).filter(|_| is_healthy);
+        let location = self.find_candidate(directory, index);
         let site_count = self.loads.site_count();
         self.loads.set_candidate(index, location);
         if self.loads.site_count() > site_count {
