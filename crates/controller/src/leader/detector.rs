@@ -8,7 +8,7 @@ use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use listcast_directory::control::FromController;
 use listcast_directory::{Directory, HostId, Location};
-use listcast_wire::{Endpoint, Time};
+use listcast_wire::{Endpoint, Time, Timers};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -87,6 +87,8 @@ pub(super) struct Detector {
     /// The witnesses of a busy leader. One that misses a round is replaced.
     regular_witnesses: Vec<Endpoint>,
     host_delays: HostDelays,
+    /// The peers that have answered a probe late, each until the end of its host's grace period. Their silence is no news.
+    late_peers: Timers<Endpoint>,
     last_probe_id: u64,
 }
 
@@ -144,6 +146,10 @@ impl Detector {
     pub fn record_answer(&mut self, now: Time, directory: &Directory, suspect: Endpoint, delay: Duration) {
         self.clear_suspicion(suspect);
         self.record_delay(now, directory, suspect, delay);
+        let host_delay = directory.get_peer(suspect.index).map(|record| self.host_delays.get_delay(now, record.host));
+        if let Some(period) = host_delay.map(get_grace_period).filter(|period| !period.is_zero()) {
+            self.late_peers.set(suspect, now + period);
+        }
     }
 
     /// Records that `peer` is alive and answers `delay` late, which defers the verdicts on its host.
@@ -243,6 +249,7 @@ impl Detector {
         random: &mut SmallRng,
         outputs: &mut OutputQueue,
     ) {
+        while self.late_peers.pop_due(now).is_some() {}
         self.suspect_successors(now, directory);
         if self.is_busy() {
             let samples = (self.regular_witnesses.len()..REGULAR_WITNESS_COUNT).map(|_| random.random());
@@ -256,6 +263,11 @@ impl Detector {
             let Some(mut investigation) = self.take_investigation(target) else { continue };
             let location = directory.get_live_location(target.index).filter(|location| location.endpoint == target);
             let Some(location) = location else { continue };
+            let has_role = shards.loads.is_named(target.index) || directory.controllers().contains(&target.index);
+            // Each round costs a saturated host the key agreements with new witnesses. The reporters repeat their suspicion.
+            if !has_role && self.late_peers.contains(&target) {
+                continue;
+            }
             tracing::debug!(?target, investigation.round_count, ?investigation.reporter_host, "probing a suspect");
             self.last_probe_id += 1;
             investigation.probe_id = Some(self.last_probe_id);
@@ -268,7 +280,6 @@ impl Detector {
                 send_message(target, FromController::Ping);
             }
             investigation.is_urgent = shards.is_primary(target);
-            let has_role = shards.loads.is_named(target.index) || directory.controllers().contains(&target.index);
             let host_peers = shards.loads.replicas.iter_host_peers(&location);
             let host_peers = host_peers.filter(|peer| *peer != target && !self.investigations.contains_key(peer));
             // The first ones are idle, and the leader has keys for them from earlier checks.

@@ -87,6 +87,27 @@ fn port_status_from_the_suspects_host_hastens_or_defers_the_verdict() {
 }
 
 #[test]
+fn peer_that_has_answered_late_is_probed_again_at_once_only_if_it_has_a_role() {
+    for has_role in [false, true] {
+        let mut cluster = Cluster::new(3, 1, Default::default());
+        cluster.add_nodes(60);
+        cluster.wait_until_settled();
+        let is_replica = |target| cluster.iter_assignments().any(|assignment| assignment.target.contains(&target));
+        let nodes = cluster.find_nodes(|process| !process.controller.is_controller());
+        let node = *nodes.iter().find(|&&node| is_replica(cluster.get_endpoint(node).unwrap()) == has_role).unwrap();
+        let target = cluster.get_endpoint(node).unwrap();
+        // It gives the host a grace period of 3.36 s.
+        let answer_delay = Duration::from_millis(400);
+        let round_trip_time = Some(answer_delay);
+        cluster.send_request(0, ToController::ProbeResult { probe_id: 0, target, round_trip_time, answer_delay });
+        cluster.kill_node(node);
+        let duration = cluster.wait_until(|cluster| !cluster.directory.is_live(target));
+        let expected_millis = if has_role { 3360..4500 } else { 6720..8000 };
+        assert!(expected_millis.contains(&duration.as_millis()), "has_role = {has_role}: {duration:?}");
+    }
+}
+
+#[test]
 fn a_paused_peer_returns_with_the_same_incarnation() {
     let mut cluster = Cluster::start_settled(4, 10, 1);
     let leader = cluster.find_leader().unwrap();
