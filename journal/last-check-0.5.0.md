@@ -64,7 +64,7 @@ A model that wrote none of the product's code listed the promises, extended the 
 | Check | Planted anomalies that it catches |
 |---|---|
 | `Deletion` | A payload in a later read; a deleted message without a deletion, or with another sender; a success for a stranger; a refusal of the sender, the admin, or a retained message |
-| `Backup` | A restored history that lacks a message. With real nodes, a wrapper that made each backup after the first do nothing gave 3 `Backup` and 4 `Deletion` violations |
+| `Backup` | A restored history that lacks a message; a plain group that lacks one that a member is owed. With real nodes, a wrapper that made each backup after the first do nothing gave 3 `Backup` and 4 `Deletion` violations |
 | `HomeSite` | A success beside an existing group; `group_exists` without one; a first sequence above 1 without a deleted group. With real nodes, a wrapper that restarted the home site without storage |
 | Wills | One that is missing, saved twice, or saved after a later connection's publication |
 

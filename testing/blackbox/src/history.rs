@@ -160,7 +160,7 @@ pub fn get_message_key(message: u64) -> u32 {
 pub struct Page {
     /// When it was requested, or when its backup started.
     pub call_time: Microseconds,
-    /// Whether it was read from the restore of a backup.
+    /// Whether it was read from the restore of a backup. Its record then has the time at which the backup ended.
     #[serde(default)]
     pub is_restored: bool,
     /// Only [`Event::Message`] and [`Event::DeletedMessage`].
@@ -358,7 +358,7 @@ impl HistoryWriter {
         self.file.lock().unwrap().flush().expect("cannot write the history file");
     }
 
-    fn write_record(&self, record: &Record) {
+    pub fn write_record(&self, record: &Record) {
         let mut line = serde_json::to_vec(record).expect("a record has only string keys");
         line.push(b'\n');
         self.file.lock().unwrap().write_all(&line).expect("cannot write the history file");

@@ -25,7 +25,7 @@
 //! | `History` | A history returns every saved message, unless it was purged. | A page is consecutive, starts where it should, and says that it is the last only at the group's end. Its messages count as deliveries for `Integrity`, `OneOrder` and `Refusal`. |
 //! | `CompactState` | The state of a compact group has each key's last value. | It equals the sends up to its `last_sequence`, which is not stale. `Delivery` demands each key's last value within each membership. |
 //! | `Deletion` | Only its sender or an admin deletes a message, and no read that starts after the answer has its payload. | Each deleted message has its sender and an earlier deletion. Each answer fits the caller, and in a history, the purges. |
-//! | `Backup` | A backup has everything that was acknowledged before it started. | The pages of a restored cluster pass `History`, `CompactState` and `Deletion` as reads from the backup's start. |
+//! | `Backup` | A backup has everything that was acknowledged before it started. | The pages of a restored cluster pass `History`, `CompactState` and `Deletion` as reads during the backup, and have what a member had not acknowledged. |
 //! | `HomeSite` | A prefix gets a site only if it has no group. Its shards serve without the site, and return to it. | Each success and each `group_exists` fits the groups' creations. The recorder observes the rest. |
 //! | `Receipts` | Exactly the members of a message that have not acknowledged it are pending. | No pending peer is a non-member or has an answered ack, and each other member has sent an ack. |
 //! | `Admins` | Exactly one replacement of the same `expected_admins` takes effect. | Each list has one successor, no read is stale or returns a refused list, and each conflict has a contender. |

@@ -4,7 +4,7 @@ use super::membership::{Entitlement, Membership, SequenceSet};
 use super::model::{Call, Group, Model, PrefixMaximum, Stream};
 use super::order::Order;
 use super::{Promise, Report};
-use crate::history::{Event, Microseconds, Operation};
+use crate::history::{Event, GroupKind, Microseconds, Operation};
 
 /// One peer as a receiver of one group.
 struct Receiver<'a> {
@@ -34,7 +34,13 @@ pub fn check_deliveries(model: &Model, group: &Group, order: &Order, membership:
         for stream in streams {
             receiver.check_stream(stream, report);
         }
-        receiver.check_receipts(streams, report);
+        let positions =
+            streams.iter().flat_map(|stream| &stream.events).map(|(time, event)| (*time, event.get_position()));
+        // The ack of a membership event is not recorded, and covers the messages before that event.
+        let event_cursors =
+            PrefixMaximum::new(positions.filter_map(|(time, (sequence, id))| id.map(|_| (time, sequence))));
+        receiver.check_receipts(&event_cursors, report);
+        receiver.check_backups(&event_cursors, report);
         if !model.peers[peer].is_retired {
             receiver.check_completeness(streams, report);
         }
@@ -141,12 +147,34 @@ impl Receiver<'_> {
         longest.max(end_time - idle_start)
     }
 
-    /// The ack of a membership event is not recorded, and covers the messages before that event.
-    fn check_receipts(&self, streams: &[Stream], report: &mut Report) {
-        let positions =
-            streams.iter().flat_map(|stream| &stream.events).map(|(time, event)| (*time, event.get_position()));
-        let event_cursors =
-            PrefixMaximum::new(positions.filter_map(|(time, (sequence, id))| id.map(|_| (time, sequence))));
+    /// A backup has each message from before its start that the peer had not acknowledged at its end, unless it can have expired.
+    fn check_backups(&self, event_cursors: &PrefixMaximum<Microseconds, u64>, report: &mut Report) {
+        if GroupKind::from_name(self.group.name) != GroupKind::Plain {
+            return;
+        }
+        let pages = Vec::from_iter(self.group.pages.iter().filter(|(_, _, page)| page.is_restored));
+        for pages in pages.chunk_by(|left, right| left.1 == right.1) {
+            let (start_time, end_time) = (pages[0].2.call_time, pages[0].1 + self.model.clock_error);
+            if end_time - self.model.start_time >= self.model.retention {
+                continue;
+            }
+            let messages = pages.iter().flat_map(|(_, _, page)| &page.messages);
+            let restored = SequenceSet::new(messages.filter_map(Event::get_range));
+            let cursor =
+                self.get_declared_cursor(end_time).max(event_cursors.find_maximum_below(end_time).unwrap_or(0));
+            let sequences = cursor + 1..=self.order.get_sequence_at(start_time);
+            let mut owed = sequences.filter(|sequence| self.entitlement.required.contains(*sequence));
+            report.add_count("owed messages in backups", owed.clone().count() as u64);
+            if let Some(sequence) = owed.find(|sequence| !restored.contains(*sequence)) {
+                let (peer, group, time) = (self.peer, self.group.name, self.model.format_time(start_time));
+                let description =
+                    format!("the backup of {time} lacks sequence {sequence} of {group:?}, which {peer} is owed");
+                report.add_violation(Promise::Backup, description);
+            }
+        }
+    }
+
+    fn check_receipts(&self, event_cursors: &PrefixMaximum<Microseconds, u64>, report: &mut Report) {
         let answered = self.acks.iter().filter(|(call, _)| call.get_result().is_some());
         let durable_cursors = PrefixMaximum::new(answered.map(|(call, sequence)| (call.return_time, *sequence)));
         for &(time, receipts) in &self.group.receipts {

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use super::model::{Call, Group, Model};
 use super::order::Order;
 use super::{Promise, Report};
-use crate::history::{Operation, Page, PageRange, get_message_key};
+use crate::history::{GroupKind, Operation, Page, PageRange, get_message_key};
 
 pub fn check_features(model: &Model, group: &Group, order: &Order, report: &mut Report) {
     check_conditions(model, group, order, report);
-    for &(_, time, page) in &group.pages {
+    // A backup has no history of a plain group, but only what its members are owed.
+    let is_plain = GroupKind::from_name(group.name) == GroupKind::Plain;
+    for &(_, time, page) in group.pages.iter().filter(|(_, _, page)| !(is_plain && page.is_restored)) {
         let sequences: Vec<_> = page.messages.iter().map(|message| message.get_position().0).collect();
         let (promise, problem) = match page.range {
             PageRange::History { after, first_available_sequence: first, next_after } => {

@@ -8,7 +8,7 @@ use super::api::format_group_path;
 use super::workload::LASTING_GROUPS;
 use super::{Api, Client, RECONNECT_INTERVAL};
 use crate::check::Promise;
-use crate::history::{Entry, GroupKind, Microseconds, Name, Page, PageRange, Receipts};
+use crate::history::{Entry, GroupKind, Microseconds, Name, Page, PageRange, Receipts, Record};
 
 const RESTORED_PAGE_LIMIT: u32 = 200;
 
@@ -42,9 +42,9 @@ impl Client {
         Some(page)
     }
 
-    /// Records all pages of the groups that are neither purged nor deleted. `api` belongs to the restore of a backup
-    /// that started at `call_time`. A read that fails is repeated.
-    pub async fn read_restored_groups(&self, api: &Api, call_time: Microseconds) {
+    /// Records all pages of [`LASTING_GROUPS`]. `api` belongs to the restore of a backup that ran from `call_time` to
+    /// `time`. A read that fails is repeated.
+    pub async fn read_restored_groups(&self, api: &Api, (call_time, time): (Microseconds, Microseconds)) {
         for group in LASTING_GROUPS.map(Name::const_new) {
             let mut next_after = Some(0);
             while let Some(after) = next_after {
@@ -53,7 +53,8 @@ impl Client {
                     continue;
                 };
                 next_after = if let PageRange::History { next_after, .. } = page.range { next_after } else { None };
-                self.record(Entry::Page { group: group.clone(), page });
+                let entry = Entry::Page { group: group.clone(), page };
+                self.history.write_record(&Record { time, peer: self.peer.clone(), entry });
             }
         }
     }

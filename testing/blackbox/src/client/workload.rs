@@ -27,8 +27,8 @@ const PROBE_GROUP_COUNT: usize = 4;
 const FEATURE_GROUPS: [(usize, &str); 5] =
     [(0, "compact/0"), (1, "compact/1"), (2, "compact/2"), (0, "history/0"), (1, PURGED_GROUP)];
 const PURGED_GROUP: &str = "history/purged";
-/// The feature groups that are neither purged nor deleted.
-pub const LASTING_GROUPS: [&str; 3] = ["compact/0", "compact/1", "history/0"];
+/// Groups that are neither purged nor deleted.
+pub const LASTING_GROUPS: [&str; 5] = ["compact/0", "compact/1", "history/0", "é/1", "é/3"];
 
 pub async fn run_workload(client: Arc<Client>, mut random: StdRng) {
     let mut actions = JoinSet::new();

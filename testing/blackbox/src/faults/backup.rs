@@ -34,10 +34,10 @@ impl Injector<'_> {
             second.sleep_randomly(0, 300).await;
             second.restart_some_nodes(2, false).await
         };
-        let (start_time, restart_result) = tokio::join!(self.take_backup(&destination), restart);
+        let (period, restart_result) = tokio::join!(self.take_backup(&destination), restart);
         restart_result?;
-        let result = match start_time {
-            Ok(start_time) => self.read_backup(&destination, start_time).await,
+        let result = match period {
+            Ok(period) => self.read_backup(&destination, period).await,
             Err(error) => Err(error),
         };
         if let Err(error) = result {
@@ -46,8 +46,8 @@ impl Injector<'_> {
         Ok(())
     }
 
-    /// Repeats the command until it succeeds, and returns the start of that attempt.
-    async fn take_backup(&mut self, destination: &Path) -> Result<Microseconds> {
+    /// Repeats the command until it succeeds, and returns the start and the end of that attempt.
+    async fn take_backup(&mut self, destination: &Path) -> Result<(Microseconds, Microseconds)> {
         let options = &self.cluster.options;
         let deadline = Instant::now() + options.recovery_timeout;
         loop {
@@ -57,14 +57,14 @@ impl Injector<'_> {
             command.args(["cluster", "backup", "--keep=2"]).arg(destination);
             let output = command.arg("--data-dir").arg(&nodes[0].data_directory).kill_on_drop(true).output().await?;
             if output.status.success() {
-                return Ok(start_time);
+                return Ok((start_time, self.cluster.history.get_time()));
             }
             ensure!(Instant::now() < deadline, "no backup succeeds: {}", String::from_utf8_lossy(&output.stderr));
             sleep(RETRY_INTERVAL).await;
         }
     }
 
-    async fn read_backup(&mut self, source: &Path, start_time: Microseconds) -> Result<()> {
+    async fn read_backup(&mut self, source: &Path, period: (Microseconds, Microseconds)) -> Result<()> {
         let options = &self.cluster.options;
         let directory = options.data_directory.join("restored");
         if directory.exists() {
@@ -89,7 +89,7 @@ impl Injector<'_> {
             process.start()?;
         }
         let (reader, api) = (self.choose_node(), Api::new(data_directory)?.to_operator());
-        let reads = timeout(options.recovery_timeout, reader.client.read_restored_groups(&api, start_time));
+        let reads = timeout(options.recovery_timeout, reader.client.read_restored_groups(&api, period));
         reads.await.context("the restored cluster does not answer")?;
         self.report_step("the restored backup is read", &[]);
         Ok(())

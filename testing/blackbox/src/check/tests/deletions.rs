@@ -95,6 +95,18 @@ fn catches_a_backup_that_lacks_a_message_from_before_its_start() {
         let start_time = history.time + 1;
         history.send_and_deliver(3);
         history.read_whole_history(start_time, true, (1..=message_count).map(create_message).collect());
+        history.rename_group("history/0").recover_and_assert(expected);
+    }
+}
+
+#[test]
+fn catches_a_backup_that_lacks_a_message_which_a_member_is_owed() {
+    for (cursor, sequences, expected) in [(2, &[][..], &[][..]), (1, &[2], &[]), (1, &[1], &[Promise::Backup])] {
+        let mut history = History::new();
+        history.send_and_deliver(2);
+        let start_time = history.time + 1;
+        history.acknowledge(cursor);
+        history.read_whole_history(start_time, true, sequences.iter().copied().map(create_message).collect());
         history.recover_and_assert(expected);
     }
 }
