@@ -74,3 +74,19 @@ Two reports were errors of the test:
 
 - `Deletion` added 1 to the bound of a purge, which is `u64::MAX` if the purge's outcome is unknown. It then called seven right refusals wrong.
 - A recorder that continued after a power loss repeated its random nonces, so `Admins` took an old list for a refused one.
+
+## Power loss on six machines
+
+At 43de16c0, five storage nodes in three sites and one member ran `record` for 200 s, each on a virtual machine with 2 cores. The seal size was 1 MiB, and three nodes toggled their threads. The member's machine kept its power, and ran four devices. One storage node's recorder created home sites, and took backups to its own disk. A power loss kills the node and its recorder, and drops the unsynced writes of the data directory and the backups.
+
+| Seconds | Power loss of | Acknowledged calls |
+|---|---|---|
+| 19 to 24 | The founder | Continue |
+| 39 to 43, 159 to 162, 175 to 178 | All five | Resume within a second of the restart |
+| 74 to 76, and 84 to 86 | All five, with disks capped at 200 operations a second. The second restart kept the markers | The same |
+| 115 to 119 | One of three, while the other two were cut off | None until 122 s, since no side had a majority |
+| About 140 to 146 | Two | None for a second at the end |
+
+The history **passes** with `--clock-error 100ms`. It has 105,490 saved messages, 595,384 deliveries, 27,859 deliveries to devices, 119,321 transient ones, 1,000 deletions, 25 home sites and 91 sealed segments.
+
+All backups shared one destination. Twelve were restored and read, and passed. Power losses interrupted three others, or their restores, and the next backup on that destination passed each time. This run predates the checks of wills and of owed messages in a backup.

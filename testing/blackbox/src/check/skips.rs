@@ -13,6 +13,9 @@ const FLOOR_ALIGNMENT: u64 = 512;
 const MIN_SKIP_LENGTH: u64 = 1 << 16;
 const MIN_FLOOR: u64 = 1 << 45;
 const MAX_SEQUENCE: u64 = 1 << 53;
+/// A floor counts the wall clock's time since 2020, in this many sequences per millisecond.
+const FLOOR_RATE: u64 = 1024;
+const FLOOR_EPOCH: Microseconds = 1_577_836_800_000_000;
 
 /// The sequences above `after` and up to `floor`.
 struct Skip {
@@ -79,22 +82,33 @@ pub fn remove_skips(records: &[Record], model: &Model, report: &mut Report) -> O
         let mut observations =
             Vec::from_iter(iter_observations(group).chain(positions).map(|(time, sequence)| (sequence, time)));
         observations.sort_unstable();
-        let mut after = 0;
+        let (mut after, mut cause_count, mut first_observation_time) = (0, 0, Microseconds::MIN);
         for (sequence, time) in observations {
             if sequence >= MIN_FLOOR && sequence - after >= MIN_SKIP_LENGTH {
                 let group_skips = &mut skips.entry(group.name).or_default().0;
-                group_skips.push(Skip { after, floor: sequence - sequence % FLOOR_ALIGNMENT });
+                let floor = sequence - sequence % FLOOR_ALIGNMENT;
+                group_skips.push(Skip { after, floor });
+                // A primary that fails before it has served leaves its skip to a successor, which skips again.
+                cause_count += usize::from(first_observation_time < get_floor_time(floor) - model.clock_error);
+                first_observation_time = time;
                 report.add_count("skips of a group", 1);
-                if sequence >= MAX_SEQUENCE || group_skips.len() > count_marker_losses(model, time) {
+                if sequence >= MAX_SEQUENCE || cause_count > count_marker_losses(model, time) {
                     let (name, time) = (group.name, model.format_time(time));
                     let description = format!("{name:?} must not skip from {after} to {sequence}, as it has at {time}");
                     report.add_violation(Promise::OneOrder, description);
                 }
             }
+            if cause_count > 0 {
+                first_observation_time = first_observation_time.min(time);
+            }
             after = sequence;
         }
     }
     (!skips.is_empty()).then(|| renumber_records(records, &skips))
+}
+
+fn get_floor_time(floor: u64) -> Microseconds {
+    FLOOR_EPOCH.saturating_add(((floor / FLOOR_RATE) as Microseconds).saturating_mul(1_000))
 }
 
 fn count_marker_losses(model: &Model, end_time: Microseconds) -> usize {

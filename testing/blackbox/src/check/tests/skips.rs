@@ -23,6 +23,23 @@ fn each_skip_needs_its_own_loss_of_markers() {
 }
 
 #[test]
+fn skip_is_repeated_only_before_a_sequence_above_it_was_observed() {
+    // The floor of 2027-01-10 06:30:15 UTC.
+    let (second_floor, second_skip_time) = (227_047_234_560_000, 1_799_562_615 * SECOND);
+    let first_floor = second_floor - (1 << 20);
+    for (observation_time, expected) in [(second_skip_time, &[][..]), (second_skip_time - SECOND, &[Promise::OneOrder])]
+    {
+        let mut history = History::new();
+        history.add("", Entry::MarkerLoss);
+        history.time = observation_time;
+        history.send_and_deliver(first_floor + 1);
+        history.time = second_skip_time + SECOND;
+        history.send_and_deliver(second_floor + 1);
+        history.recover_and_assert(expected);
+    }
+}
+
+#[test]
 fn skip_hides_no_missing_message_and_no_false_gap() {
     let mut history = create_skip(true);
     history.send(2, Outcome::Acknowledged(FLOOR + 2));
