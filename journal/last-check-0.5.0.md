@@ -70,10 +70,11 @@ A model that wrote none of the product's code listed the promises, extended the 
 
 The backup's pages are checked as reads that started with the backup, so they need no model of their own. No anomaly is planted for the wait for a site's failover.
 
-Two reports were errors of the test:
+Three reports were errors of the test:
 
 - `Deletion` added 1 to the bound of a purge, which is `u64::MAX` if the purge's outcome is unknown. It then called seven right refusals wrong.
 - A recorder that continued after a power loss repeated its random nonces, so `Admins` took an old list for a refused one.
+- `OneOrder` allowed a group one skip per reboot, which the manual does not promise. Under 30% loss, a primary skipped, appended two sends, and was replaced 0.7 s later. Its successor skipped again, and both sends were delivered. The check now accepts that only if no client had seen a sequence above the first skip when the second was made.
 
 ## Power loss on six machines
 
