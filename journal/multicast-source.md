@@ -89,4 +89,15 @@ Measured with two simultaneous clusters on the same four cores of a busy machine
 
 The primary took 0.04 cores more. With only 150 members, messages of different groups share datagrams too, which a fleet's do not.
 
-Two variants were rejected on paper. Leaving the busy groups to their senders keeps the second and third costs. Returning to the senders while a primary is overloaded would start the key agreements when the machines can least afford them.
+On a tenth of the fleet, at 50,000 sends/s with churn and 5% of the machines slowed. One run each on the same 50 machines, the second with `--primary-multicast`:
+
+| Source | p50; p99, ms | Key agreements per send | CPU of the nodes per delivery, µs | Datagrams per send without churn |
+|---|---|--:|--:|--:|
+| Sender | 42; 336 | 2.3 | 108 | 15.7 |
+| Primary | 33; 225 | 0.23 | 101 | 15.4 |
+
+The guess had been 15% fewer datagrams. With churn there were more, [for another reason](loss-redundancy.md#one-hosts-loss-doubled-a-fleets-deliveries).
+Leaving the busy groups to their senders was rejected on paper, because it keeps the second and third costs.
+
+**A new primary has no keys.** In the full fleet it has about 50,000 members. At the full budget, their agreements would take 0.8 cores while it works off the sends that have waited for it (calculated).
+So each agreement of the process takes 200 µs from the same budget, and the senders multicast until the members' reports have brought the keys. A unit test shows the rule. Its gain is not measured: that needs the full fleet's members per shard.

@@ -18,6 +18,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
+/// What a key agreement takes from the budget for multicasts. Agreements that fill a fifth of a core leave nothing.
+const KEY_AGREEMENT_COST: Duration = Duration::from_micros(200);
+/// Exceeds the burst of the multicasts, so that the agreements have priority.
+const MAX_AGREEMENT_DEBT: Duration = Duration::from_millis(400);
 /// Reclaiming space scans the groups.
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Past this size of calls that wait for recoveries, further ones are redirected.
@@ -170,6 +174,13 @@ impl ShardHost {
     /// Records that this process sheds input, so that it does not take the missing reports for lost messages.
     pub fn record_overload(&mut self, now: Time) {
         self.environment.overload_time = Some(now);
+    }
+
+    /// Records that this process has made `count` key agreements. A new primary lacks the keys of its members, and leaves the
+    /// multicasts to the senders until the members' reports have brought them. See `journal/multicast-source.md`.
+    pub fn record_key_agreements(&mut self, now: Time, count: u64) {
+        let cost = KEY_AGREEMENT_COST.saturating_mul(u32::try_from(count).unwrap_or(u32::MAX));
+        self.environment.multicast_budget.try_charge_cost(now, cost.min(MAX_AGREEMENT_DEBT), MAX_AGREEMENT_DEBT);
     }
 
     /// See [`ReplicaHost::set_min_batch_interval`].

@@ -69,6 +69,8 @@ pub struct PeerCore {
     controller_timeout: Option<Time>,
     /// Before this time, only an input makes the shards flush.
     shards_idle_until: Time,
+    /// The transport's key agreements as of the shards' last flush.
+    key_agreement_count: u64,
     /// Whether only a message can give the holder work.
     is_holder_idle: bool,
     /// Set if the last flush stopped at its round limit.
@@ -155,6 +157,7 @@ impl PeerCore {
             holder_timeout: None,
             controller_timeout: None,
             shards_idle_until: Time::default(),
+            key_agreement_count: 0,
             is_holder_idle: false,
             resume_time: None,
             evacuation: evacuation::Evacuation::default(),

@@ -37,6 +37,11 @@ impl PeerCore {
 
     #[inline(never)]
     pub(super) fn flush_shards(&mut self, now: Time) {
+        let total_count = self.network.transport.count_key_agreements();
+        let new_count = total_count - std::mem::replace(&mut self.key_agreement_count, total_count);
+        if new_count > 0 {
+            self.shards.update_host(move |host| host.record_key_agreements(now, new_count));
+        }
         let result = self.route_shard_outputs(now, |shards, context, route_output| shards.flush(context, route_output));
         let Some(summary) = result else { return };
         self.has_status_input = true;

@@ -75,6 +75,9 @@ fn primary_of_a_large_cluster_is_the_source_until_its_budget_is_exhausted() {
     assert_eq!(count_sources(&mut harness), (0, 20));
     (2..6).for_each(|number| harness.admit_peer(number));
     assert_eq!([(); 2].map(|()| count_sources(&mut harness)), [(10, 10); 2]);
+    harness.advance_time(Duration::from_millis(100));
+    harness.call_host(|host, context| host.record_key_agreements(context.now, 25_000));
+    assert_eq!([(); 2].map(|()| count_sources(&mut harness)), [(0, 20), (10, 10)]);
     ThresholdKind::set_lowered(&[]);
 }
 

@@ -281,6 +281,12 @@ impl Transport {
         Some(sender.delivery_rate.estimate_bytes(now, duration)?.saturating_sub(sender.queue.get_bytes_ahead(lane)))
     }
 
+    /// Returns [`TransportStatistics::key_agreements`].
+    #[inline]
+    pub fn count_key_agreements(&self) -> u64 {
+        self.statistics.key_agreements
+    }
+
     /// Returns the counters and the current sizes.
     pub fn statistics(&self) -> TransportStatistics {
         TransportStatistics {
