@@ -118,6 +118,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 
 - [Testing the image and the StatefulSet](kubernetes.md)
 - [Where the manual differed from the brief, or from itself](manual-and-brief.md)
+- [The manual's structure, and the size of the code](manual-and-code-size.md)
 - [The dashboard, the configuration file and the quota](operator-tools.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Rotating the cluster secret](secret-rotation.md)
@@ -139,6 +140,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Fuzzing on the stable compiler, and a corpus in CI](fuzzing.md)
 - [Review of the shard and member roles, planted bugs and fuzzing](independent-review.md)
 - [Failures of other systems](known-pitfalls.md)
+- [The last check of the promises for 0.5.0](last-check-0.5.0.md)
 - [Network faults on real processes](network-faults.md)
 - [The independent check of the rebuilt data path](rebuild-check.md)
 - [An independent check of the changes after a945cf0](second-final-check.md)
@@ -157,6 +159,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The gaps outside the steady send](feature-gaps.md)
 - [A driver for a run that cannot be repeated](fleet-driver.md)
 - [Starting a fleet](fleet-start.md)
+- [Where the fleet's time goes](fleet-time.md)
 - [The full fleet](full-fleet.md)
 - [The fleet at its full load](full-load-fleet.md)
 - [A long-running cluster, on real processes](long-running-cluster.md)
