@@ -24,6 +24,8 @@ const MAX_PAUSE_PER_SENDER: Duration = Duration::from_millis(8);
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// With a pause of this length, a shard cannot take one call of each of its senders. They then refuse what would wait too long.
 pub const MIN_REFUSING_PAUSE: Duration = Duration::from_millis(200);
+/// A slow primary looks like an overloaded one, but is replaced within this time. See `journal/slow-hosts.md`.
+pub const REPLACEMENT_DURATION: Duration = Duration::from_secs(4);
 /// The queue that a stall leaves looks like an overload, but ends. So the pauses refuse nothing until it is this old or this long.
 /// See `journal/slowed-tenth.md`.
 const ONSET_DURATION: Duration = Duration::from_millis(1500);
@@ -49,12 +51,23 @@ impl Credit {
     pub const INITIAL: Self = Self { window_bytes: 32 << 10, overload_pause_millis: None, is_shared: false };
 
     /// Returns the credit of a sender whose call was shed. Its pause spreads the repetitions of `peer_count` senders.
-    /// It grows with `backlog_duration`, so that a short backlog delays sends and only a lasting one gets them refused.
-    pub fn for_shed_call(peer_count: usize, backlog_duration: Duration, random_value: u64) -> Self {
+    /// It grows with `backlog_duration`. `overload_duration` includes the backlogs that have closely preceded this one.
+    pub fn for_shed_call(
+        peer_count: usize,
+        backlog_duration: Duration,
+        overload_duration: Duration,
+        random_value: u64,
+    ) -> Self {
         let pause =
             (SHED_PAUSE_PER_PEER * peer_count as u32).min(backlog_duration).clamp(OVERLOAD_DELAY, MAX_PAUSE / 4);
         let pause_millis = Backoff::add_jitter(pause, random_value).as_millis() as u16;
-        Self { window_bytes: CALL_OVERHEAD_BYTES as u32, overload_pause_millis: Some(pause_millis), is_shared: true }
+        let window_bytes = CALL_OVERHEAD_BYTES as u32 - u32::from(overload_duration >= REPLACEMENT_DURATION);
+        Self { window_bytes, overload_pause_millis: Some(pause_millis), is_shared: true }
+    }
+
+    /// Returns whether the credit of a shed call only delays new load, because the primary may yet be replaced.
+    pub fn is_short_overload(&self) -> bool {
+        self.window_bytes as usize >= CALL_OVERHEAD_BYTES
     }
 }
 

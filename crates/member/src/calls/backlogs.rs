@@ -2,7 +2,9 @@
 //!
 //! The sends of both wait for credit. But a pipeline or a burst has a bounded size, and an overload keeps growing.
 
+use super::usual_rate::UsualRate;
 use listcast_group::SubscriberId;
+use listcast_group::credit::REPLACEMENT_DURATION;
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -27,17 +29,22 @@ struct Backlog {
     max_bytes: usize,
     /// When a send was last found late.
     late_time: Option<Time>,
+    /// The submission of the first send that was late, since which others have been late without a break.
+    onset_time: Time,
     overloaded_until: Time,
+    usual_rate: UsualRate,
 }
 
-/// The backlog of each caller that has one or is overloading.
+/// The backlog of each caller that has one, or has had one recently.
 #[derive(Default)]
 pub(super) struct Backlogs(FxHashMap<SubscriberId, Backlog>);
 
 impl Backlogs {
     pub fn add_send(&mut self, now: Time, caller: SubscriberId, byte_count: usize) {
         if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, backlog| backlog.byte_count > 0 || now < backlog.overloaded_until);
+            self.0.retain(|_, backlog| {
+                backlog.byte_count > 0 || now < backlog.overloaded_until || !backlog.usual_rate.is_obsolete(now)
+            });
             self.0.reserve(self.0.len() + 1);
         }
         self.0.entry(caller).or_default().byte_count += byte_count;
@@ -47,14 +54,24 @@ impl Backlogs {
         self.0.get_mut(&caller).expect("the send was added").byte_count -= byte_count;
     }
 
+    /// Must follow [`Self::remove_send`] for a send that its shard has answered.
+    pub fn record_answer(&mut self, now: Time, caller: SubscriberId, byte_count: usize) {
+        self.0.get_mut(&caller).expect("the send was added").usual_rate.add_bytes(now, byte_count);
+    }
+
     /// Records that a send from `submission_time` is late.
     pub fn record_late_send(&mut self, now: Time, caller: SubscriberId, submission_time: Time) {
         let backlog = self.0.get_mut(&caller).expect("the send was added");
         if backlog.late_time.replace(now) < Some(submission_time) {
             backlog.max_bytes = MAX_BOUNDED_BYTES.min(backlog.byte_count * 3 / 2);
+            backlog.onset_time = submission_time;
         }
         let is_small = backlog.byte_count <= MAX_SMALL_BACKLOG_BYTES && now - submission_time < SMALL_BACKLOG_WAIT;
-        if backlog.byte_count > backlog.max_bytes && !is_small {
+        // The capacity has then fallen, and may return with another primary. Later, the backlog must exceed its peak.
+        let is_usual = backlog.byte_count <= backlog.usual_rate.get_max_bytes(now - submission_time);
+        if is_usual && now - backlog.onset_time < REPLACEMENT_DURATION {
+            backlog.max_bytes = backlog.max_bytes.max(backlog.byte_count).min(MAX_BOUNDED_BYTES);
+        } else if backlog.byte_count > backlog.max_bytes && !is_small {
             backlog.overloaded_until = now + OVERLOAD_LIFETIME;
         }
     }

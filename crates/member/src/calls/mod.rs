@@ -363,6 +363,9 @@ impl Calls {
             self.reply_latency.add_sample(context.now - time);
             self.sample_time = context.now;
         }
+        if operation.as_send().is_some() {
+            self.backlogs.record_answer(context.now, source, size);
+        }
         self.has_seen_overload = credit.overload_pause_millis.is_some();
         // An earlier call that is still unresolved has lost its reply, so its timer keeps running.
         if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.sent_count > 0)
@@ -420,7 +423,9 @@ impl Calls {
     pub fn handle_busy(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName, credit: Credit) {
         if let Some(queue) = self.queues.get(group) {
             let shard = queue.shard;
-            self.windows.entry(shard).or_default().set_credit(context.now, credit);
+            let window = self.windows.entry(shard).or_default();
+            window.set_credit(context.now, credit);
+            window.is_short_overload = credit.is_short_overload();
             self.has_seen_overload = true;
             self.end_silence(context, outbox, shard);
             self.restart_queue(context, outbox, group);
@@ -430,6 +435,9 @@ impl Calls {
     /// Repeats the calls of each group whose primary has changed.
     pub fn reroute_calls(&mut self, context: &Context, outbox: &mut Outbox) {
         self.transients.wake_all_groups();
+        for (&shard, window) in &mut self.windows {
+            window.forget_old_credit(context.directory.get_primary(shard));
+        }
         let is_moved = |(group, queue): &(&GroupName, &GroupQueue)| {
             outbox.find_primary(context, group) != queue.primary
                 || context.directory.find_group_shard(&group) != queue.shard

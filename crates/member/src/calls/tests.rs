@@ -206,6 +206,23 @@ fn primary_that_is_slow_until_its_handover_causes_no_refusal() {
 }
 
 #[test]
+fn usual_load_is_not_refused_while_its_primary_is_slow_for_three_seconds() {
+    for sender_count in [1, 6, 30] {
+        let model = Model { sender_count, calls_per_second: 4000, slow_ms: 15_000..18_000, ..MODEL };
+        let results = model.run_load(|time_ms, _| usize::from(time_ms < 25_000));
+        assert_eq!(results.count_calls(0..25_000, None), 25_000, "{sender_count} senders");
+        assert!(results.get_max_latency(22_000..25_000) < 100, "{} ms", results.get_max_latency(22_000..25_000));
+    }
+}
+
+#[test]
+fn load_that_triples_is_refused_within_a_second() {
+    let results = Model { calls_per_second: 2200, ..MODEL }.run_load(|time_ms, _| if time_ms < 25_000 { 2 } else { 6 });
+    assert!(results.count_calls(25_000..25_700, Some(Outcome::Refused)) > 0);
+    assert!(results.get_max_latency(25_000..29_000) < 1000, "{} ms", results.get_max_latency(25_000..29_000));
+}
+
+#[test]
 fn steady_sender_on_a_slow_host_keeps_its_rate() {
     let results = Model { slow_sender_ms: 10_000..25_000, ..MODEL }
         .run_load(|time_ms, _| usize::from(time_ms < 25_000 && time_ms % 5 == 0));
@@ -378,7 +395,7 @@ fn shed_call_is_repeated_after_the_pause_and_is_never_refused() {
     let mut sender = Sender::default();
     sender.submit_request(0, create_send(0, 8));
     sender.take_calls(0);
-    let (group, credit) = (create_send(0, 0).group, Credit::for_shed_call(3000, Duration::MAX, 256));
+    let (group, credit) = (create_send(0, 0).group, Credit::for_shed_call(3000, Duration::MAX, Duration::MAX, 256));
     sender.calls.handle_busy(&create_context(0), &mut sender.outbox, &group, credit);
     let pause_ms = u64::from(credit.overload_pause_millis.unwrap());
     assert_eq!((sender.take_calls(pause_ms - 1).len(), sender.take_calls(pause_ms).len()), (0, 1));
@@ -387,17 +404,31 @@ fn shed_call_is_repeated_after_the_pause_and_is_never_refused() {
 }
 
 #[test]
-fn shed_call_causes_refusals_only_if_the_backlog_has_lasted() {
-    let refusal_counts = [200, 1000].map(|backlog_ms| {
+fn shed_call_causes_refusals_only_if_the_backlog_and_the_overload_have_lasted() {
+    let refusal_counts = [[200, 4000], [1000, 3900], [1000, 4000]].map(|durations_ms| {
+        let [backlog_duration, overload_duration] = durations_ms.map(Duration::from_millis);
         let mut sender = Sender::default();
         sender.submit_request(0, create_send(0, 8));
         sender.take_calls(0);
-        let credit = Credit::for_shed_call(3000, Duration::from_millis(backlog_ms), 256);
+        let credit = Credit::for_shed_call(3000, backlog_duration, overload_duration, 256);
         sender.calls.handle_busy(&create_context(0), &mut sender.outbox, &create_send(0, 0).group, credit);
         sender.submit_request(1, create_send(0, 8));
         sender.calls.completions.len()
     });
-    assert_eq!(refusal_counts, [0, 1]);
+    assert_eq!(refusal_counts, [0, 0, 1]);
+}
+
+#[test]
+fn pause_ends_with_its_primary() {
+    let (mut sender, mut directory) = (Sender::default(), DIRECTORY.clone());
+    sender.submit_request(0, create_send(0, 8));
+    sender.take_calls(0);
+    let credit = Credit::for_shed_call(3000, Duration::MAX, Duration::ZERO, 256);
+    sender.calls.handle_busy(&create_context(0), &mut sender.outbox, &create_send(0, 0).group, credit);
+    sender.submit_request(1, create_send(0, 8));
+    directory.apply_changes(vec![Change::SetPrimary { shard: ShardId::ROOT, primary: Some(PeerIndex(1)) }]).unwrap();
+    sender.calls.reroute_calls(&Context { directory: &directory, ..create_context(2) }, &mut sender.outbox);
+    assert_eq!(sender.take_calls(2).len(), 2);
 }
 
 #[test]

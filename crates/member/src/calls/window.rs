@@ -22,9 +22,6 @@ const QUEUE_DURATION: Duration = Duration::from_millis(100);
 const IDLE_LIFETIME: Duration = Duration::from_secs(1);
 /// A sender gets this rate for a group at any latency.
 const MIN_GROUP_BYTES_PER_SECOND: f32 = 1e6;
-/// At any latency, the window of a peer with a small backlog grows to this multiple of its usual rate. Its calls have not made
-/// the latency rise: a slow host has, which takes large batches at less cost. The credit still applies. See `journal/slow-hosts.md`.
-const USUAL_RATE_FACTOR: f32 = 2.0;
 /// More than this in flight is a pipeline, which needs the transport's order and congestion control.
 pub(super) const MAX_BURST_BYTES: usize = 8 << 10;
 /// A quarter of what a transport queues for a neighbor. More would be dropped, or be so late that its calls are repeated.
@@ -42,6 +39,8 @@ pub(super) struct ShardWindow {
     is_shared: bool,
     /// The end of the pause, if the shard's last answer reported overload.
     resume_time: Option<Time>,
+    /// See [`Credit::is_short_overload`].
+    pub is_short_overload: bool,
     last_answer_time: Time,
     /// Set from the first excess over [`MAX_BURST_BYTES`] on, so that no call overtakes another on a different lane.
     pub is_pipeline: bool,
@@ -67,6 +66,7 @@ impl Default for ShardWindow {
             usual_rate: UsualRate::default(),
             is_shared: false,
             resume_time: None,
+            is_short_overload: false,
             last_answer_time: Time::default(),
             is_pipeline: false,
             pending_bytes: 0,
@@ -97,8 +97,9 @@ impl ShardWindow {
         let is_shard_limited = 2 * (self.in_flight_bytes + call_bytes) >= self.latency_window.get_bytes();
         let base = self.base_latency.get_or_insert_with(|| BaseLatency::new(now, latency));
         base.add_sample(now, latency, is_group_limited || is_shard_limited);
-        let usual_bytes = self.usual_rate.add_bytes(now, call_bytes) * latency.as_secs_f32();
-        let keeps_rate = is_light && (self.latency_window.get_bytes() as f32) < USUAL_RATE_FACTOR * usual_bytes;
+        self.usual_rate.add_bytes(now, call_bytes);
+        // The usual load has not made the latency rise. A slow host has, which takes large batches at less cost.
+        let keeps_rate = is_light && self.latency_window.get_bytes() < self.usual_rate.get_max_bytes(latency);
         let target = base.get_shard_target().max(2 * latency * u32::from(keeps_rate));
         self.latency_window.record_answer(call_bytes, self.in_flight_bytes, latency, target);
         if let Some(queue) = queue {
@@ -112,6 +113,13 @@ impl ShardWindow {
         let was_idle = self.in_flight_bytes == 0 && now - self.last_answer_time >= IDLE_LIFETIME;
         if std::mem::replace(&mut self.primary, primary) != primary || was_idle {
             self.base_latency = None;
+        }
+    }
+
+    /// Ends the overload that a predecessor of `primary` has reported.
+    pub fn forget_old_credit(&mut self, primary: Option<Endpoint>) {
+        if primary.is_some() && primary != self.primary && self.resume_time.is_some() {
+            (self.credit_bytes, self.resume_time) = (usize::MAX, None);
         }
     }
 
@@ -156,6 +164,7 @@ impl ShardWindow {
     pub fn set_credit(&mut self, now: Time, credit: Credit) {
         (self.credit_bytes, self.is_shared, self.last_answer_time) =
             (credit.window_bytes.max(1) as usize, credit.is_shared, now);
+        self.is_short_overload = false;
         self.resume_time = credit.overload_pause_millis.map(|pause| now + Duration::from_millis(pause.into()));
     }
 
@@ -214,7 +223,7 @@ impl ShardWindow {
     pub fn is_pause_too_long(&self, now: Time, submission_time: Time) -> bool {
         let is_too_long =
             |time| time - self.last_answer_time >= MIN_REFUSING_PAUSE && time - submission_time > MAX_PAUSE_WAIT;
-        self.get_pause_end(now).is_some_and(is_too_long)
+        !self.is_short_overload && self.get_pause_end(now).is_some_and(is_too_long)
     }
 
     /// Returns whether a send from `submission_time` cannot leave within [`MAX_OVERLOAD_WAIT`].

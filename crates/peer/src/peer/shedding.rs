@@ -18,17 +18,29 @@ const MAX_BATCH_BYTES: usize = 48 << 10;
 const MIN_DELIVERED_BYTES: usize = 2 << 10;
 /// A backlog in the socket that has lasted this long is shed.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(200);
+/// Backlogs are parts of one overload unless nothing is shed for this long, which exceeds the senders' pauses.
+const MAX_OVERLOAD_GAP: Duration = Duration::from_millis(1500);
 
 /// The state of the driver's receive queue.
 #[derive(Default)]
 pub(super) struct InputBacklog {
     start_time: Option<Time>,
+    /// When the latest overload shed its first and its last call.
+    overload_times: Option<(Time, Time)>,
     pub shed_count: u64,
 }
 
 impl InputBacklog {
     fn get_duration(&self, now: Time) -> Duration {
         now - self.start_time.unwrap_or(now)
+    }
+
+    /// Records that a call is shed, and returns for how long the overload has lasted.
+    fn extend_overload(&mut self, now: Time) -> Duration {
+        let overload = self.overload_times.filter(|&(_, last_time)| now - last_time < MAX_OVERLOAD_GAP);
+        let start_time = overload.map_or(now, |(start_time, _)| start_time);
+        self.overload_times = Some((start_time, now));
+        now - start_time
     }
 
     fn is_shed(&self, now: Time) -> bool {
@@ -72,7 +84,8 @@ impl PeerCore {
             ToShard::Call(Call { previous: None, group, operation, .. }) if operation.as_send().is_some() => {
                 let (peer_count, duration) =
                     (context.directory.live_peer_count(), self.input_backlog.get_duration(now));
-                let credit = Credit::for_shed_call(peer_count, duration, group.get_hash() ^ now.0);
+                let overload_duration = self.input_backlog.extend_overload(now);
+                let credit = Credit::for_shed_call(peer_count, duration, overload_duration, group.get_hash() ^ now.0);
                 let answer = Message::ToMember(ToMember::Busy { group: group.clone(), credit });
                 self.network.send_to_endpoint(&context, from, Lane::Unreliable, answer);
             }
