@@ -1,9 +1,10 @@
 //! Reads the disk for other processes and for the scrub, and finds damage.
 
 use super::Holder;
+use crate::blocks::CHUNK_BLOCK_COUNT;
 use crate::{Address, Body, CopyId, Operation, OperationId, Output, Role, SegmentId};
 use listcast_directory::Context;
-use listcast_wire::{Lane, Threshold, ThresholdKind, Time};
+use listcast_wire::{Lane, Time};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, Range};
@@ -12,9 +13,8 @@ use std::time::Duration;
 /// Further requests are declined, and go to another holder.
 const MAX_READ_COUNT: usize = 1024;
 const MAX_READING_BYTES: usize = 16 << 20;
-/// The scrub reads one chunk per interval, which is 22 GB a day.
-const SCRUB_INTERVAL: Threshold<Duration> =
-    Threshold::new(ThresholdKind::Segment, Duration::from_secs(1), Duration::from_millis(200));
+/// The scrub reads the blocks of one chunk per interval, from as many copies as that takes. That is 22 GB a day.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Purpose {
     /// The requester and the lane of its answer are `None` for the scrub.
@@ -93,21 +93,31 @@ impl Holder {
         if context.now < self.reads.scrub_time || self.copies.is_empty() {
             return;
         }
-        self.reads.scrub_time = context.now + SCRUB_INTERVAL.get();
+        self.reads.scrub_time = context.now + SCRUB_INTERVAL;
         if self.reads.running.values().any(|read| read.purpose.is_scrub()) {
             return;
         }
+        let mut remaining_count = CHUNK_BLOCK_COUNT;
+        for _ in 0..self.copies.len() {
+            let Some((copy, block)) = self.find_scrub_position(context).filter(|_| remaining_count > 0) else { return };
+            let blocks = copy.segment.get_first_chunk(&(block..block + remaining_count));
+            remaining_count -= (blocks.end - blocks.start).max(1);
+            self.reads.scrub_cursor = Some((copy, blocks.end));
+            self.start_block_read(copy, &blocks, None);
+        }
+    }
+
+    /// Returns the copy and the block that the scrub reads next.
+    fn find_scrub_position(&self, context: &Context) -> Option<(CopyId, u32)> {
         let next_copy = match self.reads.scrub_cursor {
             Some((id, block)) if block < id.segment.get_blocks().end && self.copies.contains_key(&id) => {
-                Some((id, block))
+                return Some((id, block));
             }
-            Some((id, _)) => self.copies.range((Bound::Excluded(id), Bound::Unbounded)).next().map(|(id, _)| (*id, 0)),
+            Some((id, _)) => self.copies.range((Bound::Excluded(id), Bound::Unbounded)).next().map(|(id, _)| id),
             // Each run starts at another copy, so frequent restarts leave none out.
-            None => self.copies.keys().nth(context.local.incarnation as usize % self.copies.len()).map(|id| (*id, 0)),
+            None => self.copies.keys().nth(context.local.incarnation as usize % self.copies.len()),
         };
-        let Some((copy, block)) = next_copy.or(self.copies.keys().next().map(|id| (*id, 0))) else { return };
-        self.reads.scrub_cursor = Some((copy, copy.segment.get_first_chunk(&(block..u32::MAX)).end));
-        self.start_block_read(copy, &(block..u32::MAX), None);
+        next_copy.or(self.copies.keys().next()).map(|id| (*id, 0))
     }
 
     /// Returns `result` unless `id` is a read.

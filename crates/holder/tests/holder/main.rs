@@ -77,6 +77,22 @@ fn scrub_finds_a_flipped_bit_and_the_holder_replaces_the_copy_from_itself() {
 }
 
 #[test]
+fn scrub_reads_as_many_blocks_a_second_from_small_copies_as_from_a_large_one() {
+    let mut harness = Harness::new();
+    harness.data.truncate(16_000);
+    let copies = Vec::from_iter((0..48).map(|counter| {
+        let copy = create_copy_id(counter, counter);
+        CopyId { segment: SegmentId { data_bytes: 16_000, ..copy.segment }, ..copy }
+    }));
+    copies.iter().for_each(|&copy| assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), Intact));
+    (0..48).for_each(|index| harness.machines[0].store.inject_fault(FileFault::FlippedBit, index));
+    for expected_count in [16, 32, 48] {
+        harness.advance_time(SECOND);
+        assert_eq!(harness.machines[0].holder.statistics().damage_count, expected_count);
+    }
+}
+
+#[test]
 fn delayed_release_does_not_delete_a_readmitted_copy() {
     let (mut harness, [old, new]) = (Harness::new(), [1, 2].map(|counter| create_copy_id(0, counter)));
     harness.place_copy(0, old, &[PRIMARY]);
