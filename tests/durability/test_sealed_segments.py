@@ -185,7 +185,6 @@ def test_backup_restores_sealed_messages_that_were_deleted_since(start_cluster):
     assert get_messages(member.receive_through(saved, 60)) == saved
 
 
-@pytest.mark.known_issue(902)
 def test_forced_recovery_that_undoes_a_rewrite_keeps_the_rewritten_messages(start_cluster):
     cluster = start_cluster(3, 2, init_arguments=INIT_ARGUMENTS[:2])
     saved, (sender, member) = seal_backlog(cluster), cluster.member_nodes

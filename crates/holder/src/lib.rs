@@ -28,6 +28,8 @@ pub use file::FileSegmentStore;
 pub use holder::{Holder, HolderStatistics};
 pub use identifiers::{CopyId, SegmentId, UniqueId};
 pub use memory::{MemorySegmentStore, SegmentImage};
-pub use protocol::{Address, Body, CopyState, ORDER_LIFETIME, Order, Output, Role, SegmentMessage};
+pub use protocol::{
+    Address, Body, CopyState, MAX_LISTED_SEGMENT_COUNT, ORDER_LIFETIME, Order, Output, Role, SegmentMessage,
+};
 pub use reader::{FinishedRead, RangeReadId, RangeReader};
 pub use store::{Operation, OperationId, SegmentStore};

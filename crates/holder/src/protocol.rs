@@ -3,13 +3,15 @@
 use crate::{CopyId, SegmentId};
 use bytes::Bytes;
 use listcast_directory::ShardId;
-use listcast_wire::{Endpoint, Lane};
+use listcast_wire::{Endpoint, Lane, Threshold, ThresholdKind};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
 
 /// A holder gives up an [`Order`] that has not been repeated for this long.
 pub const ORDER_LIFETIME: Duration = Duration::from_secs(8);
+/// A [`Body::Segments`] of this length may be followed by another.
+pub const MAX_LISTED_SEGMENT_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Segment, 1024, 2);
 
 /// A part of a process that sends and receives a [`SegmentMessage`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -115,6 +117,19 @@ pub enum Body {
         segment: SegmentId,
         /// The numbers of the blocks.
         blocks: Range<u32>,
+    },
+    /// Asks a holder for its segments that may have keys of the sender's shard. The answer is [`Self::Segments`]. It needs
+    /// protocol version 5.
+    ListSegments {
+        /// The last ID of the previous page.
+        after: Option<SegmentId>,
+    },
+    /// One page of the sender's segments.
+    Segments {
+        /// That of the request.
+        after: Option<SegmentId>,
+        /// In ascending order.
+        ids: Vec<SegmentId>,
     },
 }
 

@@ -105,7 +105,11 @@ impl Holder {
                 copies.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
                 self.update_sizes();
             }
-            (Body::Report(_) | Body::Shed(_) | Body::Data { .. }, _) | (_, Role::Holder | Role::Exporter) => {}
+            (Body::ListSegments { after }, Role::Primary(shard)) => {
+                self.send_message(from, Body::Segments { after, ids: self.list_segments(shard, after) });
+            }
+            (Body::Report(_) | Body::Shed(_) | Body::Data { .. } | Body::Segments { .. }, _)
+            | (_, Role::Holder | Role::Exporter) => {}
         }
     }
 

@@ -4,7 +4,7 @@
 //! that a restart has forgotten, need no state on the disk.
 
 use super::Holder;
-use crate::{Address, Body, CopyId, Role};
+use crate::{Address, Body, CopyId, MAX_LISTED_SEGMENT_COUNT, Role, SegmentId};
 use listcast_directory::{Context, Directory, ShardId};
 use listcast_wire::{Backoff, Threshold, ThresholdKind, Time};
 use std::collections::BTreeMap;
@@ -79,6 +79,15 @@ impl Holder {
         if let Some(copy) = self.copies.get_mut(id) {
             copy.releases.retain(|release| !is_overlapping(release.shard, shard));
         }
+    }
+
+    /// Returns the first segments beyond `after` that a shard which overlaps `shard` has built.
+    pub(super) fn list_segments(&self, shard: ShardId, after: Option<SegmentId>) -> Vec<SegmentId> {
+        let ids = self.copies.keys().map(|id| id.segment);
+        let mut ids = Vec::from_iter(ids.filter(|&id| after < Some(id) && is_overlapping(id.origin.shard, shard)));
+        ids.dedup();
+        ids.truncate(MAX_LISTED_SEGMENT_COUNT.get());
+        ids
     }
 
     pub(super) fn send_due_reports(&mut self, context: &Context) {

@@ -2,15 +2,19 @@
 //!
 //! The data is a series of *extents* in key order, and then their list. An extent has the rows of consecutive messages of
 //! one group, within one lookup prefix. So it never spans a skip of the sequences. Other extents are
-//! [buckets of idempotency keys](super::key_extents).
+//! [buckets of idempotency keys](super::key_extents). A rewritten segment ends with a *trailer*, by which a shard that has no
+//! record of it finds its list.
 
 use super::key_extents::{self, Bucket, BucketBuilder, ListedKeys, SealedKey, Slot};
 use super::rows::{self, kind};
 use bytes::Bytes;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
+use listcast_holder::UniqueId;
 use listcast_storage::{Read, Row, Storage};
-use listcast_wire::{Threshold, ThresholdKind, as_positional, decode_tagged, encode_tagged, encode_tagged_into};
+use listcast_wire::{
+    Threshold, ThresholdKind, as_positional, decode_tagged, encode, encode_tagged, encode_tagged_into,
+};
 use minicbor::{Decode, Encode};
 use std::ops::Range;
 
@@ -22,6 +26,8 @@ pub(crate) const MAX_LIST_BYTES: usize = 64 << 10;
 const MAX_FINGERPRINT_BYTES: usize = 256 << 10;
 /// The size of an element of the list without its group's name.
 const LISTED_EXTENT_BYTES: usize = 16;
+/// The offset of the list, and a checksum that also covers the IDs of the cluster and of the segment.
+pub(crate) const TRAILER_BYTES: u32 = 12;
 
 /// An element of a segment's list. An extent starts where the previous one ends.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -76,6 +82,14 @@ impl Extent {
     pub fn get_last_sequence(&self) -> Sequence {
         self.first.saturating_add(self.later_count.into())
     }
+
+    /// Returns the key of its location or fingerprint row.
+    pub fn get_row_key(&self) -> Vec<u8> {
+        match self.keys {
+            Some(_) => Bucket(self.first).get_row_key(self.group.get_hash()),
+            None => get_location_key(&self.group, self.get_last_sequence()),
+        }
+    }
 }
 
 /// Builds the data of one segment from message rows in key order.
@@ -95,6 +109,23 @@ pub(crate) struct PackedSegment {
     pub data: Vec<u8>,
     pub list_offset: u32,
     pub extents: Vec<Extent>,
+}
+
+impl PackedSegment {
+    pub fn append_trailer(&mut self, cluster_id: [u8; 16], origin: UniqueId) {
+        self.data.extend(encode_trailer(self.list_offset, cluster_id, origin));
+    }
+}
+
+fn encode_trailer(list_offset: u32, cluster_id: [u8; 16], origin: UniqueId) -> Vec<u8> {
+    let checksum = xxhash_rust::xxh3::xxh3_64(&encode(&(list_offset, cluster_id, origin)));
+    [&list_offset.to_le_bytes()[..], &checksum.to_le_bytes()].concat()
+}
+
+/// Returns the offset of the list, if the cluster `cluster_id` has written `trailer` for the segment `origin`.
+pub(crate) fn decode_list_offset(trailer: &[u8], cluster_id: [u8; 16], origin: UniqueId) -> Option<u32> {
+    let list_offset = u32::from_le_bytes(*trailer.first_chunk()?);
+    (trailer == encode_trailer(list_offset, cluster_id, origin)).then_some(list_offset)
 }
 
 impl SegmentPacker {
@@ -232,14 +263,23 @@ pub(super) fn put_locations(storage: &mut dyn Storage, shard: ShardId, index: u6
             key_extents::put_fingerprints(storage, index, extent, location);
             continue;
         }
-        let key = rows::get_sequence_key(kind::LOCATION, &extent.group, extent.get_last_sequence());
-        storage.put_row(&key, index, &encode_tagged(&location));
+        storage.put_row(&extent.get_row_key(), index, &encode_tagged(&location));
     }
 }
 
 /// Returns the read of the locations of the messages from `first` to [`rows::get_last_readable`].
 pub(crate) fn get_location_read(name: &GroupName, first: Sequence) -> Read {
-    Read::Lookup { first_key: rows::get_sequence_key(kind::LOCATION, name, first).into(), last_byte: u8::MAX }
+    Read::Lookup { first_key: get_location_key(name, first).into(), last_byte: u8::MAX }
+}
+
+pub(crate) fn get_location_key(name: &GroupName, last: Sequence) -> Vec<u8> {
+    rows::get_sequence_key(kind::LOCATION, name, last)
+}
+
+/// Returns the group, the first and the last sequence of the extent, if `row` is a location row.
+pub(crate) fn parse_location_row(row: &Row) -> Option<(GroupName, Sequence, Sequence)> {
+    let (name, last) = rows::parse_sequence_key(kind::LOCATION, &row.key)?;
+    Some((name, decode_location(row)?.0.first, last))
 }
 
 /// Returns the location in `row`, and the last sequence of its extent.
@@ -250,6 +290,20 @@ pub(crate) fn decode_location(row: &Row) -> Option<(Location, Sequence)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn trailer_is_valid_only_for_its_cluster_and_its_segment() {
+        let mut packer = SegmentPacker::new(0);
+        packer.add_message("room".parse().unwrap(), 7, "ab".into());
+        let mut packed = packer.finish_segment().unwrap();
+        let origin = UniqueId { shard: ShardId::ROOT, position: Default::default(), counter: 1 };
+        packed.append_trailer([1; 16], origin);
+        let trailer = &packed.data[packed.data.len() - TRAILER_BYTES as usize..];
+        assert_eq!(decode_list_offset(trailer, [1; 16], origin), Some(packed.list_offset));
+        assert_eq!(decode_list_offset(trailer, [2; 16], origin), None);
+        assert_eq!(decode_list_offset(trailer, [1; 16], UniqueId { counter: 2, ..origin }), None);
+        assert_eq!(decode_extent_list(&packed.data[packed.list_offset as usize..]).unwrap().len(), 1);
+    }
 
     #[test]
     fn extent_ends_at_a_skip_a_lookup_prefix_another_group_and_its_size_limit() {

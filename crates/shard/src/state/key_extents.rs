@@ -136,7 +136,7 @@ impl Bucket {
         (self.0 >> 32) as u32 & 0xf
     }
 
-    fn get_row_key(self, group_hash: u64) -> Vec<u8> {
+    pub(super) fn get_row_key(self, group_hash: u64) -> Vec<u8> {
         let (digits, slot) = ((self.0 as u32).to_be_bytes(), self.get_slot().to_be_bytes());
         rows::create_key(group_hash, kind::FINGERPRINTS, &[&[self.get_depth() as u8], &digits, &slot])
     }
@@ -237,8 +237,7 @@ pub(crate) fn parse_row_key(row_key: &[u8]) -> Option<(u64, u128)> {
 /// Puts the fingerprint row of `extent`, for the segment that the entry at `index` adds.
 pub(super) fn put_fingerprints(storage: &mut dyn Storage, index: u64, extent: &Extent, location: Location) {
     let fingerprints = extent.keys.as_ref().map_or(&[][..], |keys| &keys.fingerprints);
-    let key = Bucket(extent.first).get_row_key(extent.group.get_hash());
-    storage.put_row(&key, index, &encode_tagged(&FingerprintRow { location, fingerprints }));
+    storage.put_row(&extent.get_row_key(), index, &encode_tagged(&FingerprintRow { location, fingerprints }));
 }
 
 /// Returns the location in the fingerprint row `row`, and whether its bucket may have the key with `suffix`.

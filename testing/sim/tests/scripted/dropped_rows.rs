@@ -356,3 +356,46 @@ fn forced_recovery_keeps_the_readable_extents_of_a_damaged_segment() -> TestResu
     assert!((1090..1100).contains(&delivered_count), "{delivered_count} messages; a segment has 65");
     Ok(())
 }
+
+#[test]
+fn forced_recovery_from_logs_that_precede_a_rewrite_keeps_its_messages_and_keys() -> TestResult {
+    let mut simulation = start_sealing_cluster(64 * PAYLOAD_BYTES)?;
+    simulation.complete_call(SENDER, 1, Action::Create { members: vec![RECEIVER], is_open: true })?;
+    let seal_keyed_sends = |simulation: &mut Simulation| {
+        let mut sends = Vec::new();
+        for _ in 0..5 {
+            let send = simulation.create_send(SENDER, 10, true);
+            sends.push((send.clone(), simulation.complete_call(SENDER, GROUP, send)?));
+        }
+        for _ in 0..62 {
+            let send = simulation.create_send(SENDER, PAYLOAD_BYTES, false);
+            simulation.complete_call(SENDER, 1, send)?;
+        }
+        simulation.advance_time(SECOND * 30).map(|()| sends)
+    };
+    let kept_sends = seal_keyed_sends(&mut simulation)?;
+    let old_segments = simulation.list_sealed_segments();
+    let old_images = Vec::from_iter(iter_storage_peers().map(|peer| simulation.copy_image(peer)));
+    // The rewrites also have messages and keys that the old logs lack.
+    let undone_sends = seal_keyed_sends(&mut simulation)?;
+    simulation.complete_call(SENDER, 1, Action::Purge { is_operator: false })?;
+    simulation.advance_time(SECOND * 30)?;
+    assert!(simulation.list_sealed_segments().keys().all(|id| !old_segments.contains_key(id)));
+    for (peer, old_image) in iter_storage_peers().zip(old_images) {
+        let image = simulation.capture_image(peer).with_shards_of(&old_image);
+        simulation.restore_image(peer, &image)?;
+    }
+    apply_faults(&mut simulation, iter_storage_peers().map(Fault::Start))?;
+    simulation.advance_time(SECOND * 30)?;
+    accept_row_loss(&mut simulation)?;
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    simulation.advance_time(SECOND * 30)?;
+    assert_eq!(count_messages(&simulation, RECEIVER), kept_sends.len());
+    for (send, expected) in kept_sends {
+        assert_eq!(simulation.complete_call(SENDER, GROUP, send)?, expected);
+    }
+    let (send, undone_result) = undone_sends[0].clone();
+    let result = simulation.complete_call(SENDER, GROUP, send)?;
+    assert!(matches!(result, CallResult::Acknowledged(_)) && result != undone_result, "{result:?}");
+    Ok(())
+}

@@ -7,7 +7,7 @@ use super::placement::Holder;
 use super::rewrites::Rewrite;
 use super::sealing::Scan;
 use crate::service::Server;
-use crate::state::extents::PackedSegment;
+use crate::state::extents::{PackedSegment, TRAILER_BYTES};
 use crate::state::segments::{Placement, Segment, SegmentEntry, SegmentIndex};
 use itertools::Itertools;
 use listcast_holder::{Address, Body, CopyId, CopyState, MAX_SEGMENT_BYTES, Role, SegmentId};
@@ -35,7 +35,7 @@ const MAX_RETRY_DELAY: Threshold<Duration> =
 pub(super) enum Purpose {
     /// It replaces a segment without a usable copy by its rows.
     Rebuild,
-    /// It replaces a segment that an operator has given up by the extents that are still readable.
+    /// It replaces a segment that an operator has given up by the extents that are still readable, also in unlisted segments.
     Salvage,
     /// It is the next segment of the run.
     Run,
@@ -189,12 +189,16 @@ impl Server<'_> {
             return self.postpone_draft("a replaced segment has been repaired or removed");
         }
         match packed {
-            Some(packed) if packed.data.len() > MAX_SEGMENT_BYTES as usize => {
+            Some(packed) if packed.data.len() > (MAX_SEGMENT_BYTES - TRAILER_BYTES) as usize => {
                 self.postpone_draft("the segment is too large")
             }
-            Some(packed) => {
-                let id = SegmentId { origin: self.issue_id(), data_bytes: packed.data.len() as u32 };
+            Some(mut packed) => {
+                let origin = self.issue_id();
                 let draft = self.service.segments.drafts.current.as_mut().expect("the draft is current");
+                if matches!(draft.phase, Phase::Rewriting(_)) {
+                    packed.append_trailer(self.context.directory.cluster_id(), origin);
+                }
+                let id = SegmentId { origin, data_bytes: packed.data.len() as u32 };
                 draft.phase = Phase::Placing(Placing { id, packed, copies: Vec::new(), failed_holders: Vec::new() });
                 self.continue_placing(id);
             }

@@ -23,7 +23,7 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) struct Health {
     /// Since when each of these segments has had no usable copy.
     unreadable_since: BTreeMap<SegmentId, Time>,
-    /// Those of them whose loss is accepted, and of which a live holder may still supply a part.
+    /// Those of them whose loss is accepted. A damaged copy or an unlisted segment may still supply a part.
     given_up_ids: BTreeSet<SegmentId>,
     /// Whether every listed holder has answered or timed out, at some time since the activation.
     is_surveyed: bool,
@@ -75,6 +75,9 @@ impl Server<'_> {
             self.environment.send_report(ShardReport::Segments { shard, epoch, summary: summary.into() });
         }
         self.review_missing_segments(missing_indexes);
+        if self.service.segments.health.given_up_ids.is_empty() {
+            self.end_unlisted_search();
+        }
     }
 
     /// Returns the index up to which a segment must be added again, because an accepted loss may have taken its location
@@ -108,13 +111,14 @@ impl Server<'_> {
         })
     }
 
-    pub(super) fn find_given_up_segment(&self) -> Option<SegmentIndex> {
+    pub(super) fn list_given_up_segments(&self) -> Vec<SegmentIndex> {
         let ids = self.service.segments.health.given_up_ids.iter();
-        ids.filter_map(|&id| Some(self.state.segments.find_segment(id)?.0)).find(|&index| self.is_given_up(index))
+        let indexes = ids.filter_map(|&id| Some(self.state.segments.find_segment(id)?.0));
+        indexes.filter(|&index| self.is_given_up(index)).collect()
     }
 
     /// Gives up the missing segments, together with the rows that no live replica has. What is left of them is kept: their
-    /// rows, or the readable extents of damaged copies.
+    /// rows, or the readable extents of damaged copies and of unlisted segments.
     pub(in crate::service) fn give_up_missing_segments(&mut self) {
         if self.state.segments.len() == 0 {
             return;
@@ -130,9 +134,8 @@ impl Server<'_> {
             tracing::error!(shard = %self.state.shard, %id, "giving up a sealed segment that no live holder has intact");
             if !self.state.header.sealing.has_dropped_rows_of(segment) {
                 self.set_holders(index, Vec::new());
-            } else if self.list_sources(segment).is_empty() {
-                self.remove_segment(index);
             } else {
+                self.service.segments.unlisted_search.get_or_insert_default();
                 self.service.segments.health.given_up_ids.insert(id);
             }
         }

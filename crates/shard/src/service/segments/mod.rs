@@ -18,6 +18,7 @@ mod removals;
 mod rewrites;
 mod row_scan;
 mod sealing;
+mod unlisted;
 
 use super::{Server, Service};
 use crate::outbox::ShardOutput;
@@ -41,6 +42,8 @@ enum ReadPurpose {
     Extents(reads::ExtentRead),
     ExtentList(SegmentIndex),
     Rewrite,
+    UnlistedTrailer,
+    UnlistedList,
 }
 
 #[derive(Default)]
@@ -59,6 +62,8 @@ pub(super) struct Segments {
     expiry: expiry::Expiry,
     missing_scans: missing::MissingScans,
     removals: removals::Removals,
+    /// Present while segments are given up.
+    unlisted_search: Option<Box<unlisted::UnlistedSearch>>,
     reader: RangeReader,
     /// The segment and the range of data of each running read of `reader`.
     range_reads: BTreeMap<RangeReadId, (ReadPurpose, SegmentId, Range<u32>)>,
@@ -113,6 +118,7 @@ impl Server<'_> {
         self.repeat_orders();
         if !self.is_backlogged() {
             let lost_index = self.review_copies();
+            self.review_unlisted_search();
             self.review_expiry();
             self.review_drop();
             self.review_drafts(lost_index);
@@ -136,7 +142,9 @@ impl Server<'_> {
                     self.shed_copies(&holder, copies);
                 }
             }
+            Body::Segments { after, ids } => self.handle_segment_list(from.endpoint, after, ids),
             Body::ReadData { .. }
+            | Body::ListSegments { .. }
             | Body::ReadInBackground { .. }
             | Body::Place(_)
             | Body::PlaceWithin { .. }
@@ -161,6 +169,7 @@ impl Server<'_> {
     pub(super) fn handle_segment_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
         self.handle_scan_read(id, result)
             .and_then(|result| self.handle_missing_read(id, result))
+            .and_then(|result| self.handle_salvage_read(id, result))
             .and_then(|result| self.handle_location_read(id, result))
             .and_then(|result| self.handle_fingerprint_read(id, result))
             .and_then(|result| self.complete_from_segments(id, result))
@@ -170,9 +179,13 @@ impl Server<'_> {
     /// Starts reading `range` of the data of the listed segment at `index`.
     fn start_range_read(&mut self, index: SegmentIndex, range: Range<u32>, purpose: ReadPurpose) {
         let segment = self.state.segments.get_segment(index).expect("the caller has just found the segment");
-        let (sources, segments) = (self.list_sources(segment), &mut self.service.segments);
-        let id = segments.reader.start_read(self.context, segment.id, segment.id.find_blocks(&range), sources);
-        segments.range_reads.insert(id, (purpose, segment.id, range));
+        self.start_block_read(segment.id, range, self.list_sources(segment), purpose);
+    }
+
+    fn start_block_read(&mut self, segment: SegmentId, range: Range<u32>, sources: Vec<Address>, purpose: ReadPurpose) {
+        let segments = &mut self.service.segments;
+        let id = segments.reader.start_read(self.context, segment, segment.find_blocks(&range), sources);
+        segments.range_reads.insert(id, (purpose, segment, range));
     }
 
     fn poll_range_reads(&mut self) {
@@ -183,6 +196,8 @@ impl Server<'_> {
                 ReadPurpose::Extents(read) => self.handle_extents(read, data, unverified),
                 ReadPurpose::ExtentList(index) => self.handle_extent_list(index, data),
                 ReadPurpose::Rewrite => self.handle_rewrite_read(data),
+                ReadPurpose::UnlistedTrailer => self.handle_unlisted_trailer(segment, data),
+                ReadPurpose::UnlistedList => self.handle_unlisted_list(segment, data),
             }
         }
         while let Some((to, body)) = self.service.segments.reader.poll_request() {

@@ -22,7 +22,7 @@ pub(super) struct Holder {
 }
 
 impl Holder {
-    fn from_index(directory: &Directory, index: PeerIndex) -> Option<Self> {
+    pub fn from_index(directory: &Directory, index: PeerIndex) -> Option<Self> {
         let record = directory.get_peer(index).filter(|record| record.is_storage && record.is_live())?;
         let (endpoint, is_draining) = (record.get_endpoint(index), record.state == PeerState::Draining);
         Some(Self { endpoint, peer: record.peer_id, host: record.host, site: record.site, is_draining })

@@ -2,19 +2,25 @@
 //! message counts as sparse.
 //!
 //! It reads their lists, and then their live extents in key order, one paced range at a time.
+//! A salvage also reads the [unlisted](super::unlisted) extents that overlap those of its segment.
 
 use super::ReadPurpose;
 use super::drafts::{Draft, Phase, Purpose};
+use super::row_scan::RowScan;
+use super::unlisted::UnlistedExtent;
 use crate::service::Server;
-use crate::state::extents::{self, Location, SegmentPacker};
+use crate::state::extents::{self, Extent, Location, SegmentPacker};
 use crate::state::key_extents::{Bucket, SealedKey};
 use crate::state::rows;
 use crate::state::segments::{SegmentIndex, get_shard_keys};
+use bytes::Bytes;
 use itertools::Itertools;
-use listcast_group::GroupName;
-use listcast_storage::{KeyRange, Region};
+use listcast_group::{GroupName, Sequence};
+use listcast_holder::SegmentId;
+use listcast_storage::{KeyRange, Read, ReadId, ReadResult, Region};
 use listcast_wire::Time;
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Segments below this size are merged once there are this many, which keeps the table of a long history short.
@@ -24,23 +30,42 @@ const MAX_INPUT_COUNT: usize = 64;
 /// A read takes adjacent extents up to this size, and the next one waits for as long as this rate needs.
 const READ_BYTES: u32 = 64 << 10;
 const BYTES_PER_MICROSECOND: u64 = 8;
+const SCAN_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Listed(SegmentIndex),
+    Unlisted(SegmentId),
+}
 
 struct LiveExtent {
-    segment_index: SegmentIndex,
+    source: Source,
     name: GroupName,
     location: Location,
     has_keys: bool,
+    /// The sequences, or the bucket, of the replaced extent that it supplies. A salvage may have several for one.
+    replaced: RangeInclusive<Sequence>,
+}
+
+impl LiveExtent {
+    fn get_sort_key(&self) -> (Vec<u8>, bool) {
+        (rows::get_message_key(&self.name, *self.replaced.start()), self.has_keys)
+    }
 }
 
 /// A draft that is being read from other segments.
 pub(super) struct Rewrite {
     /// The inputs whose lists have yet to be read. The last one goes first.
-    unlisted_indexes: Vec<SegmentIndex>,
+    unread_indexes: Vec<SegmentIndex>,
+    /// The scan of the location rows with which a salvage starts, and its running read.
+    location_scan: Option<(ReadId, RowScan)>,
     extents: VecDeque<LiveExtent>,
     /// The number of `extents` in the running read.
     reading_count: usize,
     /// When the next read starts, unless one is running.
     pub read_time: Option<Time>,
+    /// What has been read for the current replaced extent.
+    values: Vec<(Sequence, Bytes)>,
     packer: SegmentPacker,
 }
 
@@ -68,9 +93,55 @@ impl Server<'_> {
     }
 
     pub(super) fn start_salvage(&mut self) {
-        if let Some(index) = self.find_given_up_segment() {
-            self.start_copying(Purpose::Salvage, vec![index]);
+        let Some(search) = self.service.segments.unlisted_search.as_ref().filter(|next| next.is_finished()) else {
+            return;
+        };
+        let has_unlisted_extents = search.has_extents();
+        let has_source = |segment| has_unlisted_extents || !self.list_sources(segment).is_empty();
+        let (readable, lost): (Vec<_>, Vec<_>) = (self.list_given_up_segments().into_iter())
+            .partition(|&index| self.state.segments.get_segment(index).is_some_and(has_source));
+        lost.into_iter().for_each(|index| self.remove_segment(index));
+        let Some(&index) = readable.first() else { return };
+        self.start_copying(Purpose::Salvage, vec![index]);
+        if let Some(region) = self.state.find_location_region(index).filter(|_| has_unlisted_extents) {
+            self.continue_location_scan(RowScan::new(region));
         }
+    }
+
+    /// Returns `result` unless the salvage has started that read.
+    pub(super) fn handle_salvage_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
+        let scan = self.find_rewrite().and_then(|(_, next)| next.location_scan.take_if(|(read_id, _)| *read_id == id));
+        let Some((_, mut rows)) = scan else { return Some(result) };
+        if result.is_complete {
+            rows.add_result(result);
+            self.continue_location_scan(rows);
+        } else {
+            self.postpone_draft("no replica has supplied the location rows of a hole");
+        }
+        None
+    }
+
+    /// Adds the unlisted extents that overlap those of the location rows in `rows`, and reads further rows.
+    fn continue_location_scan(&mut self, mut rows: RowScan) {
+        let segments = &mut self.service.segments;
+        let (Some(Draft { phase: Phase::Rewriting(rewrite), .. }), Some(search)) =
+            (segments.drafts.current.as_deref_mut(), &segments.unlisted_search)
+        else {
+            return;
+        };
+        let overlapping = std::iter::from_fn(|| rows.pop_row()).flat_map(|row| search.find_overlapping_extents(&row));
+        for (replaced, UnlistedExtent { segment, name, location, has_keys }) in overlapping {
+            rewrite.extents.push_back(LiveExtent {
+                source: Source::Unlisted(segment),
+                name,
+                location,
+                has_keys,
+                replaced,
+            });
+        }
+        let start_read = |region: &Region| self.environment.storage.start_read(Read::Scan(region.clone()), SCAN_BYTES);
+        rewrite.location_scan = rows.get_next_read().map(start_read).map(|read_id| (read_id, rows));
+        rewrite.read_time = rewrite.location_scan.is_none().then_some(self.context.now);
     }
 
     fn start_copying(&mut self, purpose: Purpose, indexes: Vec<SegmentIndex>) {
@@ -84,7 +155,9 @@ impl Server<'_> {
             && self.check_candidate_hosts(purpose)
         {
             let rewrite = Rewrite {
-                unlisted_indexes: indexes.clone(),
+                unread_indexes: indexes.clone(),
+                location_scan: None,
+                values: Vec::new(),
                 extents: VecDeque::new(),
                 reading_count: 0,
                 read_time: Some(self.context.now),
@@ -108,21 +181,27 @@ impl Server<'_> {
         if rewrite.read_time.take_if(|time| *time <= now).is_none() {
             return;
         }
-        let (index, range) = if let Some(&index) = rewrite.unlisted_indexes.last() {
-            (index, None)
+        let (source, range) = if let Some(&index) = rewrite.unread_indexes.last() {
+            (Source::Listed(index), None)
         } else if let Some(first) = rewrite.extents.front() {
             let start = first.location.range.start;
             // A salvage loses only the extents that are unreadable themselves.
             let is_in_read = |(previous, next): &(&LiveExtent, &LiveExtent)| {
-                (next.segment_index, next.location.range.start) == (first.segment_index, previous.location.range.end)
+                (next.source, next.location.range.start) == (first.source, previous.location.range.end)
                     && next.location.range.end - start <= READ_BYTES
                     && purpose != Purpose::Salvage
             };
             rewrite.reading_count = 1 + rewrite.extents.iter().tuple_windows().take_while(is_in_read).count();
-            (first.segment_index, Some(start..rewrite.extents[rewrite.reading_count - 1].location.range.end))
+            (first.source, Some(start..rewrite.extents[rewrite.reading_count - 1].location.range.end))
         } else {
             let packed = std::mem::replace(&mut rewrite.packer, SegmentPacker::new(0)).finish_segment();
             return self.place_draft(packed);
+        };
+        let index = match source {
+            Source::Listed(index) => index,
+            Source::Unlisted(id) => {
+                return self.start_unlisted_read(id, range.unwrap_or_default(), ReadPurpose::Rewrite);
+            }
         };
         let Some(segment) = self.state.segments.get_segment(index) else {
             return self.postpone_draft("a rewritten segment has been removed");
@@ -136,7 +215,7 @@ impl Server<'_> {
         let read_time = self.context.now + delay;
         let Some((purpose, rewrite)) = self.find_rewrite() else { return };
         rewrite.read_time = Some(read_time);
-        let result = match rewrite.unlisted_indexes.pop() {
+        let result = match rewrite.unread_indexes.pop() {
             Some(index) => self.add_live_extents(index, data),
             None => self.pack_live_messages(data),
         };
@@ -145,48 +224,67 @@ impl Server<'_> {
         }
     }
 
-    fn add_live_extents(&mut self, segment_index: SegmentIndex, list_data: Option<Vec<u8>>) -> Option<()> {
-        let listed = extents::decode_extent_list(&list_data?)?;
-        let live = extents::iter_locations(&listed).filter(|(next, _)| {
-            self.iter_retained_ranges(next).next().is_some() || self.state.has_unexpired_keys(next)
-        });
-        let live = live.map(|(next, location)| LiveExtent {
-            segment_index,
+    /// Returns whether `extent` has a retained message or an unexpired key.
+    pub(super) fn is_extent_live(&self, extent: &Extent) -> bool {
+        self.iter_retained_ranges(extent).next().is_some() || self.state.has_unexpired_keys(extent)
+    }
+
+    fn add_live_extents(&mut self, index: SegmentIndex, list_data: Option<Vec<u8>>) -> Option<()> {
+        let listed = list_data.and_then(|data| extents::decode_extent_list(&data));
+        let live = listed.iter().flat_map(|listed| extents::iter_locations(listed));
+        let live = live.filter(|(next, _)| self.is_extent_live(next)).map(|(next, location)| LiveExtent {
+            source: Source::Listed(index),
             name: next.group.clone(),
             location,
             has_keys: next.keys.is_some(),
+            replaced: next.first..=next.get_last_sequence(),
         });
         let (live, (_, rewrite)) = (live.collect_vec(), self.find_rewrite()?);
         rewrite.extents.extend(live);
-        if rewrite.unlisted_indexes.is_empty() {
-            rewrite
-                .extents
-                .make_contiguous()
-                .sort_by_cached_key(|next| rows::get_message_key(&next.name, next.location.first));
+        if rewrite.unread_indexes.is_empty() {
+            rewrite.extents.make_contiguous().sort_by_cached_key(LiveExtent::get_sort_key);
         }
-        Some(())
+        listed.map(drop)
     }
 
+    /// Returns `None` if `data` lacks an extent of the running read.
     fn pack_live_messages(&mut self, data: Option<Vec<u8>>) -> Option<()> {
-        let Phase::Rewriting(rewrite) = &mut self.service.segments.drafts.current.as_mut()?.phase else { return None };
-        let (read_extents, data) = (rewrite.extents.drain(..rewrite.reading_count).collect_vec(), data?);
-        let mut remaining = &data[..];
-        for LiveExtent { name, location, has_keys, .. } in read_extents {
-            let (group, bytes) = (self.state.groups.get(&name), remaining.split_off(..location.range.len())?);
-            let values = extents::decode_extent(&name, &location, bytes)?;
-            if has_keys {
-                let mut keys: Vec<_> =
-                    values.iter().map(|next| SealedKey::decode_value(&next.1)).collect::<Option<_>>()?;
-                keys.retain(|key| self.state.find_sealable_key_group(name.get_hash(), key.get_index()).is_some());
-                rewrite.packer.add_bucket(name, Bucket(location.first), &keys);
+        let Draft { region, phase: Phase::Rewriting(rewrite), .. } =
+            self.service.segments.drafts.current.as_deref_mut()?
+        else {
+            return None;
+        };
+        let (mut remaining, mut is_complete) = (data.as_deref().unwrap_or_default(), true);
+        for _ in 0..rewrite.reading_count {
+            let extent = rewrite.extents.pop_front()?;
+            let bytes = remaining.split_off(..extent.location.range.len());
+            let values = bytes.and_then(|bytes| extents::decode_extent(&extent.name, &extent.location, bytes));
+            is_complete &= values.is_some();
+            rewrite.values.extend(values.into_iter().flatten());
+            if rewrite.extents.front().is_some_and(|next| next.get_sort_key() == extent.get_sort_key()) {
                 continue;
             }
+            let (LiveExtent { name, replaced, has_keys, .. }, mut values) =
+                (extent, std::mem::take(&mut rewrite.values));
+            if has_keys {
+                let values = values.into_iter().map(|(_, value)| value).sorted().dedup();
+                let mut keys: Vec<_> = values.map(|value| SealedKey::decode_value(&value)).collect::<Option<_>>()?;
+                keys.retain(|key| {
+                    region.indexes.contains(&key.get_index())
+                        && self.state.find_sealable_key_group(name.get_hash(), key.get_index()).is_some()
+                });
+                rewrite.packer.add_bucket(name, Bucket(*replaced.start()), &keys);
+                continue;
+            }
+            values.sort_by_key(|(sequence, _)| *sequence);
+            values.dedup_by_key(|(sequence, _)| *sequence);
+            let group = self.state.groups.get(&name);
             for (sequence, value) in values {
-                if group.is_some_and(|group| group.is_sealable(sequence)) {
+                if replaced.contains(&sequence) && group.is_some_and(|group| group.is_sealable(sequence)) {
                     rewrite.packer.add_message(name.clone(), sequence, value);
                 }
             }
         }
-        Some(())
+        is_complete.then_some(())
     }
 }
