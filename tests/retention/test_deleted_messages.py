@@ -88,3 +88,30 @@ def test_deleted_payloads_leave_logs_rows_and_sealed_segments(start_cluster):
     assert read_history(member) == expected
     delivered = get_messages(member.receive_through(dict.fromkeys((("room", sequence) for sequence in expected), b"")))
     assert delivered == {("room", next): base64.b64decode(message["payload"]) for next, message in expected.items()}
+
+
+def test_replica_erases_a_dropped_message_although_it_has_missed_many_later_deletions(start_cluster):
+    cluster = start_cluster(3, 1, init_arguments=["--shards=1", "--replicas=3", "--write-quorum=2"])
+    (member,) = cluster.member_nodes
+    payload, later_payloads = (random.Random(seed).randbytes(16).hex().encode() * 8 for seed in (1, 2))
+    for group in ["room", "kept", "later"]:
+        member.create_group(group, [member])
+    # The live rows keep an ordinary compaction from rewriting the segment.
+    member.save_messages(["kept"], 500, 4096)
+    sequence = member.save_message("room", payload)
+    member.call_route("DELETE", f"/v1/groups/later/messages/{member.save_message('later', later_payloads)}")
+    require(poll_until(lambda: not find_payloads(cluster.nodes, [later_payloads]), 30), "no checkpoint has run")
+    absent_node = min(cluster.storage_nodes, key=lambda node: bool(node.get_field("primary_shards")))
+    absent_node.stop_process()
+    member.call_route("DELETE", f"/v1/groups/room/messages/{sequence}")
+    member.run_command("group", "purge", "room")
+    for _, later_sequence in member.save_messages(["later"], 300, 4096):
+        member.call_route("DELETE", f"/v1/groups/later/messages/{later_sequence}")
+    # After a restart, the other replicas lack the log that the absent one needs.
+    others = [node for node in cluster.storage_nodes if node is not absent_node]
+    cluster.stop_nodes(others)
+    require(find_payloads([absent_node], [payload]), "the absent replica lacks the payload")
+    cluster.start_nodes(cluster.storage_nodes)
+    cluster.wait_until_settled()
+    require(absent_node.get_metric("shard_installed_copy_total"), "the absent replica has got no snapshot")
+    assert poll_until(lambda: not find_payloads(cluster.nodes, [payload]), ERASURE_TIMEOUT_S)

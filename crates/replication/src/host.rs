@@ -39,13 +39,17 @@ pub struct ReplicaHost<M> {
     timers: Timers<[u8; 8]>,
     evacuation: Evacuation,
     is_handed_over: bool,
+    /// Whether the log had records of a copy that no checkpoint has, and their erasure has yet to be requested.
+    has_unerased_log: bool,
 }
 
 impl<M: StateMachine> ReplicaHost<M> {
     /// Loads the copies of the last checkpoint and replays the log. No copy has a role until a primary contacts it.
     pub fn open(storage: &mut dyn Storage) -> Result<Self, StorageError> {
+        let (table, has_unerased_log) = load_replicas(storage)?;
         let mut host = Self {
-            table: load_replicas(storage)?,
+            table,
+            has_unerased_log,
             state: HostState::default(),
             filler: HoleFiller::default(),
             row_server: RowServer::default(),
@@ -249,6 +253,9 @@ impl<M: StateMachine> ReplicaHost<M> {
         let (table, environment) = (&mut self.table, &mut Environment { context, storage, host: &mut self.state });
         self.remote_reads.run_timers(environment, table);
         self.filler.run(environment, table, &mut self.touched);
+        if std::mem::take(&mut self.has_unerased_log) {
+            environment.host.scheduler.request_discard_erasure(context.now);
+        }
         let (mut unstaged_bytes, mut live_bytes) = (0, 0u64);
         for copy in table.iter_copies_mut() {
             environment.host.scheduler.request_erasure(context.now, copy.state.take_erased_keys());

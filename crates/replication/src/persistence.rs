@@ -169,9 +169,11 @@ pub(crate) fn delete_keys(storage: &mut dyn Storage, keys: KeyRange) {
     storage.discard_rows(keys.into());
 }
 
-/// Loads the copies of the last checkpoint and replays the log.
-pub(crate) fn load_replicas<M: StateMachine>(storage: &mut dyn Storage) -> Result<ReplicaTable<M>, StorageError> {
-    let mut table = ReplicaTable::default();
+/// Loads the copies of the last checkpoint and replays the log. Also returns whether that has records of another copy.
+pub(crate) fn load_replicas<M: StateMachine>(
+    storage: &mut dyn Storage,
+) -> Result<(ReplicaTable<M>, bool), StorageError> {
+    let (mut table, mut has_foreign_record) = (ReplicaTable::default(), false);
     for copy in load_copies(storage)? {
         table.insert_replica(Replica::new(copy.shard, Some(copy)));
     }
@@ -184,6 +186,7 @@ pub(crate) fn load_replicas<M: StateMachine>(storage: &mut dyn Storage) -> Resul
             return;
         };
         table.split_down_to(shard);
+        has_foreign_record |= table.find_by_shard(shard).is_none();
         // Any other record follows a snapshot whose checkpoint did not complete.
         if let Some(copy) = table.find_by_shard(shard).and_then(|replica| replica.copy.as_mut())
             && copy.get_intact_position() == Some(batch.previous)
@@ -207,7 +210,7 @@ pub(crate) fn load_replicas<M: StateMachine>(storage: &mut dyn Storage) -> Resul
         }
         copy.reset_durability(0);
     }
-    Ok(table)
+    Ok((table, has_foreign_record))
 }
 
 fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCopy<M>>, StorageError> {

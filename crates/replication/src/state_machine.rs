@@ -85,4 +85,10 @@ pub trait StateMachine: Sized {
     fn take_erased_keys(&mut self) -> Vec<Bytes> {
         Vec::new()
     }
+
+    /// Returns whether rows of `old` may have to leave the disk although [`Self::take_erased_keys`] omits them. `old` is the
+    /// state that this one replaces, or `None` if that is damaged.
+    fn may_omit_erased_keys(&self, _old: Option<&Self>) -> bool {
+        false
+    }
 }

@@ -146,10 +146,18 @@ pub enum MaintenanceRequest {
     RewriteState,
     /// The log is truncated, or old and not verified by the scrub, or a lost block is replaced. Start a checkpoint.
     StartCheckpoint,
-    /// A compaction has kept rows of these keys. Pass them to [`Storage::erase_rows`] again.
-    RepeatErasure(Vec<Bytes>),
-    /// The files have rows that an earlier run has discarded. Call [`Storage::erase_rows`].
-    EraseDiscardedRows,
+    /// A compaction has kept these rows, or an earlier run has not finished their erasure. Pass them to
+    /// [`Storage::erase_rows`].
+    RepeatErasure(ErasedRows),
+}
+
+/// Dead rows whose bytes must leave the files. Those of a key that was discarded at every index are always included.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ErasedRows {
+    /// Their keys, as far as those are known.
+    pub keys: Vec<Bytes>,
+    /// Any dead row of these regions.
+    pub regions: Vec<Region>,
 }
 
 /// A write-ahead log, a *state* that is read only at start, and *rows* that are read at any time. Only the two methods
@@ -206,9 +214,13 @@ pub trait Storage: Send {
     /// is dropped or replaced; single rows are removed by compactions.
     fn discard_rows(&mut self, region: Region);
 
-    /// Must directly precede [`Storage::start_checkpoint`]. After that checkpoint, each segment is rewritten that has a row
-    /// of `keys`, or of a key that was discarded at every index. Two further checkpoints remove the earlier records from the log's files.
-    fn erase_rows(&mut self, keys: Vec<Bytes>);
+    /// Must directly precede [`Storage::start_checkpoint`]. After that checkpoint, each segment is rewritten that may have one
+    /// of `rows`. Two further checkpoints remove the earlier records from the log's files.
+    fn erase_rows(&mut self, rows: ErasedRows);
+
+    /// Stages whether the user has an erasure to start, or checkpoints of one. After a crash during an erasure, the
+    /// storage requests that of all its dead rows, because it does not store the keys.
+    fn set_erasure_pending(&mut self, is_pending: bool);
 
     /// Stages a hole: rows of `region` may exist that this storage lacks.
     fn add_hole(&mut self, region: Region);

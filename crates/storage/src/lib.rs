@@ -31,8 +31,8 @@ pub use image::{DiskImage, FileFault};
 pub use import::{Conversion, ImportTarget, RowVisitor, Version1Storage, copy_unchanged};
 pub use integrity::{Unsealed, get_sealed_bytes, seal, unseal};
 pub use interface::{
-    Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage, StorageError,
-    StorageHealth,
+    ErasedRows, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Row, Space, StateItem, Storage,
+    StorageError, StorageHealth,
 };
 pub use memory::{CrashOutcome, MemoryDisk, MemoryStorage};
 pub use region::{KeyRange, Region};

@@ -3,8 +3,8 @@
 use crate::engine::{Batch, Command, Event, LossId, Table};
 use crate::holes::Holes;
 use crate::{
-    KeyRange, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Row, Space, StateItem, Storage,
-    StorageError, StorageHealth,
+    ErasedRows, KeyRange, Liveness, LogItem, MaintenanceRequest, Read, ReadId, ReadResult, Region, Row, Space,
+    StateItem, Storage, StorageError, StorageHealth,
 };
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -254,9 +254,13 @@ impl<B: Backend> Storage for Store<B> {
         self.send_in_order(Command::Discard(Table::Rows, region));
     }
 
-    fn erase_rows(&mut self, keys: Vec<Bytes>) {
-        self.send_in_order(Command::Erase(keys));
+    fn erase_rows(&mut self, rows: ErasedRows) {
+        self.send_in_order(Command::Erase(rows));
         self.backend.erase_log();
+    }
+
+    fn set_erasure_pending(&mut self, is_pending: bool) {
+        self.send_in_order(Command::SetErasurePending(is_pending));
     }
 
     fn add_hole(&mut self, region: Region) {

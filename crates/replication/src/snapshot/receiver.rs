@@ -172,6 +172,9 @@ impl<M: StateMachine> SnapshotReceiver<M> {
     ) -> Option<()> {
         let state = self.take_state(&summary)?;
         let mut old_copy = copy.take();
+        if old_copy.as_ref().is_some_and(|old| state.may_omit_erased_keys((!old.is_damaged).then_some(&old.state))) {
+            environment.host.scheduler.request_range_erasure(environment.context.now, get_shard_keys(self.shard));
+        }
         let kept_index = old_copy.as_mut().map_or(0, |old_copy| {
             while old_copy.stage_change(environment.storage) {}
             old_copy.mark_staged();

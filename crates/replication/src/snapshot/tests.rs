@@ -226,7 +226,7 @@ fn holder_with_a_hole_supplies_the_rows_that_it_has_as_incomplete() {
 fn restart_on_full_disk(replica: &mut TestReplica) {
     replica.storage = MemoryStorage::open(replica.storage.get_disk().capture_image(CrashOutcome::default()));
     replica.storage.get_disk().set_full(true);
-    let mut table = load_replicas(&mut replica.storage).unwrap();
+    let (mut table, _) = load_replicas(&mut replica.storage).unwrap();
     replica.copy = table.find_by_shard(ShardId::ROOT).unwrap().copy.take();
 }
 

@@ -376,6 +376,10 @@ impl StateMachine for ShardState {
         std::mem::take(&mut self.erased_keys)
     }
 
+    fn may_omit_erased_keys(&self, old: Option<&Self>) -> bool {
+        self.has_unlisted_deletions(old)
+    }
+
     fn is_row_live(&self, key: &[u8], index: u64) -> bool {
         Self::is_row_live(self, key, index)
     }

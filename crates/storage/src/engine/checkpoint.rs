@@ -81,6 +81,7 @@ impl<D: Directory> Engine<D> {
             lost.is_replaced |= checkpoint.replaced_ids.contains(&lost.id);
         }
         let has_replaced_block = !checkpoint.replaced_ids.is_empty();
+        self.erasure.apply_staged_pending();
         self.install_manifest(manifest)?;
         self.compaction.is_requested |= has_replaced_block;
         self.compaction.add_masks(&masks);

@@ -199,8 +199,9 @@ impl<D: Directory> Engine<D> {
         let layers = [&self.staged].into_iter().chain(self.checkpoint.as_ref().map(|checkpoint| &checkpoint.layers));
         let masks: Vec<_> =
             layers.flat_map(|layers| &layers[Table::Rows as usize].masks).chain(&rewrite.masks).collect();
+        let liveness = Vec::from_iter(liveness.take(rows.len()));
+        self.events.extend(self.erasure.review_rows(rows.iter().zip(liveness.iter().copied())));
         for (row, liveness) in rows.iter().zip(liveness) {
-            self.events.extend(self.erasure.review_row(row, liveness));
             if liveness != Liveness::Dead && rewrite.live_key.as_ref() != Some(&row.key) {
                 rewrite.writer.add_row(&mut self.next_segment_id, &row.key, row.index, &row.value);
                 // A row that has been discarded since the start is of another log, and replaces nothing.

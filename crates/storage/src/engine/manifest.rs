@@ -85,6 +85,8 @@ pub(crate) struct Manifest {
     pub header: Header,
     /// The segments of each [`super::Table`], oldest first.
     pub tables: [Vec<TableSegment>; 2],
+    /// It is stored as a byte after the losses, and only if it is true.
+    pub has_unfinished_erasure: bool,
 }
 
 /// A lost block of rows: its segment, its number, its region, and whether it has been replaced.
@@ -131,7 +133,7 @@ impl ManifestFiles {
     }
 
     /// Returns the newest manifest of `files`, and notes whether the other one equals it.
-    fn decode_newest(&mut self, files: [Vec<u8>; 2]) -> Result<StoredManifest, ManifestError> {
+    fn decode_newest(&mut self, files: [Vec<u8>; 2]) -> Result<(StoredManifest, bool), ManifestError> {
         self.needs_rewrite = true;
         let is_identical = files[0] == files[1];
         let [first, second] = files.map(decode_manifest);
@@ -139,20 +141,20 @@ impl ManifestFiles {
         self.is_activated |= copies.iter().flatten().any(|(version, _)| *version == ACTIVATED_FORMAT_VERSION);
         self.has_earlier_version = copies.iter().flatten().any(|(version, _)| *version < self.get_version());
         let mut copies = copies.map(|copy| copy.map(|(_, manifest)| manifest));
-        if let [Some((first, ..)), Some((second, ..))] = &copies
+        if let [Some(((first, ..), _)), Some(((second, ..), _))] = &copies
             && first.storage_id != second.storage_id
         {
             return Err(io::Error::other("the two manifests belong to different storages").into());
         }
         let numbers =
-            copies.each_ref().map(|copy| copy.as_ref().map(|(header, ..)| (header.number, header.first_frame)));
+            copies.each_ref().map(|copy| copy.as_ref().map(|((header, ..), _)| (header.number, header.first_frame)));
         self.first_index = usize::from(numbers[1] < numbers[0]);
         let newest = copies[1 - self.first_index].take().ok_or(ManifestError::Lost)?;
-        self.needs_rewrite = !is_identical || newest.0.number < self.last_number;
+        self.needs_rewrite = !is_identical || newest.0.0.number < self.last_number;
         if self.needs_rewrite {
             tracing::warn!("a manifest is damaged or out of date, and is written again");
         }
-        self.last_number = self.last_number.max(newest.0.number);
+        self.last_number = self.last_number.max(newest.0.0.number);
         Ok(newest)
     }
 
@@ -175,8 +177,9 @@ impl ManifestFiles {
         loss_counters: &mut LossCounters,
     ) -> Result<(Manifest, Vec<Finding>), ManifestError> {
         let [first, second] = MANIFEST_NAMES.map(|name| directory.read_file(name, 0, usize::MAX));
-        let (header, stored_tables, losses) = self.decode_newest([first?, second?])?;
-        let (mut manifest, mut findings) = (Manifest { header, tables: Default::default() }, Vec::new());
+        let ((header, stored_tables, losses), has_unfinished_erasure) = self.decode_newest([first?, second?])?;
+        let (mut manifest, mut findings) =
+            (Manifest { header, tables: Default::default(), has_unfinished_erasure }, Vec::new());
         for (table, stored_segments) in [Table::State, Table::Rows].into_iter().zip(stored_tables) {
             for (summary, masks) in stored_segments {
                 let segment_id = summary.id;
@@ -241,6 +244,7 @@ fn encode_manifest(manifest: &Manifest, version: u64, number: u64) -> Vec<u8> {
     let stored: StoredManifest = (Header { number, ..manifest.header.clone() }, tables, losses.collect());
     let mut bytes = Vec::new();
     listcast_wire::encode_into(&(version, stored), &mut bytes);
+    bytes.extend(manifest.has_unfinished_erasure.then_some(1));
     seal(&mut bytes, 0, 0);
     bytes
 }
@@ -253,15 +257,15 @@ fn take_trailing_field<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Option<
     postcard::take_from_bytes(bytes).map(|(field, rest)| (Some(field), rest)).map_err(io::Error::other)
 }
 
-/// Returns the format version and the manifest, or `None` for a damaged file.
-fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, StoredManifest)>, ManifestError> {
+/// Returns the format version, the manifest and [`Manifest::has_unfinished_erasure`], or `None` for a damaged file.
+fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, (StoredManifest, bool))>, ManifestError> {
     let Some(unsealed) = unseal(&mut bytes, 0) else { return Ok(None) };
     match postcard::take_from_bytes(&bytes[..unsealed.data_bytes]).map_err(io::Error::other)? {
         (version, rest) if READABLE_VERSIONS.contains(&version) => {
             let ((header, tables), rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
             // Format version 3 has further bytes after the losses, which have no meaning now.
-            let (losses, _) = take_trailing_field(rest)?;
-            Ok(Some((version, (header, tables, losses.unwrap_or_default()))))
+            let (losses, rest) = take_trailing_field(rest)?;
+            Ok(Some((version, ((header, tables, losses.unwrap_or_default()), version > 3 && !rest.is_empty()))))
         }
         (version, _) => Err(ManifestError::UnsupportedVersion(version)),
     }
@@ -274,7 +278,7 @@ mod golden {
 
     fn create_lines() -> Vec<Line> {
         let (_, stored) = create_samples::<StoredManifest>(&[b"bytes"]).remove(0);
-        let manifest = Manifest { header: stored.0.clone(), tables: Default::default() };
+        let manifest = Manifest { header: stored.0.clone(), ..Default::default() };
         vec![
             Line::new("fields", &[&listcast_wire::encode(&stored)]),
             Line::new("file", &[&encode_manifest(&manifest, FORMAT_VERSION, 7)]),

@@ -52,7 +52,8 @@ pub enum Command {
     Merge(Region, Vec<Row>),
     Discard(Table, Region),
     /// See [`crate::Storage::erase_rows`].
-    Erase(Vec<Bytes>),
+    Erase(crate::ErasedRows),
+    SetErasurePending(bool),
     Read(Read, usize),
     StartCheckpoint {
         holes: Vec<Region>,
@@ -179,9 +180,7 @@ impl<D: Directory> Engine<D> {
         (self.manifest, findings) = self.manifest_files.read_manifest(&self.directory, &mut self.loss_counters)?;
         self.update_sizes();
         self.report_findings(&findings);
-        if self.manifest.tables[Table::Rows as usize].iter().any(|next| erasure::has_dropped_keys(&next.masks)) {
-            self.events.push_back(Event::Maintenance(MaintenanceRequest::EraseDiscardedRows));
-        }
+        self.resume_erasure();
         let used_names = self.get_segment_names();
         for name in self.directory.list_names()? {
             if name.starts_with(FILE_PREFIX) && !used_names.contains(&name) {
@@ -246,7 +245,8 @@ impl<D: Directory> Engine<D> {
                     layer.rows.retain(|SortKey { key, index, .. }, _| !region.contains(key, index.0));
                     layer.masks.push(region);
                 }
-                Command::Erase(keys) => self.erasure.staged_keys = Some(keys),
+                Command::Erase(rows) => self.erasure.staged_rows = Some(rows),
+                Command::SetErasurePending(is_pending) => self.erasure.staged_is_pending = Some(is_pending),
                 Command::Read(read, max_bytes) => {
                     if let Err(error) = self.execute_read(&read, max_bytes, &mut cache) {
                         self.commands.push_front(Command::Read(read, max_bytes));
@@ -282,7 +282,8 @@ impl<D: Directory> Engine<D> {
     }
 
     /// Makes `manifest` durable, and removes the segments that it no longer names.
-    fn install_manifest(&mut self, manifest: Manifest) -> io::Result<()> {
+    fn install_manifest(&mut self, mut manifest: Manifest) -> io::Result<()> {
+        manifest.has_unfinished_erasure = self.erasure.is_unfinished(&manifest);
         self.manifest_files.write_manifest(&mut self.directory, &manifest)?;
         let previous_names = self.get_segment_names();
         self.manifest = manifest;

@@ -1,7 +1,7 @@
 //! Removes the bytes of single dead rows, and of discarded ones, from the files. See `journal/message-deletion.md`.
 
 use super::Partition;
-use crate::Storage;
+use crate::{ErasedRows, Region, Storage};
 use bytes::Bytes;
 use listcast_wire::Time;
 use std::collections::BTreeSet;
@@ -9,14 +9,17 @@ use std::time::Duration;
 
 /// The requests of this time share their checkpoints and rewrites.
 const KEY_DELAY: Duration = Duration::from_secs(5);
-/// The same for discarded copies, whose erasure may rewrite every segment.
-pub(super) const DISCARD_DELAY: Duration = Duration::from_secs(20);
+/// The same for regions and discarded copies, whose erasure may rewrite every segment.
+const REGION_DELAY: Duration = Duration::from_secs(20);
 /// Each checkpoint empties one of the log's two files, except the first after a crash during a checkpoint.
 const CHECKPOINT_COUNT: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct Erasure {
     keys: BTreeSet<Bytes>,
+    regions: Vec<Region>,
+    /// What the storage was last told.
+    is_pending: bool,
     pub start_time: Option<Time>,
     is_due: bool,
     /// The checkpoints that the running erasure has yet to start.
@@ -24,7 +27,7 @@ pub(super) struct Erasure {
 }
 
 impl Erasure {
-    pub fn schedule_start(&mut self, time: Time) {
+    fn schedule_start(&mut self, time: Time) {
         self.start_time = Some(self.start_time.map_or(time, |earlier| earlier.min(time)));
     }
 
@@ -33,6 +36,21 @@ impl Erasure {
             self.keys.extend(keys);
             self.schedule_start(now + KEY_DELAY);
         }
+    }
+
+    /// Starts an erasure even without `regions`, for the discarded rows and the log.
+    pub fn add_regions(&mut self, now: Time, regions: Vec<Region>) {
+        self.regions.extend(regions);
+        self.schedule_start(now + REGION_DELAY);
+    }
+
+    pub fn repeat_erasure(&mut self, now: Time, ErasedRows { keys, regions }: ErasedRows) {
+        if keys.is_empty() || !regions.is_empty() {
+            self.add_regions(now, regions);
+        }
+        self.add_keys(now, keys);
+        // The storage has set that by itself.
+        self.is_pending = true;
     }
 
     /// Returns whether a checkpoint is needed.
@@ -52,9 +70,13 @@ impl Erasure {
             // Another replica may still supply these rows.
             let is_in_hole = |key: &&Bytes| storage.get_holes().iter().any(|hole| hole.keys.contains(key));
             self.add_keys(now, keys.iter().filter(is_in_hole).cloned().collect());
-            storage.erase_rows(keys);
+            storage.erase_rows(ErasedRows { keys, regions: std::mem::take(&mut self.regions) });
             self.remaining_checkpoint_count = CHECKPOINT_COUNT;
         }
         self.remaining_checkpoint_count = self.remaining_checkpoint_count.saturating_sub(1);
+        let is_pending = self.start_time.is_some() || self.remaining_checkpoint_count > 0;
+        if std::mem::replace(&mut self.is_pending, is_pending) != is_pending {
+            storage.set_erasure_pending(is_pending);
+        }
     }
 }

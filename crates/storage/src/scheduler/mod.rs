@@ -92,7 +92,12 @@ impl Scheduler {
 
     /// Has the rows and the log records of a deleted partition removed from the files.
     pub fn request_discard_erasure(&mut self, now: Time) {
-        self.erasure.schedule_start(now + erasure::DISCARD_DELAY);
+        self.erasure.add_regions(now, Vec::new());
+    }
+
+    /// Has all dead rows of `keys` removed from the files, by a rewrite of each segment that overlaps them.
+    pub fn request_range_erasure(&mut self, now: Time, keys: crate::KeyRange) {
+        self.erasure.add_regions(now, vec![keys.into()]);
     }
 
     /// Returns the number of completed checkpoints.
@@ -210,8 +215,7 @@ impl Scheduler {
                     partitions.iter_mut().for_each(|partition| partition.mark_all_dirty());
                     (self.is_checkpoint_requested, self.staging) = (true, None);
                 }
-                Some(MaintenanceRequest::RepeatErasure(keys)) => self.erasure.add_keys(now, keys),
-                Some(MaintenanceRequest::EraseDiscardedRows) => self.request_discard_erasure(now),
+                Some(MaintenanceRequest::RepeatErasure(rows)) => self.erasure.repeat_erasure(now, rows),
                 Some(MaintenanceRequest::StartCheckpoint) => self.is_checkpoint_requested = true,
             }
         }

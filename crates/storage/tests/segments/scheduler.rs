@@ -1,7 +1,7 @@
 //! Drives a storage with the scheduler and two small state machines.
 
 use super::*;
-use listcast_storage::{FileFault, Partition, Scheduler};
+use listcast_storage::{CrashOutcome, FileFault, Partition, Scheduler};
 use listcast_wire::Time;
 
 /// Each entry writes one row, and changes one of 50 records.
@@ -85,6 +85,12 @@ impl Host {
             self.scheduler.run(self.now, self.now.0, &mut self.storage, 0, self.machines.iter_mut());
             self.now = self.scheduler.poll_timeout().unwrap_or(self.now);
         }
+    }
+
+    fn restart_after_crash(&mut self) {
+        let image = self.storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
+        (self.storage, self.scheduler) = (MemoryStorage::open_automatic(image), Scheduler::default());
+        self.storage.load_state(&mut |_| {}).and(self.storage.replay_log(&mut |_, _| {})).unwrap();
     }
 
     fn count_rows(&mut self) -> [usize; 2] {
@@ -202,4 +208,27 @@ fn busy_record_waits_for_the_other_partitions_instead_of_being_staged_in_every_s
         staged_count += usize::from(!host.machines[0].dirty.contains(&u8::MAX));
     }
     assert_eq!((step_count, staged_count), (8, 1));
+}
+
+#[test]
+fn erasure_that_a_crash_has_interrupted_is_repeated_once_its_row_is_known_to_be_dead() {
+    let mut host = Host::new();
+    host.apply_entries(300, [true; 2]);
+    host.machines[0].first_live_index = 2;
+    host.scheduler.request_erasure(host.now, vec![[&[0, 1][..], &1u64.to_be_bytes()].concat().into()]);
+    host.scheduler.request_checkpoint();
+    while !host.scheduler.run(host.now, 0, &mut host.storage, 0, host.machines.iter_mut()) {
+        host.now = host.scheduler.poll_timeout().unwrap();
+    }
+    host.restart_after_crash();
+    assert_eq!(host.count_rows(), [300, 300]);
+    // The first rewrite keeps every row of a partition that has yet to learn its commit index.
+    host.machines[0].committed_index = 0;
+    host.run_timers(50);
+    assert_eq!(host.count_rows(), [300, 300]);
+    host.machines[0].committed_index = 300;
+    host.run_timers(100);
+    assert_eq!(host.count_rows(), [299, 300]);
+    host.restart_after_crash();
+    assert_eq!(host.storage.poll_maintenance(), None);
 }

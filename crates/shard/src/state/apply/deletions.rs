@@ -9,6 +9,12 @@ use listcast_group::protocol::Message;
 const MAX_RECENT_COUNT: usize = 256;
 
 impl ShardState {
+    /// Returns whether the recent deletions may start after the last one that `old` has.
+    pub(in crate::state) fn has_unlisted_deletions(&self, old: Option<&Self>) -> bool {
+        let recent = &self.header.recent_deletions;
+        recent.len() >= MAX_RECENT_COUNT && old.is_none_or(|old| !old.header.recent_deletions.contains(&recent[0]))
+    }
+
     /// `row_index` is that of the message's row, or any within the region of the segment that it was read from.
     pub(super) fn apply_deletion(&mut self, target: Target, name: &GroupName, tombstone: Message, row_index: u64) {
         let sequence = tombstone.sequence;
