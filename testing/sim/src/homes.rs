@@ -57,6 +57,13 @@ impl Simulation {
             let tenancy = simulation.find_newest_directory().map(Directory::tenancy);
             tenancy.is_some_and(|next| Some(next.revision()) > old_revision && next.proposal().is_none())
         })?;
+        // A write that a peer transmits before it has the outcome ends as unknown.
+        let version = self.find_newest_directory().map_or(0, Directory::version);
+        self.wait_until(std::time::Duration::from_millis(400), |simulation| {
+            let mut directories =
+                (0..simulation.cluster.machines.len()).filter_map(|peer| simulation.get_directory(peer));
+            directories.all(|directory| directory.version() >= version)
+        })?;
         Ok(self.find_newest_directory().is_some_and(|directory| directory.tenancy().namespaces().contains_key(prefix)))
     }
 

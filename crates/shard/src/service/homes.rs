@@ -2,19 +2,22 @@
 //!
 //! While the directory proposes such a namespace, each primary checks that it has no name with the prefix, and serves
 //! none from then on. The controllers create the namespace once all have reported that. Each later primary has a
-//! directory with the proposal or its outcome, so no name is ever served from two ranges.
+//! directory with the proposal or its outcome, so no name is ever served from two ranges. An accepted loss may take a
+//! shard back to before that check, so each new primary drops the groups whose prefixes have moved.
 
 use super::Server;
 use crate::outbox::ShardOutput;
 use crate::state::archive::Locator;
-use crate::state::hash_ordered_map::END_PREFIX;
+use crate::state::entry::Entry;
+use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use crate::state::rows;
 use listcast_directory::{NameFloor, Namespace, ShardReport};
 use listcast_group::protocol::{Call, ToShard};
-use listcast_group::{GroupName, Operation, Sequence, SessionId};
+use listcast_group::{GroupName, Sequence, SessionId};
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{HomeIndex, Time, hash_name};
 use rustc_hash::FxHashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -95,13 +98,47 @@ impl Server<'_> {
             return false;
         }
         let Some(home) = self.context.directory.homes().find_home(call.group.as_str()) else { return false };
-        // While `sequence_floor` is 0, no deleted group has had a message. A creation that races with the namespace then
-        // succeeds, although it may have created a group without messages: see `docs/known-issues.md`.
-        let is_creation = matches!(call.operation, Operation::Create { .. } | Operation::CreateWithOptions { .. });
-        if home.sequence_floor == 0 && (call.operation.as_send().is_some() || (is_creation && retry.is_none())) {
-            return false;
+        let is_older_session = retry.is_some_and(|tag| tag.id.number < SessionId::get_first_number(home.move_count));
+        // While `sequence_floor` is 0, no other range has saved a send.
+        has_other_home || (is_older_session && (home.sequence_floor > 0 || call.operation.as_send().is_none()))
+    }
+
+    /// Returns whether the stored `name` is in another range than its calls.
+    pub(super) fn is_misplaced(&self, name: &GroupName) -> bool {
+        let home = self.context.directory.find_home_index(name);
+        home.or(name.get_home()).is_some() && name.get_hash() != hash_name(name.as_str(), home)
+    }
+
+    /// Returns whether `name` had ended here before its prefix moved, so that only an accepted loss has brought it back.
+    ///
+    /// A misplaced name may also be from a later move that a restore of the controllers has undone. It is then in the range
+    /// of a home, and its `inherited_sequence` is at least the floor.
+    pub(super) fn is_revived(&self, name: &GroupName, inherited_sequence: Sequence) -> bool {
+        let directory = self.context.directory;
+        directory.homes().find_home(name.as_str()).is_some_and(|home| {
+            let may_be_later = directory.restored_version() > 0
+                && HomeIndex::from_hash(name.get_hash()).is_some()
+                && inherited_sequence >= home.sequence_floor;
+            self.is_misplaced(name) && !may_be_later
+        })
+    }
+
+    pub(super) fn drop_revived_groups(&mut self, range: Range<HashPrefix>) {
+        let names = self.state.groups.iter_range(range).map(|(name, _)| name).filter(|name| self.is_misplaced(name));
+        Vec::from_iter(names.cloned()).iter().for_each(|name| self.drop_if_revived(name));
+    }
+
+    /// Must also follow each restore of a recipient of `name`, because the group goes only once none is archived.
+    pub(super) fn drop_if_revived(&mut self, name: &GroupName) {
+        if !self.state.groups.get(name).is_some_and(|group| self.is_revived(name, group.get_inherited_sequence())) {
+            return;
         }
-        has_other_home || retry.is_some_and(|tag| tag.id.number < SessionId::get_first_number(home.move_count))
+        let locators = self.state.list_all_archived(name);
+        if locators.is_empty() {
+            tracing::warn!(shard = %self.state.shard, ?name, "dropping a deleted group that an accepted loss has revived");
+            self.append_entry(Entry::DropGroup(name.clone()));
+        }
+        locators.into_iter().for_each(|locator| self.request_restore(locator, false));
     }
 
     /// Removes the parts of `message` whose names are fenced, which their sender repeats. Returns false if nothing is

@@ -219,6 +219,7 @@ impl Server<'_> {
         self.append_lazy_entry(Entry::Restore(recipients));
         for (name, peer) in changes {
             self.service.prefix_check.iter_mut().for_each(|check| check.record_name(&name));
+            self.drop_if_revived(&name);
             self.schedule_restored_review(&name);
             self.handle_recipient_change(&name, Some(peer));
         }

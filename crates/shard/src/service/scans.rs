@@ -95,7 +95,10 @@ impl Server<'_> {
         let range = self.state.groups.get_step_range(cursor);
         let mut next_cursor = range.end;
         match &mut scan {
-            Scan::WatchGroups => self.watch_groups(range),
+            Scan::WatchGroups => {
+                self.drop_revived_groups(range.clone());
+                self.watch_groups(range);
+            }
             &mut Scan::ScheduleReviews { keeps_clocks } => self.schedule_reviews(range, keeps_clocks),
             Scan::RunReviews => next_cursor = if self.run_reviews() { 0 } else { END_PREFIX },
             Scan::RestoreLivePeers => next_cursor = self.restore_live_peers(cursor).unwrap_or(END_PREFIX),

@@ -4,6 +4,7 @@
 use super::Server;
 use crate::outbox::ShardOutput;
 use crate::state::devices::{DeviceEntry, DeviceKey, Session};
+use listcast_group::Sequence;
 use listcast_group::edge::ToEdge;
 use listcast_group::protocol::ToMember;
 use listcast_wire::{Endpoint, Lane, Time, Timers};
@@ -88,6 +89,9 @@ impl Server<'_> {
         match record.session.as_deref() {
             None if self.get_age_millis(record.clock) < FENCE_LIFETIME_MILLIS => {}
             None => self.append_device_entry(DeviceEntry::Forget(key)),
+            Some(session) if self.is_revived(&session.name, Sequence::MAX) => {
+                self.append_device_entry(DeviceEntry::Forget(key))
+            }
             Some(&Session { owner: Some(owner), .. }) => self.review_owner(key, owner.edge),
             Some(_) => self.review_unowned_session(key),
         }

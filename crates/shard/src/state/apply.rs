@@ -122,6 +122,7 @@ impl ShardState {
                 self.update_group((storage, index), &name, |group, header| group.renew_key(row_index, index, header));
             }
             Entry::PurgeKeys(name) => self.update_group((storage, index), &name, |group, _| group.purge_keys()),
+            Entry::DropGroup(name) => self.update_group((storage, index), &name, |group, _| group.clear()),
         }
     }
 

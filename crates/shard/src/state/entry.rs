@@ -117,6 +117,9 @@ pub(crate) enum Entry {
     Device(Box<super::devices::DeviceEntry>),
     /// A call that saves a message of this device.
     DeviceSend(PeerId, CallEntry),
+    /// Removes a group without archived recipients, and all that it owes. Its prefix has moved, so it had ended before an
+    /// accepted loss.
+    DropGroup(GroupName),
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.

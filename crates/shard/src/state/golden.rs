@@ -91,6 +91,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
         (rows::KeyedSend { sequence: last_sequence, digest: Some(random), is_renewed: variety % 2 == 0 }, index / 2);
     let effect = match action % 64 {
         _ if index == UPGRADE_INDEX => return Entry::Upgrade,
+        _ if index == ENTRY_COUNT - 1 => return Entry::DropGroup(group),
         0..=5 => return Entry::Tick { clock: 50 * index, retention_millis: 400 },
         6..=8 => return Entry::Expire { group, stalled_peers: peers.clone(), outdated_peers: peers },
         9..=13 if index < UPGRADE_INDEX => return Entry::Archive { group, peers },

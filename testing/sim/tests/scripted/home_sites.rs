@@ -15,6 +15,8 @@ const NEAREST_ROUND_TRIPS_MS: [u32; 3] = [30, 30, 60];
 /// The prefix of `HOME_GROUP`.
 const PREFIX: &str = "group-1";
 const HOME_GROUP: GroupNumber = 10;
+/// The peer that misses its replies.
+const CALLER: PeerNumber = FIRST_MEMBER + 1;
 
 fn start_sites(seed: u64, adjust: fn(&mut RunConfiguration)) -> Result<Simulation, Violation> {
     let mut configuration = RunConfiguration::new(seed, FIRST_MEMBER, 6);
@@ -140,11 +142,18 @@ fn group_that_races_with_the_namespace_either_prevents_it_or_is_in_it() -> TestR
         let command = simulation.create_home_command(&prefix, Some(group % 3)).unwrap();
         simulation.submit_command(FIRST_MEMBER + 5, command);
         simulation.advance_time(delay_ms * MILLISECOND)?;
-        complete_call(&mut simulation, peer, group, Action::Create { members: vec![peer], is_open: true })?;
+        let creation = Action::Create { members: vec![peer], is_open: true };
+        let result = simulation.complete_call(peer, group, creation.clone())?;
         simulation.advance_time(SECOND)?;
         wait_until_settled(&mut simulation)?;
+        let has_home = simulation.find_newest_directory().unwrap().homes().find_home(&prefix).is_some();
+        if !matches!(result, CallResult::Acknowledged(_)) {
+            // Only a creation that was first transmitted to the earlier range is unknown, and it has had no effect.
+            assert_eq!((result, has_home), (CallResult::Unknown, true));
+            complete_call(&mut simulation, peer, group, creation)?;
+        }
         save_messages(&mut simulation, peer, group, 1)?;
-        outcomes.insert(simulation.find_newest_directory().unwrap().homes().find_home(&prefix).is_some());
+        outcomes.insert(has_home);
     }
     assert_eq!(outcomes, [false, true].into());
     simulation.check_convergence()
@@ -161,10 +170,9 @@ fn peer_with_a_stale_directory_finds_the_group_in_its_home() -> TestResult {
     create_group(&mut simulation, HOME_GROUP, 0)?;
     simulation.apply_fault(Fault::RemovePartition(partition))?;
     let creation = Action::Create { members: vec![stale_peer], is_open: true };
-    assert_eq!(
-        simulation.complete_call(stale_peer, HOME_GROUP, creation)?,
-        CallResult::Refused(ErrorCode::GroupExists)
-    );
+    for expected in [CallResult::Unknown, CallResult::Refused(ErrorCode::GroupExists)] {
+        assert_eq!(simulation.complete_call(stale_peer, HOME_GROUP, creation.clone())?, expected);
+    }
     simulation.check_convergence()
 }
 
@@ -195,16 +203,13 @@ fn prefix_changes_its_site_only_without_groups_and_reuses_no_sequence() -> TestR
 /// A deletion, after a send if `has_send`, takes effect and the replies are lost. The group is created again in a home
 /// site before the caller's node repeats those calls or, if `restarts_node`, its session does.
 fn check_retries_across_move(restarts_node: bool, has_send: bool) -> TestResult {
-    const CALLER: PeerNumber = FIRST_MEMBER + 1;
     let mut simulation = start_sites(12, |_| {})?;
     simulation.set_uses_session(CALLER, restarts_node);
     // The range of the home site is split off before the calls, so it inherits no record of them.
     assert!(simulation.create_home_namespace(FIRST_MEMBER, "group-2", 1)?);
     wait_until_settled(&mut simulation)?;
     complete_call(&mut simulation, CALLER, HOME_GROUP, Action::Create { members: Vec::new(), is_open: true })?;
-    let sources = (0..FIRST_MEMBER + 6).filter(|&peer| peer != CALLER).collect();
-    let partition = Partition { sources, destinations: [CALLER].into(), is_symmetric: false };
-    simulation.apply_fault(Fault::AddPartition(partition))?;
+    simulation.apply_fault(Fault::AddPartition(block_replies_to_caller()))?;
     let actions = has_send.then(|| simulation.create_send(CALLER, 200, false)).into_iter().chain([Action::Delete]);
     let indexes = Vec::from_iter(actions.map(|action| simulation.start_call(CALLER, HOME_GROUP, action, 60 * SECOND)));
     simulation.advance_time(300 * MILLISECOND)?;
@@ -247,6 +252,127 @@ fn retransmitted_deletion_of_an_empty_group_is_not_refused_in_the_new_home() -> 
 #[test]
 fn retried_deletion_of_an_empty_group_is_not_refused_in_the_new_home() -> TestResult {
     check_retries_across_move(true, false)
+}
+
+/// Starts a cluster whose sites 1 and 2 have their ranges, so no later split copies the records of `CALLER` into them.
+fn start_with_home_ranges(adjust: fn(&mut RunConfiguration)) -> Result<Simulation, Violation> {
+    let mut simulation = start_sites(12, adjust)?;
+    simulation.set_uses_session(CALLER, false);
+    for (prefix, site) in [("group-2", 1), ("group-3", 2)] {
+        assert!(simulation.create_home_namespace(FIRST_MEMBER, prefix, site)?);
+    }
+    wait_until_settled(&mut simulation).map(|()| simulation)
+}
+
+fn block_replies_to_caller() -> Partition {
+    let sources = (0..FIRST_MEMBER + 6).filter(|&peer| peer != CALLER).collect();
+    Partition { sources, destinations: [CALLER].into(), is_symmetric: false }
+}
+
+/// Pauses `CALLER`, and kills the primary of `HOME_GROUP`, whose transport would retransmit its replies.
+fn lose_replies_to_caller(simulation: &mut Simulation) -> TestResult {
+    simulation.apply_fault(Fault::AddPartition(block_replies_to_caller()))?;
+    simulation.advance_time(300 * MILLISECOND)?;
+    let primary = simulation.find_primary(HOME_GROUP).unwrap();
+    apply_faults(simulation, [Fault::Pause(CALLER), Fault::Kill(primary)])?;
+    simulation.advance_time(10 * SECOND)
+}
+
+#[track_caller]
+fn move_prefix(simulation: &mut Simulation, site: usize) -> TestResult {
+    let deletion = simulation.create_home_command(PREFIX, None).unwrap();
+    simulation.submit_command(FIRST_MEMBER, deletion);
+    simulation.advance_time(SECOND)?;
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, site)?);
+    Ok(())
+}
+
+fn sum_counters(simulation: &Simulation, name: &str) -> u64 {
+    (0..FIRST_MEMBER).map(|peer| simulation.get_counter(peer, name)).sum()
+}
+
+#[test]
+fn retransmitted_creation_does_not_run_again_after_its_empty_group_was_deleted() -> TestResult {
+    let mut simulation = start_with_home_ranges(|_| {})?;
+    // The refusal establishes the link to the primary.
+    simulation.complete_call(CALLER, HOME_GROUP, Action::Delete)?;
+    for action in [Action::Create { members: Vec::new(), is_open: true }, Action::Delete] {
+        simulation.start_call(CALLER, HOME_GROUP, action, 60 * SECOND).unwrap();
+    }
+    lose_replies_to_caller(&mut simulation)?;
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    simulation.heal_faults()?;
+    simulation.advance_time(20 * SECOND)?;
+    let result = simulation.complete_call(FIRST_MEMBER, HOME_GROUP, Action::Describe)?;
+    assert_eq!(result, CallResult::Refused(ErrorCode::GroupNotFound));
+    simulation.check_convergence()
+}
+
+#[test]
+fn retransmitted_send_is_saved_at_most_once_although_its_prefix_moves_away_and_back() -> TestResult {
+    let mut simulation = start_with_home_ranges(|configuration| configuration.settings.retention = 2 * SECOND)?;
+    let create_group = |simulation: &mut Simulation| {
+        complete_call(simulation, FIRST_MEMBER, HOME_GROUP, Action::Create { members: vec![CALLER], is_open: true })
+    };
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    simulation.advance_time(SECOND)?;
+    let partition = Partition { is_symmetric: true, ..block_replies_to_caller() };
+    let old_primary = simulation.find_primary(HOME_GROUP).unwrap();
+    simulation.apply_fault(Fault::AddPartition(partition.clone()))?;
+    let send = simulation.create_send(CALLER, 200, false);
+    let index = simulation.start_call(CALLER, HOME_GROUP, send, 300 * SECOND).unwrap();
+    simulation.advance_time(100 * MILLISECOND)?;
+    apply_faults(&mut simulation, [Fault::Kill(old_primary), Fault::Start(old_primary)])?;
+    simulation.advance_time(5 * SECOND)?;
+    move_prefix(&mut simulation, 2)?;
+    create_group(&mut simulation)?;
+    simulation.apply_fault(Fault::RemovePartition(partition))?;
+    let has_ended = |next: &Simulation| next.get_history().calls[index].attempts[0].end.is_some();
+    while !has_ended(&simulation) && sum_counters(&simulation, "shard_send_count") == 0 {
+        simulation.advance_time(MILLISECOND)?;
+    }
+    lose_replies_to_caller(&mut simulation)?;
+    let Response::Deleted { last_sequence } = complete_call(&mut simulation, FIRST_MEMBER, HOME_GROUP, Action::Delete)?
+    else {
+        panic!("expected the answer to a deletion");
+    };
+    // The membership of `CALLER` keeps the prefix in use for seven retention periods.
+    simulation.advance_time(40 * SECOND)?;
+    move_prefix(&mut simulation, 1)?;
+    create_group(&mut simulation)?;
+    simulation.heal_faults()?;
+    assert!(simulation.wait_until(60 * SECOND, has_ended)?);
+    let saved_count = last_sequence + u64::from(simulation.get_history().calls[index].get_response().is_some());
+    assert!(saved_count <= 1, "the send was saved {saved_count} times");
+    Ok(())
+}
+
+#[test]
+fn forced_recovery_revives_no_group_whose_prefix_has_got_a_site() -> TestResult {
+    const ABSENT_MEMBER: PeerNumber = FIRST_MEMBER + 3;
+    let mut simulation = start_with_home_ranges(|configuration| configuration.settings.retention = 4 * SECOND)?;
+    create_group(&mut simulation, HOME_GROUP, 0)?;
+    simulation.apply_fault(Fault::Kill(ABSENT_MEMBER))?;
+    save_messages(&mut simulation, FIRST_MEMBER, HOME_GROUP, 1)?;
+    assert!(simulation.wait_until(60 * SECOND, |next| sum_counters(next, "shard_archived_recipients") > 0)?);
+    simulation.advance_time(SECOND)?;
+    let old_images = Vec::from_iter((0..FIRST_MEMBER).map(|peer| simulation.copy_image(peer)));
+    simulation.heal_faults()?;
+    complete_call(&mut simulation, FIRST_MEMBER, HOME_GROUP, Action::Delete)?;
+    simulation.advance_time(5 * SECOND)?;
+    assert!(simulation.create_home_namespace(FIRST_MEMBER, PREFIX, 1)?);
+    simulation.apply_fault(Fault::Kill(ABSENT_MEMBER))?;
+    for (peer, old_image) in old_images.iter().enumerate() {
+        let image = simulation.capture_image(peer).with_shards_of(old_image);
+        simulation.restore_image(peer, &image)?;
+    }
+    apply_faults(&mut simulation, (0..FIRST_MEMBER).map(Fault::Start))?;
+    simulation.advance_time(10 * SECOND)?;
+    simulation.accept_loss(0)?;
+    simulation.advance_time(5 * SECOND)?;
+    assert_eq!(["shard_groups", "shard_archived_recipients"].map(|name| sum_counters(&simulation, name)), [0, 0]);
+    create_group(&mut simulation, HOME_GROUP, 0)?;
+    save_messages(&mut simulation, FIRST_MEMBER, HOME_GROUP, 1).map(drop)
 }
 
 #[test]

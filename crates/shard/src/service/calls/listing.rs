@@ -97,7 +97,7 @@ impl Server<'_> {
                 && query.member.is_none_or(|peer| group.find_member(peer).is_some())
                 && (group.lifecycle == Lifecycle::Live
                     || (order == GroupOrder::Backlog && sizes.get_stored_bytes() > 0));
-            if !is_selected {
+            if !is_selected || self.is_misplaced(name) {
                 continue;
             }
             let summary = GroupSummary {

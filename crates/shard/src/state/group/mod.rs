@@ -444,4 +444,10 @@ impl Group {
     pub(super) fn can_retire(&self) -> bool {
         self.lifecycle != Lifecycle::Live && self.get_sizes() == Sizes::default() && !self.has_deferred_purge()
     }
+
+    /// Leaves a group that retires once its unstored messages are drained.
+    pub(super) fn clear(&mut self) {
+        let Self { unstored, unstored_bytes, is_dirty, .. } = std::mem::take(self);
+        (self.unstored, self.unstored_bytes, self.is_dirty) = (unstored, unstored_bytes, is_dirty);
+    }
 }
