@@ -74,6 +74,7 @@ class MqttClient:
         is_websocket: bool = False,
         ca_file: Path | None = None,
         will: tuple[str, str] | None = None,
+        will_delay_s: int = 0,
         **properties: Any,
     ) -> None:
         """Returns after the CONNACK, whose code is `code`. `will` is a topic and a retained payload."""
@@ -101,7 +102,8 @@ class MqttClient:
         if ca_file:
             client.tls_set(str(ca_file))
         if will:
-            client.will_set(*will, qos=1, retain=True)
+            delay = create_properties(PacketTypes.WILLMESSAGE, WillDelayInterval=will_delay_s) if will_delay_s else None
+            client.will_set(*will, qos=1, retain=True, properties=delay)
         connect_properties = create_properties(PacketTypes.CONNECT, **{"SessionExpiryInterval": 600} | properties)
         options: dict[str, Any] = {"clean_start": is_clean, "properties": connect_properties} if version == 5 else {}
         self._options = options

@@ -119,6 +119,21 @@ def test_kick_refuses_the_earlier_tokens_on_every_node(edge, issuer):
     assert edge.try_command("user", "forget", "a/b")[0] != 0
 
 
+def test_kick_cancels_the_delayed_wills_of_its_user(edge, issuer):
+    """Bob's will has the longest delay, and starts it last."""
+    observer = MqttClient(edge, "observer", issuer.create_token("observer"))
+    assert observer.subscribe("room/+") == 1
+    clients = {
+        name: MqttClient(edge, name, issuer.create_token(user), will=(f"room/{name}", "gone"), will_delay_s=delay_s)
+        for name, user, delay_s in [("now", "alice", 0), ("soon", "alice", 1), ("lost", "alice", 4), ("bob", "bob", 5)]
+    }
+    clients["lost"].paho.socket().shutdown(socket.SHUT_RDWR)
+    edge.run_command("user", "kick", "alice")
+    assert [clients[name].wait_for_disconnect() for name in ["now", "soon"]] == [0x87, 0x87]
+    clients["bob"].paho.socket().shutdown(socket.SHUT_RDWR)
+    observer.assert_messages([("room/now", "gone"), ("room/bob", "gone")])
+
+
 def test_each_limit_is_refused(edge, issuer):
     client = MqttClient(edge, "a", issuer.create_token())
     assert (client.subscribe("a"), client.publish("a", bytes(4096)), client.publish("a", bytes(4097))) == (1, 0, 0x80)

@@ -415,9 +415,15 @@ impl Connection {
         for (group, filters) in groups {
             self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group).into()).load_filters(filters);
         }
-        let Some((epoch, StoredWill { group, send, .. })) = due_will else { return self.establish(context, shared) };
-        let send = DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send };
-        self.publications.push_send(None, group, Ok(send));
+        let Some((epoch, StoredWill { group, send, token, .. })) = due_will else {
+            return self.establish(context, shared);
+        };
+        if token
+            .is_none_or(|token| !crate::is_token_kicked(context.directory.tenancy(), &token.user, token.issued_at_ms))
+        {
+            let send = DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send };
+            self.publications.push_send(None, group, Ok(send));
+        }
         self.phase = Phase::SendingWill;
     }
 

@@ -101,10 +101,15 @@ impl Edge {
         }
         let (identity, settings) =
             (Identity { device: get_device_id(&session), session, epoch: 0 }, context.directory.settings());
-        let encode_will = |Will { publication, delay }| {
+        let encode_will = |Will { publication, delay, token }| {
             let (group, send) = publication.encode(&identity.session)?;
             identity.check_group(&group).and(send.check_limits(settings.max_payload_bytes))?;
-            Ok(StoredWill { group, send, delay_millis: get_millis(delay) })
+            Ok(StoredWill {
+                group,
+                send,
+                delay_millis: get_millis(delay),
+                token: token.filter(|_| !delay.is_zero()).map(Box::new),
+            })
         };
         let expiry_millis = get_millis(expiry.unwrap_or(settings.retention));
         let terms = SessionTerms { is_clean, expiry_millis, will: will.map(encode_will).transpose()? };

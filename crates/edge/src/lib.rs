@@ -23,9 +23,11 @@ mod subject;
 pub use edge::{Edge, EdgeStatistics};
 pub use interface::{
     ConnectOptions, ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage,
-    MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id,
+    MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id, is_token_kicked,
 };
-pub use listcast_group::device::{Filter, MAX_STATE_BYTES, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT, is_transient};
+pub use listcast_group::device::{
+    Filter, MAX_STATE_BYTES, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT, UserToken, is_transient,
+};
 pub use listcast_group::headers::Headers;
 pub use outbox::EdgeOutput;
 pub use subject::matches_subject;

@@ -84,6 +84,17 @@ pub struct StoredWill {
     pub send: DeviceSend,
     /// A connection that resumes the session within this time cancels the will.
     pub delay_millis: u64,
+    /// Present if the will has a delay. A kick that refuses this token cancels the will.
+    pub token: Option<Box<UserToken>>,
+}
+
+/// What a kick tests of the token with which a device has connected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserToken {
+    /// Its subject.
+    pub user: String,
+    /// The Unix time of its issue.
+    pub issued_at_ms: u64,
 }
 
 /// The part of a session that its owner acts on.

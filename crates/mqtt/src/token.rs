@@ -44,9 +44,12 @@ impl Grant {
         Reason::NotAuthorized.require(is_covered, format_args!("the token's claim `{claim}` does not cover {topic:?}"))
     }
 
+    pub(crate) fn get_issue_time_ms(&self) -> u64 {
+        (self.issue_seconds * 1000.0) as u64
+    }
+
     pub(crate) fn check_kick(&self, tenancy: &Tenancy) -> Result<(), Refusal> {
-        let is_later =
-            tenancy.kicks().get(&*self.user).is_none_or(|&time_ms| self.issue_seconds * 1000.0 >= time_ms as f64);
+        let is_later = !listcast_edge::is_token_kicked(tenancy, &self.user, self.get_issue_time_ms());
         Reason::NotAuthorized
             .require(is_later, format_args!("the user was kicked, and needs a token with a later `iat`"))
     }

@@ -89,7 +89,7 @@ async fn session_survives_a_restart_and_a_dropped_device_sends_its_will() {
     cluster.nodes[0].shutdown().await.unwrap();
     assert!(matches!(receive_event(&mut observer).await, DeviceEvent::Closed(Err(_))));
     cluster.restart_node(0).await;
-    let will = Will { publication: Publication::new(group, "status", "1"), delay: Duration::ZERO };
+    let will = Will { publication: Publication::new(group, "status", "1"), delay: Duration::ZERO, token: None };
     drop(connect(&cluster.nodes[0], ConnectOptions { will: Some(will), ..create_options("phone") }, 0).await);
     wait_for_counter(&cluster.nodes[0], "edge_publication_count", 1).await;
     expect_deliveries(&mut connect(&cluster.nodes[0], create_options("observer"), 1).await, 1..=1).await;

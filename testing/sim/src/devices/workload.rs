@@ -113,7 +113,7 @@ impl Simulation {
             } else {
                 RunConfiguration::LONG_RETENTION
             }),
-            will: publication.map(|publication| Will { publication, delay: short_duration(random) }),
+            will: publication.map(|publication| Will { publication, delay: short_duration(random), token: None }),
             window: *[1, 4, 32].choose(random).expect("there are windows"),
         };
         let state = &mut workload.devices[device];

@@ -170,7 +170,7 @@ fn expect_deliveries(
 }
 
 fn create_will(subject: &str, delay: Duration) -> Option<Will> {
-    Some(Will { publication: Publication::new(get_group(), subject, subject.to_owned()), delay })
+    Some(Will { publication: Publication::new(get_group(), subject, subject.to_owned()), delay, token: None })
 }
 
 fn isolate_peer(peer: PeerNumber) -> Partition {

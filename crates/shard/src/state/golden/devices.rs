@@ -4,7 +4,7 @@ use crate::state::ShardState;
 use crate::state::devices::{DeviceEntry, Lapse};
 use crate::state::entry::{CallEntry, Effect, Entry};
 use listcast_group::GroupName;
-use listcast_group::device::{DeviceAck, DeviceSend, Filter, Owner, SessionTerms, StoredWill};
+use listcast_group::device::{DeviceAck, DeviceSend, Filter, Owner, SessionTerms, StoredWill, UserToken};
 use listcast_group::headers::Headers;
 use listcast_wire::{Endpoint, PeerId, PeerIndex};
 
@@ -30,7 +30,8 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
     Some(Entry::Device(Box::new(match action % 32 {
         0 => DeviceEntry::RaiseFence((group.get_hash(), device), index),
         1..=3 => {
-            let will = Some(StoredWill { group, send, delay_millis: 5 });
+            let token = Some(UserToken { user: "alice".into(), issued_at_ms: 6 }.into());
+            let will = Some(StoredWill { group, send, delay_millis: 5, token });
             let terms = (variety % 4 > 0).then_some(SessionTerms { is_clean: false, expiry_millis: 900, will });
             let lapse = Lapse { is_will_due: variety & 16 == 0, is_expired: variety >= 224 };
             DeviceEntry::Claim { name, device, owner, terms, lapse }
