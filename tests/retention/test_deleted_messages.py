@@ -115,3 +115,26 @@ def test_replica_erases_a_dropped_message_although_it_has_missed_many_later_dele
     cluster.wait_until_settled()
     require(absent_node.get_metric("shard_installed_copy_total"), "the absent replica has got no snapshot")
     assert poll_until(lambda: not find_payloads(cluster.nodes, [payload]), ERASURE_TIMEOUT_S)
+
+
+def test_released_replica_erases_its_log_although_its_node_crashes(start_cluster):
+    cluster = start_cluster(4, 1, init_arguments=["--shards=1", "--replicas=3", "--write-quorum=2"])
+    (member,) = cluster.member_nodes
+    payload = random.Random(1).randbytes(16).hex().encode() * 8
+    member.create_group("room", [member])
+    # The later records of the log overwrite only its start.
+    member.save_messages(["room"], 100, 4096)
+    sequence = member.save_message("room", payload)
+    replicas = [node for node in cluster.storage_nodes if node.get_metric("shard_groups")]
+    node = min(replicas, key=lambda node: bool(node.get_field("primary_shards")))
+    require(poll_until(lambda: find_payloads([node], [payload]), 10), "the replica lacks the payload")
+    node.kill_process()
+    others = [other for other in cluster.storage_nodes if other is not node]
+    require(poll_until(lambda: all(other.get_metric("shard_groups") for other in others), 60), "no substitute")
+    node.start()
+    require(poll_until(lambda: not node.get_metric("shard_groups"), 60), "the replica is not released")
+    time.sleep(1)
+    node.kill_process()
+    member.call_route("DELETE", f"/v1/groups/room/messages/{sequence}")
+    node.start()
+    assert poll_until(lambda: not find_payloads(cluster.nodes, [payload]), ERASURE_TIMEOUT_S)
