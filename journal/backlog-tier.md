@@ -186,7 +186,7 @@ also under old, empty and full disks and drains. Only one of them had a split. B
 ### Limits
 
 - In one of 36 runs of the upgrade from 0.4.0, a node still had over 7 of 24 MiB of rows two minutes after the activation. Replicas had moved during the restarts. The cause is unknown.
-- A forced recovery that undoes a rewrite finds the older segments deleted, and gives a gap for messages that the quarantined rewrite has.
+- A forced recovery that undoes a rewrite finds the older segments deleted. It [salvages their messages](bugs/bug-902-recovery-across-a-rewrite.md) from the quarantined rewrite.
 - `critical_sites` ignores segments.
 - Location rows split no shard. They take about 33 MB per shard and day of the peak, so years of history lengthen a replica's copy.
 - The quarantine's clock is in the holder's memory, so a restart starts it again. A review costs time in proportion to the table, about 900 segments per shard and day.

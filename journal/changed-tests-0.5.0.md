@@ -136,3 +136,14 @@ So those two tests do not catch the bugs that they are for. When that began is n
 The names now give each half three groups. The load and the assertions are the same. The timeout did not reproduce outside the whole suite, so this cause is inferred.
 
 A first version had 16 groups, and a model found it as strict. In one of nine runs, the disk then refused sends at 57 MiB instead of 68. That was not traced.
+By reading, a name's share is four times the free space, so 57 MiB means 14 MiB free. Dead rows and the log count as used until a compaction or a checkpoint, and the test stops at the first refusal. That is a guess, and was not reproduced.
+
+## The last wrong answers
+
+| Test | Change | Why |
+|---|---|---|
+| sim: seeds with sealing | The scrub's interval is a second again | It reads 16 blocks per interval, from as many copies as that takes |
+| sim: `group_that_races_with_the_namespace_…`, `peer_with_a_stale_directory_…` | A creation that was first transmitted to the earlier range may, or must, end as unknown. Its repetition must give the earlier result | Executing it gave [wrong answers](home-sites.md#retries-across-a-move) |
+| sim: `create_home_namespace` | It waits up to 400 ms until every running peer has the outcome | It returned before any peer but the leader knew it, which the command does not |
+| `test_session_counters.py` | It demands the refusal before a restart, and at most one effect after it | [522](bugs/bug-522-counter-reused-on-other-shard.md) is a stated limit |
+| `test_full_disks.py` | The small disks get 256 MiB before the upgrade | [346](bugs/bug-346-retry-acknowledged-with-one-copy.md) is an upgrade step |

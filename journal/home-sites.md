@@ -53,11 +53,27 @@ The history of calls stays in the old shard. A call whose reply was lost, and wh
 A call carries the home of its first transmission, in the hidden byte of its name. A session's number carries the directory's count of moves, and each prefix stores the count of its own move. Without home sites, both encodings are as before.
 The price is that a session from before the move gets an unknown outcome for each retry whose first attempt did not arrive.
 
-While the prefix's sequence floor is 0, no send can have taken effect in a deleted group, so sends are executed. So is a retransmitted creation, which lets a group race with its namespace.
-That leaves one wrong answer: a creation whose group was deleted without a message. Such a deletion leaves no trace in the shard, and a new log entry for it would change clusters without home sites.
-By the same exception, a send can run twice if its prefix moves away and back within its timeout, and it is saved and its group deleted in between.
+While the prefix's sequence floor is 0, no send can have taken effect in a deleted group, so a session's retry of one is executed.
 
-A forced recovery that takes the old shard back to before the deletion revives the group there. It appears in lists, and no call reaches it. These three cases follow from the code, and have no test.
+At first that exception also covered a node's retransmissions of sends and creations, so that a group could race with its namespace. That gave two wrong answers, which scripted tests then reproduced.
+A creation ran again if its group had been deleted without a message. A send was saved twice if its prefix moved away and back, because its first home then matched again.
+
+| Option | Result |
+|---|---|
+| The prefix check looks for a remembered call whose group is gone | Not built. After a split, each half remembers the calls of the other, so it would nearly always find one |
+| A flag in the header for the deletion of an empty group | Not built. Release 0.4.0 has not stored it, and it leaves the send |
+| The old shard logs a refusal, and the member then starts a new call | Not built. It is exact, but a member would have to route one group's pipeline to two shards |
+| No exception: a call runs only in the home of its first transmission | Chosen |
+
+The price is an unknown outcome for a write that a node transmits in the milliseconds before it learns of the namespace. Every cluster that has deleted a group with messages paid it already.
+
+## Revived groups
+
+A forced recovery that took the old shard back to before the deletion revived the group there. It appeared in lists, and no call reached it.
+The directory proves that the name had ended before its prefix moved, so each new primary now drops such groups with `DropGroup`, and forgets such sessions. Lists omit every name that is in another range than its calls.
+
+A misplaced group can also be newer than a restored directory, and then must stay. After a restore, one in the range of a possible home is therefore dropped only if it started below the prefix's sequence floor.
+The rest are hidden, and keep their prefix in use. The sessions and the filter of lists have no test.
 
 ## Latency
 

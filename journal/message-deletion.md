@@ -21,6 +21,16 @@ A member may have buffered the payload. Each status lists the deleted sequences 
 | A segment shared after a split | Each half rewrites it like a sparse one, because the other half's deletions do not reach it |
 
 The requests to erase rows are not stored. After a restart or a snapshot, they are made again from the tombstones and from the header's last 256 deletions.
+That missed a dropped message with 256 later deletions, and the log of a released replica that crashed. So three cases now erase without knowing the keys:
+
+| Case | Erased |
+|---|---|
+| The manifest says, in one byte, that an erasure was unfinished | The log, and every dead row of the node |
+| A snapshot's last 256 deletions start after those of the copy that it replaces | Every dead row of the shard |
+| The log has records of a shard without a copy. This case has no test | The log |
+
+A rewrite that cannot yet classify some rows repeats the request for their region. Storing the keys would be exact, but has no bound, and does not help a replica that was down.
+Erasing at every start needs no format, but rewrites all rows at each restart of a rolling upgrade.
 
 ## Rejected
 
@@ -32,7 +42,6 @@ The requests to erase rows are not stored. After a restart or a snapshot, they a
 ## Limits
 
 - A group has at most 100,000 tombstones, which are in memory, and its record is written whole at a checkpoint.
-- Ordinary compaction, with no time limit, removes a row in two cases. A replica was down or crashed before its erasure, and meanwhile the message was trimmed and the shard had 256 later deletions. Or a released replica crashed before its checkpoint.
 - A damaged segment stays while it may have the only copy of a lost block, and so does a copy that a restore or an accepted loss has left behind.
 - Steady deletions cost a node three checkpoints every 5 s, and a rewrite of each sealed segment that they touch.
 

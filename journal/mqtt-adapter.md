@@ -87,3 +87,8 @@ Not tried: an ack that does not wake the event loop, and the unbuffered interfac
 - Headers in the sends and events of peers, so a backend cannot read a subject or send to one.
 - A ban from one group: a removed device can subscribe again while its token covers that. Listing and deleting sessions.
 - A limit of the stored sessions and groups of one user. Only their rates are limited.
+
+## Kicks and delayed wills
+
+A will is authorized at its CONNECT, so a kicked user could still publish days later through a delayed one. A delayed will now stores its token's subject and time of issue, and the edge that finds it due drops it if a kick refuses that token.
+The directory has the kicks already, so no shard is scanned. A will without a delay is still sent, because it tells the others that the kicked user is gone.

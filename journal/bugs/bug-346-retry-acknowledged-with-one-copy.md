@@ -15,12 +15,24 @@ That covers idempotency keys and sessions. A message is from before the upgrade 
 
 **Test.** `retry_of_a_send_from_before_the_upgrade_ends_as_unknown_without_a_write_quorum_of_complete_replicas` in crates/shard/tests/host/upgrades.rs, and tests/upgrades/test_full_disks.py. Both use idempotency keys.
 
-## What stays open
+## What stays
 
 The unknown sends are on one disk until the holes are filled. If that disk is lost, their shards need `cluster recover --accept-data-loss`, and one member may have received a message for which another gets a `lost` gap.
-No acknowledged send is lost. tests/upgrades/test_full_disks.py shows it. Three fixes were examined, and none was built:
+No acknowledged send is lost.  Three fixes were examined, and none was built:
 
 - **Copy them.** They take several MiB, and a full backup has 0 to 3.
 - **Drop them.** With three replicas, an entry that only the primary has looks the same as an acknowledged one that a rolled-back backup has lost. That would trade a lost unknown send for a lost acknowledged one.
 - **Withhold them, and void them if their disk is lost.** The acks that free the disks follow them in the log, so they are applied first. They have then replaced acknowledged values of compact groups, and decided
   conditional sends and sessions' results. Voiding them needs an undo for each of those effects, and holes that a shard gives up without an operator. That may be possible.
+
+## Why it is an upgrade step
+
+Two more fixes were worked out against the recovery code, and neither was built.
+
+- **Adopt a shorter log.** With W = 3, the recovery rule lets the two full backups decide without the primary, so its suffix could be dropped. A run showed that this is not the case in question.
+  Release 0.2.0 had already dropped one full backup from seven of eight shards, so they had N = W = 2. Of their 16,237 messages, 168 had ended as unknown (measured, one run).
+- **Withhold and void**, as above. The undo can be built, but the decision cannot be made. Take one run in which the backup never stored a send, and one in which it did, the send was acknowledged, and the backup was then rolled back.
+  Release 0.2.0 stores its commit index only with later records, so both can leave the same disks. Once the primary's disk is lost, voiding the send is right in the first run. In the second, it loses a saved message without a gap or an operator.
+
+So without room for a second copy, a shard must either commit nothing, which is bug 302, or ask the operator after the loss. Withholding alone would only give every member the gap, instead of some.
+The changelog has the step that makes room, and `test_unknown_send_that_has_taken_effect_survives_lost_disk_if_space_was_added_for_the_upgrade` tests it.

@@ -20,3 +20,16 @@ A file that is written without an fsync would cover only crashes of the process,
 
 Two further options were examined, and not built. Counters in the handover record would cover only orderly restarts. A node that refuses new requests under a session from before its restart would not help either,
 because the second request can be marked as a retry.
+
+## Why it is a stated limit
+
+A refusal needs the first request's group, which after a crash only the first shard has. Three more ways to get it were worked out, and none was built.
+
+| Option | Why it fails |
+|---|---|
+| The client's retry names the first group | The client that reuses a counter is the one that does not |
+| Ask all shards, but only for a retry from before the node's start | Those are exactly the retries that sessions exist for. One silent shard would end them all as unknown, in groups whose shards are healthy |
+| One shard per session records its counters | Every send would need a commit in two shards |
+
+Each makes correct clients pay with a sync or with their availability, for a client that breaks the protocol. The guarantees therefore promise the refusal only within a shard or a run of the node.
+tests/exactly_once/test_session_counters.py demands that refusal, and across two restarts that the second request takes effect at most once and gets its own answer.
