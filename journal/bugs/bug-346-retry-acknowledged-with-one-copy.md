@@ -30,7 +30,7 @@ No acknowledged send is lost.  Three fixes were examined, and none was built:
 Two more fixes were worked out against the recovery code, and neither was built.
 
 - **Adopt a shorter log.** With W = 3, the recovery rule lets the two full backups decide without the primary, so its suffix could be dropped. A run showed that this is not the case in question.
-  Release 0.2.0 had already dropped one full backup from seven of eight shards, so they had N = W = 2. Of their 16,237 messages, 168 had ended as unknown (measured, one run).
+  Before the upgrade, seven of eight shards were under-replicated, which on three hosts means N = W = 2. Of all 16,237 messages, 168 had ended as unknown (measured, one run).
 - **Withhold and void**, as above. The undo can be built, but the decision cannot be made. Take one run in which the backup never stored a send, and one in which it did, the send was acknowledged, and the backup was then rolled back.
   Release 0.2.0 stores its commit index only with later records, so both can leave the same disks. Once the primary's disk is lost, voiding the send is right in the first run. In the second, it loses a saved message without a gap or an operator.
 
