@@ -4,7 +4,7 @@ use super::Holder;
 use crate::blocks::CHUNK_BLOCK_COUNT;
 use crate::{Address, Body, CopyId, Operation, OperationId, Output, Role, SegmentId};
 use listcast_directory::Context;
-use listcast_wire::{Lane, Time};
+use listcast_wire::{Backoff, Lane, Threshold, ThresholdKind, Time};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, Range};
@@ -15,6 +15,9 @@ const MAX_READ_COUNT: usize = 1024;
 const MAX_READING_BYTES: usize = 16 << 20;
 /// The scrub reads the blocks of one chunk per interval, from as many copies as that takes. That is 22 GB a day.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after a pass doubles up to this, so that a holder with few copies does not read them over and over.
+const MAX_SCRUB_PAUSE: Threshold<Duration> =
+    Threshold::new(ThresholdKind::Segment, Duration::from_secs(3600), Duration::from_secs(8));
 
 enum Purpose {
     /// The requester and the lane of its answer are `None` for the scrub.
@@ -35,6 +38,7 @@ pub(super) struct Reads {
     pub scrub_time: Time,
     /// The copy and the block at which the scrub continues.
     scrub_cursor: Option<(CopyId, u32)>,
+    scrub_backoff: Backoff,
 }
 
 impl Reads {
@@ -98,8 +102,12 @@ impl Holder {
             return;
         }
         let mut remaining_count = CHUNK_BLOCK_COUNT;
-        for _ in 0..self.copies.len() {
-            let Some((copy, block)) = self.find_scrub_position(context).filter(|_| remaining_count > 0) else { return };
+        while remaining_count > 0 {
+            let Some((copy, block)) = self.find_scrub_position(context) else {
+                let pause = self.reads.scrub_backoff.next_delay(SCRUB_INTERVAL, MAX_SCRUB_PAUSE.get());
+                self.reads.scrub_time = context.now + pause.max(SCRUB_INTERVAL);
+                return self.reads.scrub_cursor = self.copies.keys().next().map(|id| (*id, 0));
+            };
             let blocks = copy.segment.get_first_chunk(&(block..block + remaining_count));
             remaining_count -= (blocks.end - blocks.start).max(1);
             self.reads.scrub_cursor = Some((copy, blocks.end));
@@ -107,7 +115,7 @@ impl Holder {
         }
     }
 
-    /// Returns the copy and the block that the scrub reads next.
+    /// Returns the copy and the block that the scrub reads next, or `None` at the end of a pass.
     fn find_scrub_position(&self, context: &Context) -> Option<(CopyId, u32)> {
         let next_copy = match self.reads.scrub_cursor {
             Some((id, block)) if block < id.segment.get_blocks().end && self.copies.contains_key(&id) => {
@@ -117,7 +125,7 @@ impl Holder {
             // Each run starts at another copy, so frequent restarts leave none out.
             None => self.copies.keys().nth(context.local.incarnation as usize % self.copies.len()),
         };
-        next_copy.or(self.copies.keys().next()).map(|id| (*id, 0))
+        next_copy.map(|id| (*id, 0))
     }
 
     /// Returns `result` unless `id` is a read.

@@ -85,9 +85,22 @@ fn scrub_reads_as_many_blocks_a_second_from_small_copies_as_from_a_large_one() {
         CopyId { segment: SegmentId { data_bytes: 16_000, ..copy.segment }, ..copy }
     }));
     copies.iter().for_each(|&copy| assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), Intact));
+    harness.restart_holder(0, false);
     (0..48).for_each(|index| harness.machines[0].store.inject_fault(FileFault::FlippedBit, index));
-    for expected_count in [16, 32, 48] {
-        harness.advance_time(SECOND);
+    for (duration, expected_count) in [(SECOND / 2, 16), (SECOND, 32), (3 * SECOND, 48)] {
+        harness.advance_time(duration);
+        assert_eq!(harness.machines[0].holder.statistics().damage_count, expected_count);
+    }
+}
+
+#[test]
+fn pause_between_the_passes_of_the_scrub_grows() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.place_copy(0, copy, &[PRIMARY]);
+    harness.advance_time(200 * SECOND);
+    harness.machines[0].store.inject_fault(FileFault::FlippedBit, select_sector(1200));
+    for (duration, expected_count) in [(20 * SECOND, 0), (200 * SECOND, 1)] {
+        harness.advance_time(duration);
         assert_eq!(harness.machines[0].holder.statistics().damage_count, expected_count);
     }
 }
