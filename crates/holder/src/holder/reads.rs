@@ -105,7 +105,7 @@ impl Holder {
         while remaining_count > 0 {
             let Some((copy, block)) = self.find_scrub_position(context) else {
                 let pause = self.reads.scrub_backoff.next_delay(SCRUB_INTERVAL, MAX_SCRUB_PAUSE.get());
-                self.reads.scrub_time = context.now + pause.max(SCRUB_INTERVAL);
+                self.reads.scrub_time = context.now + pause;
                 return self.reads.scrub_cursor = self.copies.keys().next().map(|id| (*id, 0));
             };
             let blocks = copy.segment.get_first_chunk(&(block..block + remaining_count));
