@@ -131,6 +131,8 @@ def test_released_replica_erases_its_log_although_its_node_crashes(start_cluster
     node.kill_process()
     others = [other for other in cluster.storage_nodes if other is not node]
     require(poll_until(lambda: all(other.get_metric("shard_groups") for other in others), 60), "no substitute")
+    # An unfinished substitute would give way to the returning replica.
+    cluster.wait_until_settled()
     node.start()
     require(poll_until(lambda: not node.get_metric("shard_groups"), 60), "the replica is not released")
     time.sleep(1)
