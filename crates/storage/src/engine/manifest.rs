@@ -93,6 +93,8 @@ pub(crate) struct Manifest {
 type StoredLoss = (SegmentId, usize, Region, bool);
 /// Format version 2 ends before the losses.
 type StoredManifest = (Header, [Vec<(Summary, Vec<Region>)>; 2], Vec<StoredLoss>);
+/// The second part is [`Manifest::has_unfinished_erasure`].
+type DecodedManifest = (StoredManifest, bool);
 
 /// Why no manifest can be read.
 #[derive(Debug, thiserror::Error)]
@@ -133,7 +135,7 @@ impl ManifestFiles {
     }
 
     /// Returns the newest manifest of `files`, and notes whether the other one equals it.
-    fn decode_newest(&mut self, files: [Vec<u8>; 2]) -> Result<(StoredManifest, bool), ManifestError> {
+    fn decode_newest(&mut self, files: [Vec<u8>; 2]) -> Result<DecodedManifest, ManifestError> {
         self.needs_rewrite = true;
         let is_identical = files[0] == files[1];
         let [first, second] = files.map(decode_manifest);
@@ -257,8 +259,8 @@ fn take_trailing_field<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Option<
     postcard::take_from_bytes(bytes).map(|(field, rest)| (Some(field), rest)).map_err(io::Error::other)
 }
 
-/// Returns the format version, the manifest and [`Manifest::has_unfinished_erasure`], or `None` for a damaged file.
-fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, (StoredManifest, bool))>, ManifestError> {
+/// Returns the format version and the manifest, or `None` for a damaged file.
+fn decode_manifest(mut bytes: Vec<u8>) -> Result<Option<(u64, DecodedManifest)>, ManifestError> {
     let Some(unsealed) = unseal(&mut bytes, 0) else { return Ok(None) };
     match postcard::take_from_bytes(&bytes[..unsealed.data_bytes]).map_err(io::Error::other)? {
         (version, rest) if READABLE_VERSIONS.contains(&version) => {
