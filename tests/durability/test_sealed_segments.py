@@ -5,8 +5,6 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from harness import get_messages, poll_until, require
 
 GROUPS = [f"room-{index}" for index in range(8)]
