@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-pub(crate) const CHUNK_LENGTH: usize = 256;
+/// With its 16 bytes of reference counts, a chunk of 256 elements would just exceed one of the allocator's size classes.
+pub(crate) const CHUNK_LENGTH: usize = 252;
 
 /// An unbounded array whose unwritten elements are `T::default()`. Clones share their chunks until one is written.
 #[derive(Clone, Default)]
@@ -31,7 +32,8 @@ impl<T: Copy + Default + PartialEq> ChunkedArray<T> {
         }
         let chunk = self.chunks[chunk_index].get_or_insert_default();
         if chunk.len() <= offset {
-            let length = if chunk_index == 0 { (offset + 1).next_power_of_two() } else { CHUNK_LENGTH };
+            let length =
+                if chunk_index == 0 { (offset + 1).next_power_of_two().min(CHUNK_LENGTH) } else { CHUNK_LENGTH };
             *chunk = (0..length).map(|offset| chunk.get(offset).copied().unwrap_or_default()).collect();
         }
         Arc::make_mut(chunk)
