@@ -107,7 +107,8 @@ impl Primary {
         let must_leave = stall_deadline.is_some_and(|deadline| deadline <= context.now)
             || environment.host.disk_watch.is_stalled
             || self.latency_check.must_resign()
-            || environment.host.is_stopping;
+            // Until the controllers have answered the drain, they could not appoint a successor, or would prefer another one.
+            || (environment.host.is_stopping && !self.assignment.target.contains(&context.local));
         let is_complete = copy.is_complete(environment);
         self.is_settled &= std::mem::replace(&mut self.is_local_complete, is_complete) == is_complete;
         if self.resignation.is_some() || (self.is_settled && !must_leave) {

@@ -48,6 +48,9 @@ pub fn run_moving_roles(fleet_options: &FleetOptions, options: &MovingRoleOption
         "stop of a peer",
         restart_peers(&mut experiment, restart_count, duration / restart_count.max(1))?,
     );
+    // The last sends of that phase would be lost with their hosts.
+    experiment.begin_phase();
+    experiment.run_for(Duration::from_secs(1))?;
     let loss_phase = experiment.begin_phase();
     kill_hosts(&mut experiment, options.lost_host_count);
     experiment.run_for(duration)?;
