@@ -25,6 +25,36 @@ restored cluster lists every earlier peer as down and without storage. A reader 
 
 `tests/test_manual.py` checks the links of the manual and of the two indexes. It skips the entries, which describe the code of their day.
 
+## A reader without the code
+
+A model that had seen neither the code nor the journal followed the README, the tutorial and the guides on loopback, with the executable of 43de16c0.
+Every command that it ran did what its page said.
+
+| Page | Followed | Not followed |
+|---|---|---|
+| README, tutorial | `listcast demo`, and all six steps | The commands of `cargo` |
+| Programming | Python, TypeScript and HTTP, with packages installed from the checkout | Rust, and "Send faster" |
+| History, shared state, teams, workers | The shell commands, with two `listen --shared` | The Python recipes, the expiry of a lease, and a node for one team |
+| Browsers | An MQTT node with Mosquitto's clients; the chat's server up to its page | A browser, JWTs and mqtt.js |
+| Deployment | `init` and five nodes with copies of `deploy/listcast.toml` | systemd, the service's user, and the profile-guided build |
+| TLS | The command line, curl, and a replaced certificate | The three libraries |
+| Home sites, secret rotation, removing peers | All steps | |
+| Monitoring, troubleshooting | Status, metrics, `trace`, `tail`, `purge`, and the dashboard's URL | Prometheus, and a full disk |
+| Upgrading | Three nodes from 0.4.0, the activation, and the refusal of 0.4.0 after it | Going back before the activation |
+| Backup | Backup, verification, list, and a restore in three parts. The restore in one part stopped at the first finding below | S3 |
+| Recovery | A replaced disk, and a successor after the loss of four of five nodes | A forced shard |
+| Exactly once, embedding, Kubernetes | | All |
+
+What stopped or surprised the reader, and is now on the pages:
+
+- A restore that is rehearsed on one machine never serves, because its nodes share a host name. No guide said that `--host` names a host.
+- Sequences have 15 digits after a restore, and the guide did not say how to find the original's storage peers.
+- The commands of 0.5.0 fail on a node of 0.4.0 with a WebSocket error. Only "Going back" mentioned that they do not work.
+- Three guides demanded `operator.token` without saying that a command finds it in the data directory.
+- The TLS guide created `node.pem`, and then used `ca.pem`.
+- The programs of the programming guide fail at their second run.
+- The tutorial used "replica", `--open` and `--member self` without explaining them.
+
 ## The size of the code
 
 Counted as the review did, whose figures for the first two commits this reproduces. *Source* is the lines of `crates/*/src/**/*.rs` without the files that
