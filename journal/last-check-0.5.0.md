@@ -55,7 +55,7 @@ A model that wrote none of the product's code listed the promises, extended the 
 | A prefix gets a home site only without groups; its primaries fail over and return | `HomeSite` (new) | Home prefixes under the loss of a site | The latency; a second site for a prefix |
 | A namespace's quota | – | – | `tests/retention` |
 | A backup has all that was acknowledged before its start | `Backup` (new) | Members and histories | S3, restores in parts, and the backup's cursors, keys and sessions: `tests/durability` |
-| Adjacent releases share a cluster, in both directions | Fault `rolling-upgrade` | Profile `upgrade` | Devices during an upgrade |
+| Adjacent releases share a cluster, in both directions | Fault `rolling-upgrade`, with devices that connect from the activation on | Profile `upgrade` | |
 | Devices get each message in order on any edge, at QoS 2 exactly once; a publication is saved once | Yes | With Paho | Retained values, filter changes, JWTs, and groups shared with peers: `tests/mqtt`, simulator |
 | A will is saved once, before the publications of later connections | Yes (new) | – | Delayed and discarded wills |
 

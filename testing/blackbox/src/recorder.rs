@@ -200,10 +200,9 @@ pub async fn run_cluster(arguments: &RunArguments) -> Result<Report> {
     let first_address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random_range(0..240), 1);
     let addresses = AddressPlan::ConsecutiveAddresses(first_address, rand::random_range(10_000..30_000));
     let hosts = (0..arguments.hosts.unwrap_or(0)).map(|index| format!("host-{index}")).collect();
-    // An earlier release has no MQTT, and with a short retention period a fault could end a session.
-    let has_devices = common.initial_binary.is_none()
-        && common.previous_binary.is_none()
-        && common.retention >= SHORT_RETENTION_LIMIT;
+    // Devices need the activation of --binary, and with a short retention period a fault could end a session.
+    let is_activated = common.previous_binary.is_none() || faults.contains(&Fault::RollingUpgrade);
+    let has_devices = common.initial_binary.is_none() && is_activated && common.retention >= SHORT_RETENTION_LIMIT;
     let (cluster, history_path) = common.open_cluster(ClusterOptions {
         hosts,
         has_mqtt: has_devices,

@@ -146,7 +146,7 @@ impl Cluster {
             arguments: arguments.into(),
             address: self.allocate_address(),
             seeds: self.list_seeds(),
-            has_mqtt: options.has_mqtt,
+            has_mqtt: options.has_mqtt && self.get_binary() == options.binary,
             disk_quota: None,
             may_fail: false,
             is_draining: false,

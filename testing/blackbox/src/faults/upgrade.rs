@@ -32,6 +32,7 @@ impl Injector<'_> {
                 self.stop_nodes(&nodes, is_graceful).await;
                 self.report_step(if is_upgraded { "upgrade" } else { "downgrade" }, &nodes);
                 nodes[0].lock_process().binary.clone_from(binary);
+                nodes[0].lock_process().has_mqtt = options.has_mqtt && is_upgraded;
                 self.start_nodes(&nodes)?;
                 self.sleep_randomly(500, 2_000).await;
             }
