@@ -28,25 +28,26 @@ restored cluster lists every earlier peer as down and without storage. A reader 
 ## A reader without the code
 
 A model that had seen neither the code nor the journal followed the README, the tutorial and the guides on loopback, with the executable of 43de16c0.
-Every command that it ran did what its page said.
+It ran the steps marked † with b0f59f44, after it had read the rest of the manual and a few source files.
 
 | Page | Followed | Not followed |
 |---|---|---|
 | README, tutorial | `listcast demo`, and all six steps | The commands of `cargo` |
-| Programming | Python, TypeScript and HTTP, with packages installed from the checkout | Rust, and "Send faster" |
-| History, shared state, teams, workers | The shell commands, with two `listen --shared` | The Python recipes, the expiry of a lease, and a node for one team |
-| Browsers | An MQTT node with Mosquitto's clients; the chat's server up to its page | A browser, JWTs and mqtt.js |
+| Programming | Python, TypeScript and HTTP, with packages installed from the checkout; "Send faster"† | Rust |
+| History, shared state, teams, workers | The shell commands, with two `listen --shared`; the expiry of a lease† | The Python recipes, and a node for one team |
+| Browsers | An MQTT node with Mosquitto's clients; the chat's server up to its page; mqtt.js with a JWT† | A browser |
 | Deployment | `init` and five nodes with copies of `deploy/listcast.toml` | systemd, the service's user, and the profile-guided build |
-| TLS | The command line, curl, and a replaced certificate | The three libraries |
+| TLS | The command line, curl, and a replaced certificate; Python† and TypeScript† | Rust |
 | Home sites, secret rotation, removing peers | All steps | |
-| Monitoring, troubleshooting | Status, metrics, `trace`, `tail`, `purge`, and the dashboard's URL | Prometheus, and a full disk |
-| Upgrading | Three nodes from 0.4.0, the activation, and the refusal of 0.4.0 after it | Going back before the activation |
-| Backup | Backup, verification, list, and a restore in three parts. The restore in one part stopped at the first finding below | S3 |
+| Monitoring, troubleshooting | Status, metrics, `trace`, `tail`, `purge`, and the dashboard's URL; a full quota† | Prometheus |
+| Upgrading | Three nodes from 0.4.0, the activation, and the refusal of 0.4.0 after it; going back before it† | `systemctl` |
+| Backup | Backup, verification, list, and a restore in three parts; a restore in one part with a returning member†; S3 with SeaweedFS† | |
 | Recovery | A replaced disk, and a successor after the loss of four of five nodes | A forced shard |
 | Exactly once, embedding, Kubernetes | | All |
 
 What stopped or surprised the reader, and is now on the pages:
 
+- The example for mqtt.js received nothing. That library sent the queued publication before the queued subscription, so the node dropped it for lack of a group.
 - A restore that is rehearsed on one machine never serves, because its nodes share a host name. No guide said that `--host` names a host.
 - Sequences have 15 digits after a restore, and the guide did not say how to find the original's storage peers.
 - The commands of 0.5.0 fail on a node of 0.4.0 with a WebSocket error. Only "Going back" mentioned that they do not work.
@@ -54,6 +55,8 @@ What stopped or surprised the reader, and is now on the pages:
 - The TLS guide created `node.pem`, and then used `ca.pem`.
 - The programs of the programming guide fail at their second run.
 - The tutorial used "replica", `--open` and `--member self` without explaining them.
+
+The reader also looked for text to omit, and found almost none. Nearly every remaining sentence is a step, a reason, a limit, a format or a promise, so a much shorter manual needs fewer features or rules.
 
 ## The size of the code
 
