@@ -2,7 +2,7 @@
 
 use super::GroupQueue;
 use super::backlogs::LATE_WAIT;
-use super::base_latency::BaseLatency;
+use super::base_latency::{BaseLatency, MIN_GROUP_BYTES_PER_SECOND};
 use super::latency_window::LatencyWindow;
 use super::silence::Silence;
 use super::usual_rate::UsualRate;
@@ -20,8 +20,6 @@ pub(super) const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 const QUEUE_DURATION: Duration = Duration::from_millis(100);
 /// What an unused window has measured applies for this long.
 const IDLE_LIFETIME: Duration = Duration::from_secs(1);
-/// A sender gets this rate for a group at any latency.
-const MIN_GROUP_BYTES_PER_SECOND: f32 = 1e6;
 /// More than this in flight is a pipeline, which needs the transport's order and congestion control.
 pub(super) const MAX_BURST_BYTES: usize = 8 << 10;
 /// A quarter of what a transport queues for a neighbor. More would be dropped, or be so late that its calls are repeated.
@@ -96,7 +94,7 @@ impl ShardWindow {
         });
         let is_shard_limited = 2 * (self.in_flight_bytes + call_bytes) >= self.latency_window.get_bytes();
         let base = self.base_latency.get_or_insert_with(|| BaseLatency::new(now, latency));
-        base.add_sample(now, latency, is_group_limited || is_shard_limited);
+        base.add_sample(now, latency, is_shard_limited, if is_group_limited { call_bytes } else { 0 });
         self.usual_rate.add_bytes(now, call_bytes);
         // The usual load has not made the latency rise. A slow host has, which takes large batches at less cost.
         let keeps_rate = is_light && self.latency_window.get_bytes() < self.usual_rate.get_max_bytes(latency);
