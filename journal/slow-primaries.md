@@ -1,5 +1,7 @@
 # Primaries with a slow CPU or link
 
+[Slow hosts](slow-hosts.md) has later changes for primaries that are very slow or busy.
+
 ## Problem
 
 A primary that lost 10% on all links kept its roles, and one that shared its core kept them for 9 s. Every round trip had to be 100 ms late for 1.5 s, but such a primary

@@ -197,8 +197,10 @@ def test_ack_is_repeated_after_a_node_crash(environment):
 def test_slow_reader_buffers_a_bounded_amount_and_gets_its_results(environment):
     client, group, message_count = environment.connect_member(window_bytes=1 << 16), environment.group, 2000
     client.call("subscribe")
-    futures = [client.start_send(group, bytes(4096)) for _ in range(message_count)]
-    assert [get_result(future) for future in futures] == list(range(1, message_count + 1))
+    # One burst of all sends would be an overload wherever the client outruns the node for half a second.
+    for first in range(1, message_count, 50):
+        futures = [client.start_send(group, bytes(4096)) for _ in range(50)]
+        assert [get_result(future) for future in futures] == list(range(first, first + 50))
     # The window, one batch of 512 events in base64, and the results.
     assert environment.proxy.response_byte_count < 3.5e6, "the client read events beyond its window"
     assert receive_sequences(client, message_count) == list(range(1, message_count + 1))

@@ -160,6 +160,21 @@ fn saturated_hosts_delay_only_their_own_members() {
 }
 
 #[test]
+fn late_multicasts_of_slowed_hosts_hold_other_senders_for_under_a_second() {
+    let options = SlowedHostOptions {
+        member_count: 64,
+        core_count: 1,
+        healthy_divisor: 4,
+        cpu_percentages: vec![1; 3],
+        phase_seconds: 3,
+    };
+    let fleet = FleetOptions { group_count: 300, send_rate: 400.0, ..create_fleet(192, 1) };
+    let report = run_slowed_hosts(&fleet, &options).unwrap();
+    assert_figure(&report, "join burst: members on slowed hosts: p50, ms", 1000.0..=f64::MAX);
+    assert_figure(&report, "join burst: healthy senders: p99.9, ms", 0.0..=1000.0);
+}
+
+#[test]
 fn sends_that_the_members_cannot_take_are_refused() {
     let options = SaturationOptions {
         member_count: 500,

@@ -97,3 +97,15 @@ impl PeerCore {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_lasts_through_the_pauses_of_its_senders() {
+        let mut backlog = InputBacklog::default();
+        let durations = [0, 1200, 2400, 4000, 4100].map(|millis| backlog.extend_overload(Time(millis * 1000)));
+        assert_eq!(durations.map(|duration| duration.as_millis()), [0, 1200, 2400, 0, 100]);
+    }
+}
