@@ -90,7 +90,7 @@ A third model, which wrote none of these changes, reviewed every change to an ex
 | sim: seeds with sealing (8e359c2c) | A holder scrubs a chunk every 200 ms instead of every second. A seed with 190 copies of about 100 bytes per holder had not repaired its damage within 120 s | It equals a limit five times as long, after a failure. The manual promises 256 KiB a second, but a holder reads one chunk of one copy, however small. The scrub should be paced by bytes |
 
 The mutants `segments-7-rewrite-during-a-lookup-is-a-gap` and `keys-rewrite-during-a-lookup-hides-the-key` survive their scripted tests, with and without ed80059f (run by its author, both applied together).
-So those two tests do not catch the bugs that they are for. When that began is not known.
+The tests set two disk conditions at one instant, and the simulated disk sees a condition only at the next flush. So both lookups ran after the rewrite. Since 43de16c0, each test catches its mutant.
 
 ### Weaker, with a sound reason
 
@@ -147,3 +147,20 @@ By reading, a name's share is four times the free space, so 57 MiB means 14 MiB 
 | sim: `create_home_namespace` | It waits up to 400 ms until every running peer has the outcome | It returned before any peer but the leader knew it, which the command does not |
 | `test_session_counters.py` | It demands the refusal before a restart, and at most one effect after it | [522](bugs/bug-522-counter-reused-on-other-shard.md) is a stated limit |
 | `test_full_disks.py` | The small disks get 256 MiB before the upgrade | [346](bugs/bug-346-retry-acknowledged-with-one-copy.md) is an upgrade step |
+
+## Since 07a145a5
+
+A fourth model reviewed these changes, and wrote none of them except the last two. It read the diffs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| cli: `each_token_has_only_its_own_rights` (b574b4e7) | `api.token` need not be refused for `POST /v1/unread-counts` | As strict. That is an application's route. `monitor.token` must still be refused, and `team_rights` checks its right and prefix |
+| `test_history_fills_disk_and_stays_whole_after_split` (d7d182dd) | Other names for the six busy groups | As strict. The half whose disk is filled now has the purged rows of three groups instead of one (hashes computed) |
+| Black-box test (9034f348, 9b9bf25a, 45107c30) | Deletions replace 2% of the actions, and 10% in a history. New checks of backups, home sites and wills | Stricter. Each exemption applies only to a new operation or prefix. A deletion still leaves its message's position to the checks of delivery |
+| Black-box test: skips (b69c03e1) | Two skips count as one if no client saw the first before the time of the second floor | Weaker, with a sound reason. It accepts a needless skip only right after another, in a group that nobody has observed |
+| sim: `large_group_that_is_behind_is_repaired_by_a_few_multicasts` (e60673d1, b75fbb72) | Seed 1 made 103 fetches against a limit of 100. Three seeds now have a limit of 110 each, and of 80 for their mean | **Weaker by 10% for one run**, and stricter for the mean and for the other two figures. Six seeds gave 12 to 76 before the product's change, and 4 to 103 after it (simulated by its author) |
+| sim: two tests of `home_sites`; `create_home_namespace` | [See above](#the-last-wrong-answers) | Weaker, with a sound reason: an unknown outcome replaces a possibly wrong one, and the repetition is checked. On real processes, 40 of 40 creations right after the command succeeded |
+| sim: seeds with sealing | The scrub's interval is restored | The unjustified change is undone. The new pause between passes is 8 s in the simulator, so no test covers its hour |
+| `test_session_counters.py`, `test_full_disks.py` | [See above](#the-last-wrong-answers) | **Weaker.** Both were expected to fail, and now pass with an unchanged product. The first asserts the limit. The second avoids it, so no test shows 346 any more |
+| sim: two tests of `sealed_keys` (43de16c0) | The disk is healthy for 100 µs instead of for no time | Stricter: their mutants are caught. No other model has reviewed it |
+| `test_incremental_backups_in_s3…` | It parses only the standard output. It had failed once on a second line in the merged outputs, probably the log of a repeated S3 request | The assertions are unchanged. No other model has reviewed it |
