@@ -111,6 +111,23 @@ fn election_of_a_controller_leader_adds_at_most_eight_round_trips_to_a_failover(
 }
 
 #[test]
+fn stopping_primary_serves_while_the_controllers_elect_a_leader() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    while let Some(leader) = simulation.find_controller_leader().filter(|&peer| peer == list_replicas(&simulation)[0]) {
+        simulation.apply_fault(Fault::Drain(leader))?;
+        simulation.schedule_fault(SECOND, Fault::Start(leader));
+        simulation.advance_time(SECOND * 5)?;
+    }
+    let (primary, leader) = (list_replicas(&simulation)[0], simulation.find_controller_leader().unwrap());
+    apply_faults(&mut simulation, [Fault::Kill(leader), Fault::Drain(primary)])?;
+    // An election starts after 300 ms.
+    let max_latency = offer_sends(&mut simulation, MILLISECOND * 200)?;
+    assert!(max_latency < MILLISECOND * 150, "{max_latency:?}");
+    assert!(simulation.wait_until(SECOND * 5, |simulation| simulation.find_primary(GROUP) != Some(primary))?);
+    simulation.check_convergence()
+}
+
+#[test]
 fn new_primary_reminds_few_members() -> TestResult {
     let mut cluster = LoadedCluster::start(1, 60, 1, MILLISECOND)?;
     cluster.offer_sends(SECOND, 300)?;
