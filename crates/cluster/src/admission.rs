@@ -4,7 +4,7 @@ use crate::leader::LeaderLocator;
 use crate::retry::{FIRST_DELAY, MAX_DELAY, Retry};
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
 use listcast_directory::{Directory, InheritedRemovals, PeerState, ProtocolVersion, Removal};
-use listcast_wire::{DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
+use listcast_wire::{Backoff, DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -22,7 +22,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The limit on the backoff while other controllers name a leader that does not answer, which suggests overload.
 const MAX_OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The backoff starts here if the leader may be overloaded. Its answer takes a commit, and each repetition goes to several
-/// controllers. See `journal/moving-roles.md`.
+/// controllers. It doubles only with every second attempt, or the unlucky peers of a start would wait far longer than the
+/// others. See `journal/moving-roles.md`.
 const FIRST_OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A storage peer reaches [`MAX_OVERLOAD_RETRY_DELAY`] only in a directory of 150,000 peers.
 const OVERLOAD_RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(200);
@@ -268,9 +269,12 @@ impl Admission {
     ) -> Option<(u32, ToController)> {
         let peer_count = directory.map(Directory::index_limit).or(self.reported_peer_count);
         let may_be_overloaded = self.is_leader_known && peer_count >= Some(MIN_OVERLOAD_PEER_COUNT);
-        let first_delay = if may_be_overloaded { FIRST_OVERLOAD_RETRY_DELAY } else { FIRST_DELAY };
-        let attempt =
-            self.retry.poll_attempt_within(now, first_delay..=self.get_max_retry_delay(peer_count), random)?;
+        let max_delay = self.get_max_retry_delay(peer_count);
+        let get_delay = |attempt| match may_be_overloaded {
+            true => Backoff::compute_delay(FIRST_OVERLOAD_RETRY_DELAY, max_delay, attempt / 2),
+            false => Backoff::compute_delay(FIRST_DELAY, max_delay, attempt),
+        };
+        let attempt = self.retry.poll_attempt_with_delay(now, get_delay, random)?;
         let position = self.lost_position.or(directory.and_then(Directory::get_position));
         let mut inherited_removals = InheritedRemovals::new(&self.inherited_removals);
         if !std::mem::take(&mut self.are_removals_requested) {

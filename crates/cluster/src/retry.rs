@@ -3,7 +3,6 @@
 use listcast_wire::{Backoff, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 pub(crate) const FIRST_DELAY: Duration = Duration::from_millis(100);
@@ -45,19 +44,19 @@ impl Retry {
 
     /// If an attempt is due, schedules the next one and returns the number of earlier attempts.
     pub fn poll_attempt(&mut self, now: Time, random: &mut SmallRng) -> Option<u32> {
-        self.poll_attempt_within(now, FIRST_DELAY..=MAX_DELAY, random)
+        self.poll_attempt_with_delay(now, |attempt| Backoff::compute_delay(FIRST_DELAY, MAX_DELAY, attempt), random)
     }
 
-    /// Like [`Self::poll_attempt`], with a backoff over the range `delays`.
-    pub fn poll_attempt_within(
+    /// Like [`Self::poll_attempt`]. `get_delay` maps the number of earlier attempts to the time until the next one.
+    pub fn poll_attempt_with_delay(
         &mut self,
         now: Time,
-        delays: RangeInclusive<Duration>,
+        get_delay: impl FnOnce(u32) -> Duration,
         random: &mut SmallRng,
     ) -> Option<u32> {
         self.deadline.filter(|&deadline| deadline <= now)?;
         let attempt = self.attempt_count;
-        let delay = Backoff::compute_delay(*delays.start(), *delays.end(), attempt);
+        let delay = get_delay(attempt);
         self.deadline = Some(now + Backoff::add_jitter(delay, random.random()));
         self.attempt_count = attempt.saturating_add(1);
         Some(attempt)
