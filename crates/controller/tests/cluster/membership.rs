@@ -27,12 +27,13 @@ fn a_repeated_or_delayed_admission_changes_nothing() {
 fn repeated_requests_for_admission_do_not_delay_another_peer() {
     let mut cluster = Cluster::start_settled(1, 5, 1);
     cluster.sync_time = Duration::from_millis(40);
-    cluster.add_nodes(1);
-    let (sender, admission) = (cluster.get_process(5).sender, cluster.get_process(5).admission.clone());
-    (0..10_000).for_each(|_| cluster.send_request_as(5, sender, ToController::Admit(admission.clone())));
-    cluster.run_for(Duration::from_millis(1));
-    cluster.add_nodes(1);
-    assert!(cluster.run_until(4 * cluster.sync_time, |cluster| cluster.get_endpoint(6).is_some()));
+    for node in 5..15 {
+        cluster.add_nodes(1);
+        let (sender, admission) = (cluster.get_process(node).sender, cluster.get_process(node).admission.clone());
+        (0..1024).for_each(|_| cluster.send_request_as(node, sender, ToController::Admit(admission.clone())));
+        cluster.run_for(Duration::from_millis(1));
+    }
+    assert!(cluster.run_until(4 * cluster.sync_time, |cluster| cluster.get_endpoint(14).is_some()));
 }
 
 #[test]
