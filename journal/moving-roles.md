@@ -53,6 +53,9 @@ A wrong guess was the snapshot for a new voter. It takes 12 ms to encode.
 
 In the simulated runs above, the loss of a host with a primary failed no send with seeds 1 and 3, and with seed 2 only in the first build. The p99.9 of that phase was 0.4 to 0.5 s, and 2.1 s with seed 2.
 The full run acknowledged 99.45% before its three machines were destroyed and 99.44% afterwards, so its failures were not those of the failover. Nothing was changed for it.
+A tenth with b0f59f44 acknowledged 99.989% while one machine was destroyed, and its one change of the leader took one election (measured).
+
+The few sends that end as unknown with `invalid_request` occurred only in the last phase with churn. By inspection, those are calls of a killed node whose replacement, another peer, starts before they time out.
 
 A saturated host was probed about once a second for each of its peers, and each probe costs it up to three key agreements. A peer without a role that has answered late is now probed again only after its host's
 [grace period](failure-detection-under-overload.md). In `fleet slowed-hosts`, that halved the probes of the one seed of two that saturated a host, from 167 to 83, and the p99 of the healthy senders went from 1.6 to 1.5 s and from 1.4 to 1.1 s.
