@@ -19,6 +19,8 @@ const SPREAD_PER_MEMBER: Duration = Duration::from_micros(10);
 /// Fewer messages of a large group do not fill the uplinks of its relays.
 const MIN_BURST_LENGTH: u64 = 32;
 const QUEUEING_PER_DOUBLING: Duration = Duration::from_millis(100);
+/// On a slow host, every round trip includes the member's own delay, which does not reorder its multicasts.
+const MAX_MULTICAST_SKEW: Duration = Duration::from_millis(1500);
 
 /// The next step of a group's fetches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -162,8 +164,8 @@ impl Inbox {
         // No multicast brings a status.
         let hop_count =
             if membership.lacks_status() { 0 } else { 1 + membership.size_class.get_member_count().ilog(16) };
-        (get_longest_timeout(context) + get_common_queueing_delay(context)) * hop_count
-            + self.choose_spread_delay(context, key, attempt_count)
+        let skew = (get_longest_timeout(context) + get_common_queueing_delay(context)) * hop_count;
+        skew.min(MAX_MULTICAST_SKEW) + self.choose_spread_delay(context, key, attempt_count)
     }
 
     /// Returns whether the messages behind the first hole have tripled since the head was `awaited`. The missing one is
