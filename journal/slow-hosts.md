@@ -50,6 +50,17 @@ Sends refused in the senders' model, when a primary takes only 400 of its usual 
 | 6 or 30 | 0, and over 2,000 after 4 s | 0, and at most 107 after 4 s |
 | 300 | 2,722 | 2,717 |
 
+## The tenth with these changes
+
+One run on 50 other machines (measured). The hypervisor took 41 to 64% of five of them, besides the three slowed ones. It acknowledged 99.989% at a p99 of 655 ms, and the floor's was 131 ms. Both miss their targets.
+
+| Observation | Cause |
+|---|---|
+| The acknowledgments' p99 was 230 to 300 ms on 45 machines, and 1.4 to 1.8 s on the other five | Even the benchmark's driver was 0.9 to 1.1 s late on those |
+| 330 refusals in one episode | A busy shard left a slow host, and its new primary was up to 600 ms late for 3 s, until it was replaced too. Three other new primaries were slow for 1 to 2 s. Their cold start is the probable cause, and is not confirmed |
+| The last of 4,000 members waited 14.7 s, on one of the five machines, until the load ended | Probably one missing message: its member waits three round-trip timeouts, which include its own host's delay. That wait is now at most 1.5 s, which no fleet run here has tested |
+| A primary that reported 87 to 250 ms kept its role | Nine hosts had reported half as much within 45 s, most of them only briefly. A shorter memory was not tried, since each move costs a busy shard seconds |
+
 ## What failed
 
 - **A least rate of 256 kB/s for every sender with a small backlog.** It exceeds a small cluster's capacity, and put 3 s of work in flight at the onset of an overload. Opened at once, it also made a shard 800 ms away refuse sends.
@@ -65,5 +76,6 @@ Sends refused in the senders' model, when a primary takes only 400 of its usual 
 
 - **A host with less CPU time than its deliveries need.** At 30%, the simulated one would need one and a half cores and has one. Its members wait for seconds, and are 2% of a tenth's deliveries.
 - **A slow sender that multicasts** still holds up its group for about 400 ms, until the members fetch.
+- **The replacement of a busy primary** takes 1 to 3 s in a fleet, so a move can cost as much as it saves.
 - **Hundreds of small senders** are refused from 1.5 s after a primary's commits begin to queue, which can precede its replacement.
 - **Handovers for 15 ms.** On busy hosts the sensitive verdict moved up to six healthy primaries within 3 s, until they filled the limit of an eighth of the hosts.

@@ -412,6 +412,23 @@ fn a_slow_host_loses_its_roles_unless_another_was_about_as_slow() {
 }
 
 #[test]
+fn very_slow_primary_is_replaced_without_its_resignation() {
+    for (latency_millis, is_replacement_expected) in [(50, false), (150, true)] {
+        let mut cluster = Cluster::start_settled(6, 7, 1);
+        let (Assignment { shard, epoch, .. }, primary) = get_first_shard(&cluster);
+        let latency = Duration::from_millis(latency_millis);
+        for delay_millis in [0, 250] {
+            cluster.run_for(Duration::from_millis(delay_millis));
+            let report = ShardReport::SlowPrimary { shard, epoch, latency, may_be_own_load: false };
+            cluster.send_request(primary, ToController::Shards(vec![report]));
+        }
+        cluster.nodes[primary].pause_deadline = cluster.now + Duration::from_millis(200);
+        cluster.run_for(Duration::from_millis(150));
+        assert_eq!(cluster.assignments[&shard].epoch > epoch, is_replacement_expected, "{latency:?}");
+    }
+}
+
+#[test]
 fn slow_host_regains_its_roles_only_ten_minutes_after_the_next_leader_has_started() {
     let mut cluster = Cluster::new(3, 1, ClusterSettings { initial_shard_count: 16, ..Default::default() });
     (0..24).for_each(|node| cluster.add_node(node % 12));

@@ -206,6 +206,15 @@ fn flush_of_acks_neither_waits_for_a_backlog_nor_is_confirmed_by_its_answers() {
 }
 
 #[test]
+fn member_on_a_slow_host_fetches_a_hole_within_two_seconds() {
+    let mut harness = create_backlogs(1, 0, usize::MAX);
+    (0..20).for_each(|_| harness.network.add_round_trip_sample(listcast_directory::SiteId(0), SECOND * 2));
+    harness.deliver_multicast(0, 2, 4000, BehindMask::ALL);
+    harness.advance_time(SECOND * 2);
+    assert_eq!(harness.fetches.len(), 1);
+}
+
+#[test]
 fn all_holes_of_a_group_take_one_round_trip() {
     let mut harness = create_backlogs(1, 0, usize::MAX);
     for sequence in (1..=50).filter(|sequence| sequence % 10 != 1) {
