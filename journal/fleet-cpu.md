@@ -29,15 +29,29 @@ In one machine's profile, the event loops had 26% of its time, the applications 
 | Change | Gain | Measured in |
 |---|---|---|
 | The primaries multicast | 7% of the nodes' CPU time, and a p99 of 225 ms instead of 336 | The tenth |
-| A profile-guided build that really has its profile, against one without link-time optimization | 36% of a node without a shard | A mixed cluster |
+| A static, profile-guided build, against one without link-time optimization | 36; 32; 31; 30% of a node without a shard | Four mixed clusters |
 | [Busy processes ignore loss signals](loss-redundancy.md#one-hosts-loss-doubled-a-fleets-deliveries) | Up to 5.1 datagrams per send while one host loses packets | The copies of one phase of the tenth |
 | A holder pauses between the passes of its scrub | Up to 40 MB/s of reads, and 2.5% of a machine | What the scrub took on the tenth |
-| No flush after a delivery over an idle link, and no call for the threads on a node without them | Not measured. The second had 0.3% of a node's samples | |
+| No flush after a delivery over an idle link, and no call for the threads on a node without them | 2; 3; 4%, together with the other commits from d7d182dd to b0f59f44 | Three mixed clusters |
 
 A *mixed cluster* has 300 nodes on four cores at 1,000 sends/s, which take the variants in turn. The logarithm of each node's CPU time over 20 s is regressed on that of its wake-ups, with a standard error under 1%.
 
-**The tenth's executable had lost most of its profile.** One crate had gained a dependency since the training. That changes the hash in each symbol of every crate above it, and LLVM ignores a profile's unknown symbols without a warning.
+**The tenth's first executable had lost the profile of five hot crates.** One crate had gained a dependency since the training. That changes the hash in each symbol of every crate above it, and LLVM ignores a profile's unknown symbols without a warning.
 The sign was a function in `perf report` that a profile-guided build inlines. `deploy/build-with-pgo` now fails on such a profile.
+
+## Result
+
+| Tenth | CPU of the nodes per delivery, µs | The floor's, with its applications | Ratio | Copies per send, in the worst phase |
+|---|--:|--:|--:|--:|
+| [Before](slowed-tenth.md), without link-time optimization | 113 | 63 | 1.79 | |
+| With the incomplete profile and the primaries as the source | 101 | 67 | 1.51 | 5.1 |
+| b0f59f44, with its profile, and without the scrub's pause | 100 | 69 | 1.45 | 0 |
+
+**The target of 1.4 is missed**, and the ratio omits the applications' 20 µs. Each row had other machines, and the last two retained every message.
+The wrong guess was that the complete profile would bring most of the mixed clusters' 30%. The incomplete build already had link-time optimization and static linking, and the rest does not show on the tenth.
+The last run measured no loss, so it does not show that the rule for loss signals works on machines.
+
+A node with the fleet's directory had 16.6 MiB, against 12.5 before the allocator changed. Chunks of 256 directory entries just exceeded its size classes. With 252, a node saves 1.2 MiB (calculated).
 
 ## What did not work
 
