@@ -51,7 +51,7 @@ The sign was a function in `perf report` that a profile-guided build inlines. `d
 The wrong guess was that the complete profile would bring most of the mixed clusters' 30%. The incomplete build already had link-time optimization and static linking, and the rest does not show on the tenth.
 The last run measured no loss, so it does not show that the rule for loss signals works on machines.
 
-A node with the fleet's directory had 16.6 MiB, against 12.5 before the allocator changed. Chunks of 256 directory entries just exceeded its size classes. With 252, a node saves 1.2 MiB (calculated).
+A node with the fleet's directory had 16.6 MiB, against 12.5 before the allocator changed. Chunks of 256 directory entries just exceeded its size classes. With 252 it has 15.5; 15.5 MiB against 16.2; 16.5, in alternating runs of 24 nodes.
 
 ## What did not work
 
