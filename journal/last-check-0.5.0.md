@@ -91,3 +91,17 @@ At 43de16c0, five storage nodes in three sites and one member ran `record` for 2
 The history **passes** with `--clock-error 100ms`. It has 105,490 saved messages, 595,384 deliveries, 27,859 deliveries to devices, 119,321 transient ones, 1,000 deletions, 25 home sites and 91 sealed segments.
 
 All backups shared one destination. Twelve were restored and read, and passed. Power losses interrupted three others, or their restores, and the next backup on that destination passed each time. This run predates the checks of wills and of owed messages in a backup.
+
+## A slow backup
+
+One run of `tests/history` failed, because its last backup had not ended after the test's 120 s (5b4d7e62, seed 629475, `--offline-member-counts 0,600,5000,40000 --group-count 10 --shard-count 2`). Every other check of that run passed. Its 115 creations had left about 1.3 million memberships (estimated). The nodes shed load on a busy machine, and the controllers moved the roles of a slow host five times during that backup.
+
+The first guess was that a snapshot of large groups never ends, or stalls its primary. Neither holds. These backups are of five idle nodes and one shard, with deleted groups of 40,000 members that are owed a message:
+
+| Memberships | State | Round trip | Backup |
+|--:|--:|--:|--:|
+| 2,400,000 | 162 MiB | Loopback | 3.2 s; the slowest send meanwhile took 66 ms |
+| 200,000 | 12.6 MiB | 2 ms | 0.6 and 0.7 s |
+| 200,000 | 12.6 MiB | 100 ms | 11.5 and 12.1 s |
+
+The command has one request for a shard's state in flight, and a new primary starts the state again. That would explain the failure, but the failed command's output was lost, so the cause is inferred. It is **not fixed**, and is in the known issues. A window of requests, as for segments, would shorten it.
