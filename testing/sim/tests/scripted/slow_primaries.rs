@@ -16,14 +16,17 @@ const SENDS_PER_PEER_SECOND: usize = 50;
 enum Slowness {
     /// The process runs once in 30 ms, as beside a dozen busy loops.
     SharedCore,
+    /// The process runs once in 400 ms, as on a host with far more work than CPU time.
+    StarvedHost,
     /// A tenth of its datagrams are lost, in both directions.
     Loss,
 }
 
 fn slow_down_peer(simulation: &mut Simulation, peer: PeerNumber, slowness: Slowness) -> TestResult {
     match slowness {
-        Slowness::SharedCore => {
-            simulation.set_cpu_cost(peer, CpuCost { per_iteration: MILLISECOND * 30, ..CpuCost::default() });
+        Slowness::SharedCore | Slowness::StarvedHost => {
+            let per_iteration = MILLISECOND * if matches!(slowness, Slowness::SharedCore) { 30 } else { 400 };
+            simulation.set_cpu_cost(peer, CpuCost { per_iteration, ..CpuCost::default() });
             Ok(())
         }
         Slowness::Loss => simulation.apply_fault(Fault::SetLoss(peer, 0.1)),
@@ -87,6 +90,11 @@ fn primary_that_shares_its_core_or_loses_datagrams_hands_over_within_two_seconds
             .into_iter()
             .try_for_each(|slowness| check_handover(seed, 10, 1, slowness))
     })
+}
+
+#[test]
+fn primary_on_a_starved_host_is_replaced_within_two_seconds() -> TestResult {
+    (1..=3).try_for_each(|seed| check_handover(seed, 10, 1, Slowness::StarvedHost))
 }
 
 #[test]
