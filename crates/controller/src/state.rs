@@ -86,7 +86,7 @@ pub(crate) struct Tables {
     /// Absent until protocol version 5 is active.
     #[n(6)]
     pub lifecycles: Option<Lifecycles>,
-    /// The earliest first. Empty until protocol version 5 is active.
+    /// The earliest first, and twice for a host with repeated verdicts. Empty until protocol version 5 is active.
     #[cbor(n(7), with = "as_positional", default)]
     pub recently_slow_hosts: Vec<HostId>,
 }

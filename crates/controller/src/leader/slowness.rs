@@ -24,8 +24,10 @@ const CONFIRMATION_DELAYS: RangeInclusive<Duration> = Duration::from_millis(200)
 const SLOW_HOST_LIFETIME: Duration = Duration::from_secs(600);
 /// At most one host in this many is avoided, beyond the first as many, so that the others can carry the roles.
 const HOSTS_PER_AVOIDED_HOST: usize = 4;
+const MAX_VERDICTS_PER_HOST: usize = 2;
 
-/// The hosts that have lost roles for their slowness, the earliest first. They get a role only if no other host is as suitable.
+/// The hosts that have lost roles for their slowness, once for each of their last verdicts, the earliest first. They get a role
+/// only if no other host is as suitable.
 #[derive(Default)]
 pub(super) struct RecentlySlowHosts(VecDeque<(HostId, Time)>);
 
@@ -35,12 +37,21 @@ impl RecentlySlowHosts {
         Self(hosts.iter().map(|&host| (host, now + SLOW_HOST_LIFETIME)).collect())
     }
 
-    /// Adds `host`, which is one of `host_count`.
+    /// Adds a verdict on `host`, which is one of `host_count`. Balancing soon gives a primary role to an evicted host, which has
+    /// none. So the hosts with one verdict are evicted first: most were only briefly slow. See `journal/slow-hosts.md`.
     pub fn insert_host(&mut self, now: Time, host: HostId, host_count: usize) {
-        self.0.retain(|(other, _)| *other != host);
         self.0.push_back((host, now + SLOW_HOST_LIFETIME));
+        let mut verdict_counts = BTreeMap::<HostId, usize>::new();
+        self.0.iter().for_each(|&(other, _)| *verdict_counts.entry(other).or_default() += 1);
+        if verdict_counts[&host] > MAX_VERDICTS_PER_HOST {
+            self.0.iter().position(|&(other, _)| other == host).map(|index| self.0.remove(index));
+        }
         let max_count = (host_count / HOSTS_PER_AVOIDED_HOST).saturating_sub(1);
-        self.0.drain(..self.0.len().saturating_sub(max_count));
+        for _ in max_count..verdict_counts.len() {
+            let hosts = self.0.iter().map(|&(other, _)| other);
+            let evicted_host = hosts.min_by_key(|other| (*other == host, verdict_counts[other] > 1));
+            self.0.retain(|&(other, _)| Some(other) != evicted_host);
+        }
     }
 
     pub fn list_hosts(&self) -> Vec<HostId> {
@@ -133,6 +144,18 @@ impl SlownessReports {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn full_list_evicts_the_earliest_host_with_one_verdict_but_never_the_new_one() {
+        let list_after = |verdicts: &[u32], host_count| {
+            let mut hosts = RecentlySlowHosts::default();
+            verdicts.iter().for_each(|&host| hosts.insert_host(Time(0), HostId(host), host_count));
+            Vec::from_iter(hosts.list_hosts().into_iter().map(|host| host.0))
+        };
+        assert_eq!(list_after(&[1, 1, 2, 1, 3, 4], 16), [1, 1, 3, 4]);
+        assert_eq!(list_after(&[1, 1, 2, 2, 3], 12), [2, 2, 3]);
+        assert_eq!(list_after(&[1, 1], 7), [0; 0]);
+    }
 
     #[test]
     fn report_is_confirmed_only_by_an_earlier_one_of_similar_latency() {

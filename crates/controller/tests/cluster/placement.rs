@@ -447,6 +447,40 @@ fn slow_host_regains_its_roles_only_ten_minutes_after_the_next_leader_has_starte
 }
 
 #[test]
+fn host_with_two_verdicts_gets_no_roles_when_later_verdicts_fill_the_list_of_slow_hosts() {
+    let mut cluster = Cluster::new(3, 1, ClusterSettings { initial_shard_count: 16, ..Default::default() });
+    (0..24).for_each(|node| cluster.add_node(node % 12));
+    cluster.wait_until_settled();
+    let latency = Duration::from_millis(50);
+    let (Assignment { shard, epoch, primary: replica, .. }, primary) = get_first_shard(&cluster);
+    let slow_host = cluster.nodes[primary].host;
+    for _ in 0..2 {
+        let report = ShardReport::SlowPrimary { shard, epoch, latency, may_be_own_load: false };
+        cluster.send_request(primary, ToController::Shards(vec![report]));
+        cluster.run_for(Duration::from_millis(250));
+    }
+    let report_slow_replica = |cluster: &mut Cluster, replica: Option<Endpoint>| {
+        let (assignment, primary) = get_first_shard(cluster);
+        let Assignment { shard, epoch, .. } = assignment;
+        let report = ShardReport::Slow { shard, epoch, replica: replica.unwrap_or(assignment.primary), latency };
+        cluster.send_request(primary, ToController::Shards(vec![report]));
+        cluster.run_for(Duration::from_secs(60));
+        cluster.nodes[primary].host
+    };
+    cluster.run_for(Duration::from_secs(2));
+    report_slow_replica(&mut cluster, Some(replica));
+    let leader = cluster.find_leader().unwrap();
+    cluster.kill_node(leader);
+    cluster.run_for(Duration::from_secs(30));
+
+    // Two of 12 hosts are avoided at a time.
+    let later_hosts = [(); 2].map(|()| report_slow_replica(&mut cluster, None));
+    let counts = count_host_roles(&cluster);
+    let has_roles = [slow_host, later_hosts[0], later_hosts[1]].map(|host| counts[&host] != (0, 0));
+    assert_eq!(has_roles, [false, true, false], "{counts:?}");
+}
+
+#[test]
 fn resignation_for_an_earlier_target_marks_no_host_as_slow() {
     let mut cluster = Cluster::start_settled(6, 7, 1);
     let (Assignment { shard, epoch, target, .. }, primary) = get_first_shard(&cluster);
