@@ -23,20 +23,23 @@ pub struct CpuCost {
     pub per_datagram: Duration,
     /// For each 1,000 bytes of datagrams.
     pub per_kilobyte: Duration,
+    /// For each key agreement.
+    pub per_key_agreement: Duration,
 }
 
 impl CpuCost {
     /// Returns about the cost of a node with a median payload that gets one part in `divisor` of a core.
     pub fn from_core_divisor(divisor: u32) -> Self {
         let [per_iteration, per_datagram, per_kilobyte] = [20, 3, 10].map(|cost| Duration::from_micros(cost) * divisor);
-        Self { per_iteration, per_datagram, per_kilobyte }
+        Self { per_iteration, per_datagram, per_kilobyte, per_key_agreement: Duration::ZERO }
     }
 
     /// Returns the cost on a host that gets only `percentage` of its CPU time.
     pub fn with_cpu_percentage(self, percentage: u32) -> Self {
-        let [per_iteration, per_datagram, per_kilobyte] =
-            [self.per_iteration, self.per_datagram, self.per_kilobyte].map(|cost| cost * 100 / percentage);
-        Self { per_iteration, per_datagram, per_kilobyte }
+        let [per_iteration, per_datagram, per_kilobyte, per_key_agreement] =
+            [self.per_iteration, self.per_datagram, self.per_kilobyte, self.per_key_agreement]
+                .map(|cost| cost * 100 / percentage);
+        Self { per_iteration, per_datagram, per_kilobyte, per_key_agreement }
     }
 }
 
@@ -85,12 +88,20 @@ impl Processor {
     }
 
     /// Charges an iteration that has started at `now`, and corrects its reservation of one of `cores`.
-    pub fn charge_iteration(&mut self, now: Time, usage: Usage, cores: Option<&mut HostCores>) {
-        let CpuCost { per_iteration, per_datagram, per_kilobyte } = self.cost;
+    pub fn charge_iteration(
+        &mut self,
+        now: Time,
+        usage: Usage,
+        key_agreement_count: u64,
+        cores: Option<&mut HostCores>,
+    ) {
+        let CpuCost { per_iteration, per_datagram, per_kilobyte, per_key_agreement } = self.cost;
         let datagram_cost = per_datagram * (usage.sent_datagram_count + usage.received_datagram_count) as u32;
         let byte_cost = per_kilobyte * (usage.sent_bytes + usage.received_bytes) as u32 / 1000;
-        let reserved_duration =
-            std::mem::replace(&mut self.iteration_duration, per_iteration + datagram_cost + byte_cost);
+        let reserved_duration = std::mem::replace(
+            &mut self.iteration_duration,
+            per_iteration + datagram_cost + byte_cost + per_key_agreement * key_agreement_count as u32,
+        );
         self.busy_until = now + self.iteration_duration;
         if let Some(idle_time) = self.reserved_core.take().and_then(|index| cores?.0.get_mut(index)) {
             idle_time.0 = (*idle_time + self.iteration_duration).0.saturating_sub(reserved_duration.as_micros() as u64);

@@ -163,6 +163,11 @@ impl PeerCore {
         self.traces.results.pop_front()
     }
 
+    /// Returns the counter `transport_key_agreements`, without the cost of collecting the others.
+    pub fn count_key_agreements(&self) -> u64 {
+        self.network.transport.count_key_agreements()
+    }
+
     fn collect_counters(&self) -> BTreeMap<String, u64> {
         let mut counters = BTreeMap::new();
         let full = u64::from(self.shards.read_host(ShardHost::get_storage_health) == StorageHealth::Full);

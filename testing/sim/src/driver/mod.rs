@@ -192,6 +192,7 @@ impl Driver<'_> {
         };
         let journal = &mut Journal { now: self.now, peer: self.peer, entries: &mut self.output.entries };
         client.extend_deadlines(journal, processor.ready_time.take().unwrap_or(self.now));
+        let start_key_count = process.peer.count_key_agreements();
         let (start_usage, mut datagram_count) = (*usage, 0);
         while !process.peer.is_batch_full(datagram_count, (usage.received_bytes - start_usage.received_bytes) as usize)
             && let Some(datagram) = processor.pop_datagram()
@@ -205,8 +206,10 @@ impl Driver<'_> {
         process.peer.finish_batch(clock_time, datagram_count, has_more_input);
         self.flush_process()?;
         let usage = self.machine.usage - start_usage;
+        let key_count =
+            self.machine.process.as_ref().map_or(0, |process| process.peer.count_key_agreements() - start_key_count);
         if let Some(processor) = &mut self.machine.interface.processor {
-            processor.charge_iteration(self.now, usage, self.output.host_cores.get_mut(&self.machine.host));
+            processor.charge_iteration(self.now, usage, key_count, self.output.host_cores.get_mut(&self.machine.host));
         }
         // The flush has set its timer before its cost was known.
         let wake_time = self.machine.get_active_process().and_then(|process| process.wake_time.take());

@@ -40,6 +40,8 @@ enum Scenario {
     SlowedHosts(SlowedHostOptions),
     /// A rolling restart and the loss of hosts, on busy hosts.
     MovingRoles(MovingRoleOptions),
+    /// The first seconds of a busy shard's new primary.
+    NewPrimary(NewPrimaryOptions),
     /// Bursts of joins and leaves.
     Joins(JoinOptions),
     /// The memory and idle CPU time of one peer.
@@ -77,6 +79,7 @@ impl FleetCommand {
             Scenario::SaturatedHosts(options) => run_saturated_hosts(&fleet, options),
             Scenario::SlowedHosts(options) => run_slowed_hosts(&fleet, options),
             Scenario::MovingRoles(options) => run_moving_roles(&fleet, options),
+            Scenario::NewPrimary(options) => run_new_primary(&fleet, options),
             Scenario::Joins(options) => run_joins(&fleet, options),
             Scenario::Footprint => run_footprint(&fleet),
             Scenario::Durability(options) => run_durability(&fleet, options),

@@ -11,6 +11,7 @@ use listcast_peer::ClusterStatus;
 use listcast_wire::Time;
 use listcast_workload::{Load, Senders, Traffic, Workload};
 use rand::{RngExt, SeedableRng};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub struct Experiment {
     pub random: Random,
     /// The phase of new sends.
     pub phase: u8,
+    /// If set, only these groups are created and get traffic.
+    pub selected_groups: Option<BTreeSet<u32>>,
     /// The regular traffic and the time of its next send, in seconds.
     traffic: Option<(Traffic, f64)>,
 }
@@ -46,6 +49,7 @@ impl Experiment {
             workload,
             random: Random::seed_from_u64(options.seed),
             phase: 0,
+            selected_groups: None,
             traffic: None,
         }
     }
@@ -88,10 +92,15 @@ impl Experiment {
         }
     }
 
+    fn is_selected(&self, group: u32) -> bool {
+        self.selected_groups.as_ref().is_none_or(|groups| groups.contains(&group))
+    }
+
     pub fn create_groups(&mut self, groups: Range<u32>) -> Result<()> {
+        let groups = Vec::from_iter(groups.filter(|&group| self.is_selected(group)));
         let expected_count = self.measurements.created_count + groups.len() as u32;
         let rate = (CREATIONS_PER_PEER_SECOND * f64::from(self.options.peer_count)).max(5000.0);
-        for (position, group) in groups.enumerate() {
+        for (position, group) in groups.into_iter().enumerate() {
             let roster = self.workload.get_roster(group);
             let action =
                 Action::Create { members: roster.iter_members().map(|peer| peer as usize).collect(), is_open: true };
@@ -152,13 +161,15 @@ impl Experiment {
         while next_seconds < get_seconds(end_time)
             && let Some(send) = traffic.next()
         {
-            self.fleet.schedule_send(
-                Time((next_seconds * 1e6) as u64),
-                send.sender,
-                send.group,
-                send.payload_bytes,
-                self.get_sender_phase(send.sender),
-            );
+            if self.is_selected(send.group) {
+                self.fleet.schedule_send(
+                    Time((next_seconds * 1e6) as u64),
+                    send.sender,
+                    send.group,
+                    send.payload_bytes,
+                    self.get_sender_phase(send.sender),
+                );
+            }
             next_seconds -= (1.0 - self.random.random::<f64>()).ln() / traffic.get_rate();
         }
         self.traffic = Some((traffic, next_seconds));
