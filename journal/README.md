@@ -27,6 +27,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [A window for the fan-out of a large group](fan-out-window.md)
 - [Flow control from callers to subscribers](flow-control.md)
 - [Repairing a large group that has fallen behind](large-group-repair.md)
+- [Reminders during the repair of a large group](reminders-during-repair.md)
 - [Large groups at the primary](large-groups.md)
 - [Members keep nothing on disk](member-state.md)
 - [Making `joined` level-triggered](membership-audit.md)

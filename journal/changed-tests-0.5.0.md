@@ -158,7 +158,7 @@ A fourth model reviewed these changes, and wrote none of them except the last tw
 | `test_history_fills_disk_and_stays_whole_after_split` (d7d182dd) | Other names for the six busy groups | As strict. The half whose disk is filled now has the purged rows of three groups instead of one (hashes computed) |
 | Black-box test (9034f348, 9b9bf25a, 45107c30) | Deletions replace 2% of the actions, and 10% in a history. New checks of backups, home sites and wills | Stricter. Each exemption applies only to a new operation or prefix. A deletion still leaves its message's position to the checks of delivery |
 | Black-box test: skips (b69c03e1) | Two skips count as one if no client saw the first before the time of the second floor | Weaker, with a sound reason. It accepts a needless skip only right after another, in a group that nobody has observed |
-| sim: `large_group_that_is_behind_is_repaired_by_a_few_multicasts` (e60673d1, b75fbb72) | Seed 1 made 103 fetches against a limit of 100. Three seeds now have a limit of 110 each, and of 80 for their mean | **Weaker by 10% for one run**, and stricter for the mean and for the other two figures. Six seeds gave 12 to 76 before the product's change, and 4 to 103 after it (simulated by its author) |
+| sim: `large_group_that_is_behind_is_repaired_by_a_few_multicasts` (e60673d1, b75fbb72) | Seed 1 made 103 fetches against a limit of 100, which was raised to 110. The limit of 100 is restored for each of three seeds, and their mean has a limit of 80 | Stricter. The raised limit hid [a fault](reminders-during-repair.md), which is fixed: 60 seeds give 0 to 33 fetches instead of 0 to 221 (simulated) |
 | sim: two tests of `home_sites`; `create_home_namespace` | [See above](#the-last-wrong-answers) | Weaker, with a sound reason: an unknown outcome replaces a possibly wrong one, and the repetition is checked. On real processes, 40 of 40 creations right after the command succeeded |
 | sim: seeds with sealing | The scrub's interval is restored | The unjustified change is undone. The new pause between passes is 8 s in the simulator, so no test covers its hour |
 | `test_session_counters.py`, `test_full_disks.py` | [See above](#the-last-wrong-answers) | **Weaker.** Both were expected to fail, and now pass with an unchanged product. The first asserts the limit. The second avoids it, so no test shows 346 any more |

@@ -107,11 +107,10 @@ fn run_seeded_large_fault(fault: LargeFault, seed: u64) -> Report {
 #[test]
 fn large_group_that_is_behind_is_repaired_by_a_few_multicasts() {
     let reports = [1, 2, 3].map(|seed| run_seeded_large_fault(LargeFault::DeadSenders, seed));
-    // The count of one run varies from 4 to over 100.
     let fetch_counts = reports.each_ref().map(|report| report.get_figure("dead senders: shard_fetch_count"));
     assert!(fetch_counts.iter().sum::<f64>() <= 3.0 * 80.0, "{fetch_counts:?}");
     for report in &reports {
-        assert_figure(report, "dead senders: shard_fetch_count", 0.0..=110.0);
+        assert_figure(report, "dead senders: shard_fetch_count", 0.0..=100.0);
         assert_figure(report, "dead senders: shard_repair_multicast_count", 1.0..=10.0);
         assert_figure(report, "dead senders: bytes per delivery", 4096.0..=1.5 * 4096.0);
     }

@@ -245,6 +245,9 @@ impl Server<'_> {
         let (destinations, after) =
             (self.list_repaired_members(name, &repair, (batch.after + 1, batch.through))?, batch.through);
         self.environment.statistics.repair_multicast_count += 1;
+        if repair.peers.is_none() {
+            self.restart_report_timeout(name);
+        }
         self.multicast_to_group(name, destinations, &Broadcast::Repair(name.clone(), batch));
         if repair.peers.is_none() && after < repair.through {
             let hole = self.find_large_group(name)?.holes.entry(after).or_default();
@@ -254,6 +257,17 @@ impl Server<'_> {
                 .large_group_timers
                 .set((Task::RepairHoles, name.clone()), self.context.now + BATCH_INTERVAL);
         }
+        Some(())
+    }
+
+    /// Follows a repair for all members, each of which reports it. An earlier reminder would reach members whose reports
+    /// are not yet due, and make them fetch the messages of the next repair. See `journal/reminders-during-repair.md`.
+    fn restart_report_timeout(&mut self, name: &GroupName) -> Option<()> {
+        let watches = &mut self.service.reconciler.watches;
+        let (watch, group) = (watches.groups.get_mut(name)?, self.state.groups.get(name)?);
+        watch.expect_reports(self.context, group, self.log.get_last_index(), self.context.now);
+        let time = watch.reminder_time;
+        watches.schedule_check(name, time);
         Some(())
     }
 
