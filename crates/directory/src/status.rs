@@ -106,6 +106,9 @@ impl ClusterStatus {
     /// The limit on the length of `unavailable_shards`.
     pub const MAX_LISTED_SHARDS: usize = 64;
 
+    /// The start of the [`ControllerOutage::reason`] of an outage that needs no forced recovery.
+    pub const ELECTION_REASON: &str = "the controllers are electing a leader";
+
     /// How an operator starts a successor cluster.
     pub const SUCCESSOR_PROCEDURE: &str = "start a successor cluster: run `listcast secret create-successor FILE` once, \
         make FILE the secret of every storage node that still exists, restart those, and run `listcast cluster recover \

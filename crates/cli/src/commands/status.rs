@@ -71,10 +71,11 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
         cluster.moving_shard_count
     );
     let mut tolerance = format!("any {} more hosts", cluster.tolerated_host_loss_count);
-    if cluster.critical_sites.is_empty() {
-        tolerance += ", or any one site";
-    } else if cluster.live_peers_by_site.len() > 1 {
-        tolerance += &format!(", but none of the sites {}", join_items(&cluster.critical_sites));
+    // Before the first election the directory has no sites, so none is listed as critical.
+    match (cluster.live_peers_by_site.len(), &cluster.critical_sites[..]) {
+        (0 | 1, _) => {}
+        (_, []) => tolerance += ", or any one site",
+        (_, sites) => tolerance += &format!(", but none of the sites {}", join_items(sites)),
     }
     let mut rows = vec![
         ("peers by site", join_items(sites)),
@@ -108,8 +109,10 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
     }));
     let waits = cluster.describe_waits();
     let is_blocked = cluster.unavailable_shards.iter().any(|shard| shard.recoverable_epoch.is_some());
-    let is_recoverable =
-        !waits.is_empty() && (cluster.outage.is_some() || is_blocked || cluster.may_recovery_lose_data());
+    let is_recoverable = match &cluster.outage {
+        Some(outage) => !outage.reason.starts_with(ClusterStatus::ELECTION_REASON),
+        None => !waits.is_empty() && (is_blocked || cluster.may_recovery_lose_data()),
+    };
     rows.extend(waits.into_iter().map(|line| ("unavailable", line)));
     if cluster.needs_successor_secret() {
         rows.push(("", format!("to go on at the risk of data loss, {}", ClusterStatus::SUCCESSOR_PROCEDURE)));
@@ -122,4 +125,23 @@ fn list_cluster_rows(cluster: &ClusterStatus) -> Vec<(&'static str, String)> {
 
 fn join_items(items: impl IntoIterator<Item = impl ToString>) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the values of the rows for an empty directory and an outage with `reason`.
+    fn format_outage(reason: &str) -> String {
+        let outage = json!({ "reason": reason, "may_lose_data": false, "can_start_successor": false });
+        let cluster = ClusterStatus { outage: serde_json::from_value(outage).unwrap(), ..Default::default() };
+        join_items(list_cluster_rows(&cluster).into_iter().map(|(_, value)| value))
+    }
+
+    #[test]
+    fn first_election_tolerates_no_site_loss_and_needs_no_recovery() {
+        let text = format_outage(ClusterStatus::ELECTION_REASON);
+        assert!(!text.contains("any one site") && !text.contains("cluster recover"), "{text}");
+        assert!(format_outage("only 2 of 3 controllers answer with an intact log").contains("cluster recover"));
+    }
 }

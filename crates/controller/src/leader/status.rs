@@ -87,7 +87,7 @@ pub(crate) fn create_outage_status(now: Time, state: &State, outage: &Outage, lo
             "the successor cluster has not been started, and {log_count} of its predecessor's {member_count} \
              controllers answer with an intact log"
         ),
-        None if outage.required_mode == RecoveryMode::Automatic => "the controllers are electing a leader".to_owned(),
+        None if outage.required_mode == RecoveryMode::Automatic => ClusterStatus::ELECTION_REASON.to_owned(),
         None => format!("only {log_count} of {member_count} controllers answer with an intact log"),
     };
     for peer_id in syncing_peers {
