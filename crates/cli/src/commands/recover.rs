@@ -28,6 +28,9 @@ pub async fn run_recover(arguments: RecoverArguments, output: Output) -> anyhow:
     // Nodes that have just started cannot describe the outage yet.
     if let Ok(status) =
         connection.without_readiness_wait().call_route::<ClusterStatus>(Method::GET, "/v1/cluster").await
+        // The error of a refusal lists the waits itself.
+        && !status.needs_successor_secret()
+        && (accept_data_loss || !status.may_recovery_lose_data())
     {
         status.describe_waits().iter().try_for_each(|line| output.print_progress(escape_text(line)))?;
     }

@@ -178,7 +178,11 @@ async fn minority_continues_only_with_accepted_data_loss() {
     let output = run_on_node(&cluster, 0, &["cluster", "recover", "--accept-data-loss"]).await;
     assert_failure(&output, 3, "secret create-successor");
     crate::create_successor_secret(&cluster, 0..2).await;
-    assert_failure(&run_on_node(&cluster, 0, &["cluster", "recover"]).await, 3, "--accept-data-loss");
+    let output =
+        run_command(create_command(&["cluster", "recover", "--data-dir"]).arg(cluster.get_data_directory(0))).await;
+    assert_failure(&output, 3, "--accept-data-loss");
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(text.matches("no leader: ").count(), 1, "{text}");
     parse_results(&run_on_node(&cluster, 0, &["cluster", "recover", "--accept-data-loss"]).await);
     // Two of five disks meet every write quorum of four.
     assert_backlog_precedes_skip(&cluster, 0, MESSAGE_COUNT).await;
