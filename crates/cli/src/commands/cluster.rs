@@ -9,8 +9,10 @@ use std::{
     env,
     fmt::Write,
     fs::{self, File, TryLockError},
+    io,
     path::{Path, PathBuf},
 };
+use tokio::signal::unix::{SignalKind, signal};
 
 const DEFAULT_NODE_COUNT: usize = 5;
 
@@ -77,8 +79,26 @@ async fn run_local_cluster(arguments: UpArguments, output: Output) -> anyhow::Re
     };
     print_nodes(&cluster, output).await?;
     // Dropping the cluster kills all nodes at once: there is no peer left to hand roles to, and saved data is on disk.
-    stop_signal.wait().await;
-    Ok(())
+    tokio::select! {
+        result = report_node_exits(&cluster) => result,
+        () = stop_signal.wait() => Ok(()),
+    }
+}
+
+/// Prints a line to standard error for each node that exits. It returns only on an error.
+async fn report_node_exits(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let mut child_signal = signal(SignalKind::child()).context("cannot handle SIGCHLD")?;
+    let mut running_indexes = cluster.list_running_nodes();
+    loop {
+        running_indexes.retain(|&index| {
+            let Some(status) = cluster.get_exit_status(index) else { return true };
+            let line = format!("node {index} has exited ({status}); see {:?}\n", cluster.get_log_file(index));
+            // A closed standard error must not stop the other nodes.
+            _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
+            false
+        });
+        child_signal.recv().await;
+    }
 }
 
 /// Excludes a second `cluster up`, which would delete the running nodes' address files before its own nodes fail.

@@ -133,6 +133,23 @@ async fn cluster_up_owns_its_directory_and_restarts_all_of_its_nodes() {
 }
 
 #[tokio::test]
+async fn cluster_up_reports_each_node_that_exits() {
+    let mut command = create_command(&["cluster", "up", "--json", "--nodes", "2"]);
+    let mut process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
+    let cluster: Value = serde_json::from_str(&await_in_time(lines.next_line()).await.unwrap().unwrap()).unwrap();
+    let mut error_lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    for index in [1, 0] {
+        let process_id = cluster["nodes"][index]["process_id"].to_string();
+        get_stdout(run_command(Command::new("sh").args(["-c", "kill -KILL $0", &process_id])).await);
+        let line = await_in_time(error_lines.next_line()).await.unwrap().unwrap();
+        assert!(line.starts_with(&format!("node {index} has exited (signal: 9")), "{line}");
+    }
+    get_stdout(run_command(Command::new("sh").args(["-c", "kill $0", &process.id().unwrap().to_string()])).await);
+    assert!(await_in_time(process.wait()).await.unwrap().success());
+}
+
+#[tokio::test]
 async fn cluster_up_rejoins_a_first_node_whose_directory_is_gone() {
     let directory = tempfile::tempdir().unwrap();
     let (mut process, _) = start_cluster_up(directory.path(), &[]).await;
