@@ -27,7 +27,6 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [A window for the fan-out of a large group](fan-out-window.md)
 - [Flow control from callers to subscribers](flow-control.md)
 - [Repairing a large group that has fallen behind](large-group-repair.md)
-- [Reminders during the repair of a large group](reminders-during-repair.md)
 - [Large groups at the primary](large-groups.md)
 - [Members keep nothing on disk](member-state.md)
 - [Making `joined` level-triggered](membership-audit.md)
@@ -72,6 +71,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Elections during a change of the controller group](pending-controller-changes.md)
 - [A voter is one process](process-voters.md)
 - [Recovering from the loss of a site](site-loss.md)
+- [Slow hosts beside other hosts' sends](slow-hosts.md)
 - [Primaries with a slow CPU or link](slow-primaries.md)
 - [Peers whose directory is stale, and that nobody contacts](stale-directories.md)
 - [A recovered cluster is a successor](successor-clusters.md)
@@ -117,10 +117,13 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 
 ## Decisions: operations and others
 
+- [The window of the busiest group](group-window.md)
 - [Testing the image and the StatefulSet](kubernetes.md)
 - [Where the manual differed from the brief, or from itself](manual-and-brief.md)
 - [The manual's structure, and the size of the code](manual-and-code-size.md)
+- [Roles that move, and the fleet's start](moving-roles.md)
 - [The dashboard, the configuration file and the quota](operator-tools.md)
+- [Reminders during the repair of a large group](reminders-during-repair.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Rotating the cluster secret](secret-rotation.md)
 - [The systemd unit](systemd-unit.md)
@@ -142,6 +145,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Review of the shard and member roles, planted bugs and fuzzing](independent-review.md)
 - [Failures of other systems](known-pitfalls.md)
 - [The last check of the promises for 0.5.0](last-check-0.5.0.md)
+- [The last review of 0.5.0](last-review-0.5.0.md)
 - [Network faults on real processes](network-faults.md)
 - [The independent check of the rebuilt data path](rebuild-check.md)
 - [An independent check of the changes after a945cf0](second-final-check.md)
@@ -158,6 +162,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The baseline](baseline.md)
 - [What the bug fixes cost the main job](cost-of-fixes.md)
 - [The gaps outside the steady send](feature-gaps.md)
+- [Where a fleet machine's CPU time goes](fleet-cpu.md)
 - [A driver for a run that cannot be repeated](fleet-driver.md)
 - [Starting a fleet](fleet-start.md)
 - [Where the fleet's time goes](fleet-time.md)
