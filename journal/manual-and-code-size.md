@@ -56,6 +56,8 @@ What stopped or surprised the reader, and is now on the pages:
 - The programs of the programming guide fail at their second run.
 - The tutorial used "replica", `--open` and `--member self` without explaining them.
 
+Four faults were in the commands' output, and are fixed. `status` advised a recovery during the first election, an error of `group list` had an internal name, a refused `cluster recover` printed its reason twice, and `cluster up` did not report a killed node.
+
 The reader also looked for text to omit, and found almost none. Nearly every remaining sentence is a step, a reason, a limit, a format or a promise, so a much shorter manual needs fewer features or rules.
 
 ## The size of the code

@@ -493,6 +493,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 864 | [A member with an unlimited link stalls beside slow members of its site](bug-864-slow-members-stall-unlimited-members.md) |
 | 865 | [After its route has become longer, a member fetches slowly beside a distant sender](bug-865-longer-route-slows-backlog.md) |
 | 901 | [A decommission counted a segment's holder whose failure was not detected yet](bug-901-decommission-counts-failed-holder.md) |
+| 902 | [A forced recovery across a rewrite gave gaps for messages that holders had](bug-902-recovery-across-a-rewrite.md) |
 | 903 | [Readers waited after the loss of a segment was accepted](bug-903-readers-wait-after-accepted-loss.md) |
 | 904 | [A missing segment kept its shard unavailable after its messages were gone](bug-904-purged-missing-segment.md) |
 | 905 | [An admitted peer asked each named source for the directory only once](bug-905-moved-peer-forgets-its-sources.md) |
