@@ -60,7 +60,7 @@ The client libraries hold a burst to one group back at 12 MiB, which would hide 
 
 ## Results
 
-[Performance](../docs/performance.md#overload) has the alternating comparison. The rows below are measured with `listcast bench --overload 3,10 --duration 5s`, one run each,
+[Performance](../docs/performance.md#overload) has later figures. The rows below are measured with `listcast bench --overload 3,10 --duration 5s`, one run each,
 on three cores and before the last change of the list above. The peak is the best probe of 3 s. No send was unknown.
 
 | Traffic | Acknowledged of the peak, at 3 and 10 times | Delivered of owed | Delivery p99, s | Other groups' p99 during a flood, and without, ms |
