@@ -100,4 +100,4 @@ The guess had been 15% fewer datagrams. With churn there were more, [for another
 Leaving the busy groups to their senders was rejected on paper, because it keeps the second and third costs.
 
 **A new primary has no keys.** In the full fleet it has about 50,000 members. At the full budget, their agreements would take 0.8 cores while it works off the sends that have waited for it (calculated).
-So each agreement of the process takes 200 µs from the same budget, and the senders multicast until the members' reports have brought the keys. A unit test shows the rule. Its gain is not measured: that needs the full fleet's members per shard.
+So each agreement of the process takes 200 µs from the same budget, and the senders multicast until the members' reports have brought the keys. A unit test shows the rule. A slow host makes too few agreements for it, so a new primary also [starts with 2 s of debt](slow-hosts.md#why-a-new-primary-is-slow).

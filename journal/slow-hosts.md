@@ -57,9 +57,59 @@ One run on 50 other machines (measured). The hypervisor took 41 to 64% of five o
 | Observation | Cause |
 |---|---|
 | The acknowledgments' p99 was 230 to 300 ms on 45 machines, and 1.4 to 1.8 s on the other five | Even the benchmark's driver was 0.9 to 1.1 s late on those |
-| 330 refusals in one episode | A busy shard left a slow host, and its new primary was up to 600 ms late for 3 s, until it was replaced too. Three other new primaries were slow for 1 to 2 s. Their cold start is the probable cause, and is not confirmed |
+| 330 refusals in one episode | A busy shard left a slow host, and its new primary was up to 600 ms late for 3 s, until it was replaced too. Three other new primaries were slow for 1 to 2 s. See [below](#why-a-new-primary-is-slow) |
 | The last of 4,000 members waited 14.7 s, on one of the five machines, until the load ended | Probably one missing message: its member waits three round-trip timeouts, which include its own host's delay. That wait is now at most 1.5 s, which no fleet run here has tested |
 | A primary that reported 87 to 250 ms kept its role | Nine hosts had reported half as much within 45 s, most of them only briefly. A shorter memory was not tried, since each move costs a busy shard seconds |
+
+## Why a new primary is slow
+
+The logs of that run show 29 changes of a primary under load. In 24 of them, the new one logged no round trip of 400 ms in its first 4 s, and at most 31 refusals. The other five had two causes.
+
+### It was on a host that was known to be slow
+
+The controllers avoid at most 11 of 50 hosts, and a further verdict evicted the earliest. Brief verdicts on healthy hosts so evicted hosts that were still slow. An evicted host has no primary, so balancing prefers it.
+The evictions are calculated from the logged verdicts, and the rest is measured:
+
+| Machine | Evicted in second | Got a primary in second | Result |
+|---|--:|--:|---|
+| 1 | 129 | 133 | Replaced again after 19 s, at 1.3 s of latency |
+| 4 | 131 | 138 | Replaced again after 70 s, at 1.0 s |
+| 24, with about 60% stolen | 133 | 149 | A round trip of 622 ms, and replaced after 1 s |
+| 38, with about 60% stolen | 151 | 157 | A round trip of 1.9 s, 260 refusals, and replaced after 4 s |
+
+The four machines with the most stolen time had two verdicts each, and ten of the eleven others had one by second 149. **A host with one verdict is now evicted first.** A host with two is listed twice, so the next leader knows it too.
+With the same verdicts, machines 24 and 38 stay listed (calculated), and 1 and 4 do not. The controllers' model shows the rule across a change of the leader. No fleet run has measured its gain.
+A longer list was rejected on paper: each avoided host gives another one a second primary.
+
+### It lacks the keys of its members
+
+A busy shard of the tenth has about 10,000 members that report or send within seconds, and one of the full fleet over 35,000 (simulated). Their reports wait in [a queue](admission-control.md#reports-between-the-calls), so those agreements use only spare time.
+But the primary also multicast from its first call on, and each copy to a new member made an agreement ahead of the waiting calls. [The rule against that](multicast-source.md#large-clusters) stops the multicasts only from 5,000 agreements a second, which a slow host does not reach.
+**A new primary now leaves the multicasts to the senders for 2 s.** The price is that a slow sender can delay its group during that time.
+
+`fleet new-primary` offers only the busiest group's shard its 1,500 to 1,900 sends/s, and hands it over. A key agreement costs 35 µs times the divisor. Each run checks every delivery.
+
+```sh
+cargo run --release -p listcast-sim -- fleet new-primary --peers 15000 --hosts 50 --groups 300000 --rate 50000 --core-divisor 5 --seed 1
+```
+
+| Simulated | p99 in second 1, ms | In second 2 | In second 3 | In second 5 | Verdicts on the successors |
+|---|---|---|---|---|---|
+| The tenth with seeds 1 to 3, before | 176; 178; 234 | 130; 137; 145 | 87; 39; 66 | 136; 191; 149 | 2; 2; 2 |
+| With the 2 s | 97; 93; 100 | 64; 59; 63 | 23; 21; 20 | 15; 13; 10 | 0; 0; 0 |
+| 150,000 peers with divisor 3 and seed 1, before | 140 | 29 | 21 | 22 | 0 |
+| With a prototype of the 2 s | 95 | 32 | 21 | 25 | 0 |
+
+Before the handover, the p99 was 6 to 7 ms. No send failed. Holding the multicasts for only 400 ms, after a split with divisor 4, gave 517 ms in the worst second, against 716 without and 509 with 2 s.
+
+The fleet's worst episode, with 808 refusals, was probably of this kind: the new primary's machine went from 68% busy to 86 to 90%. That is not confirmed, because the machine was destroyed later with its nodes' logs.
+
+### Wrong guesses
+
+- **Cold rows, call histories and the scan of all groups.** 400 real nodes on two cores had one shard with 6,000 groups, 1,000 sends/s and every message retained. A handover stalled it for 274 ms, and a failover for 421 ms.
+  In the next second, the slowest delivery took 42 and 41 ms, as before them (measured, one run).
+- **Reminders and fetches.** While the simulated primary sheds nothing, it sends up to about 160 reminders and gets up to 130 fetches in 200 ms, beside up to 1,600 agreements.
+- **The spread of the directory.** The simulated successor saves about the shard's usual number of sends within the first 200 ms, also among 150,000 peers.
 
 ## What failed
 
@@ -76,6 +126,9 @@ One run on 50 other machines (measured). The hypervisor took 41 to 64% of five o
 
 - **A host with less CPU time than its deliveries need.** At 30%, the simulated one would need one and a half cores and has one. Its members wait for seconds, and are 2% of a tenth's deliveries.
 - **A slow sender that multicasts** still holds up its group for about 400 ms, until the members fetch.
-- **The replacement of a busy primary** takes 1 to 3 s in a fleet, so a move can cost as much as it saves.
+- **A new primary's key agreements** fill its thread for about 2.5 s on the tenth with divisor 5. With 150,000 peers and divisor 3, it still made 7,500 a second after 5 s, which is 80% of its time (simulated).
+  Backups that agree the keys ahead would remove that, at four times the agreements and their memory. That was not built.
+- **A new primary without spare time stays overloaded.** Shedding a new sender's call costs an agreement too. With 150,000 peers, shards of twice the size and divisor 4, the successors shed up to 17,000 requests a second and
+  saved under 1,000 sends. Five peers led the shard within 6 s, and 7 to 21% of the sends failed (simulated before the 2 s, one run). With shards of the default size and divisor 3, nothing was shed.
 - **Hundreds of small senders** are refused from 1.5 s after a primary's commits begin to queue, which can precede its replacement.
 - **Handovers for 15 ms.** On busy hosts the sensitive verdict moved up to six healthy primaries within 3 s, until they filled the limit of an eighth of the hosts.

@@ -22,6 +22,9 @@ const ACTIVITY_DURATION: Duration = Duration::from_millis(50);
 const KEY_AGREEMENT_COST: Duration = Duration::from_micros(200);
 /// Exceeds the burst of the multicasts, so that the agreements have priority.
 const MAX_AGREEMENT_DEBT: Duration = Duration::from_millis(400);
+/// A new primary leaves the multicasts to the senders for this long. Each copy would need a key agreement while calls wait, and a
+/// slow host makes too few agreements to exhaust the budget. See `journal/slow-hosts.md`.
+const ACTIVATION_DEBT: Duration = Duration::from_secs(2);
 /// Reclaiming space scans the groups.
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Past this size of calls that wait for recoveries, further ones are redirected.
@@ -310,6 +313,7 @@ impl ShardHost {
             match event {
                 Event::Activated(shard) => {
                     self.services.insert(get_first_hash(shard), Box::default());
+                    self.environment.multicast_budget.try_charge_cost(context.now, ACTIVATION_DEBT, ACTIVATION_DEBT);
                     self.open_server(context, get_first_hash(shard)).iter_mut().for_each(Server::handle_activation);
                     self.replay_early_calls(context);
                 }

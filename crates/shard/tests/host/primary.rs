@@ -74,6 +74,8 @@ fn primary_of_a_large_cluster_is_the_source_until_its_budget_is_exhausted() {
     let mut harness = Harness::new(DAY);
     assert_eq!(count_sources(&mut harness), (0, 20));
     (2..6).for_each(|number| harness.admit_peer(number));
+    assert_eq!(count_sources(&mut harness), (0, 20), "a new primary lacks the keys of its members");
+    harness.advance_time(Duration::from_secs(2));
     assert_eq!([(); 2].map(|()| count_sources(&mut harness)), [(10, 10); 2]);
     harness.advance_time(Duration::from_millis(100));
     harness.call_host(|host, context| host.record_key_agreements(context.now, 25_000));
@@ -98,6 +100,9 @@ fn primary_of_a_large_cluster_is_the_source_until_its_budget_is_exhausted() {
 #[test]
 fn primary_that_takes_a_large_multicast_from_its_sender_does_not_repeat_it() {
     let mut harness = Harness::create_large_group();
+    // Until then, a new primary leaves the multicasts to the senders.
+    harness.advance_time(Duration::from_secs(2));
+    harness.outputs.clear();
     ThresholdKind::set_lowered(&[ThresholdKind::Cluster]);
     harness.submit_call("room", create_send());
     harness.advance_time(Duration::from_secs(1));
