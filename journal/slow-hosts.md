@@ -102,7 +102,19 @@ cargo run --release -p listcast-sim -- fleet new-primary --peers 15000 --hosts 5
 
 Before the handover, the p99 was 6 to 7 ms. No send failed. Holding the multicasts for only 400 ms, after a split with divisor 4, gave 517 ms in the worst second, against 716 without and 509 with 2 s.
 
-The fleet's worst episode, with 808 refusals, was probably of this kind: the new primary's machine went from 68% busy to 86 to 90%. That is not confirmed, because the machine was destroyed later with its nodes' logs.
+The tenth's worst episode, with 808 refusals, was probably of this kind: the new primary's machine went from 68% busy to 86 to 90%. That is not confirmed, because the machine was destroyed later with its nodes' logs.
+
+### In the full fleet
+
+One run on 489 machines had neither change (measured). Its logs are partial, and show 18,134 refusals of 13 primaries. Three successors had 84% of them:
+
+| Shard | Refusals | The new primary |
+|--:|--:|---|
+| 509 | 5,711 | Was the shard's third within 5 s. It shed load 14 times in 18 s, and calls took up to 3.5 s. The fourth shed load for 2 s |
+| 500 | 4,083 | Shed load five times in its first 4 s |
+| 859 | 5,377 | Shed load once at its start, and again refused sends almost a minute later. So a cold start explains at most a part |
+
+Shard 509 resembles the simulated primary without spare time [below](#what-stands-in-the-way). The logs have no counts of key agreements, so that cause is not confirmed. They also have no verdict from that minute, so they do not show why the third primary stayed.
 
 ### Wrong guesses
 
