@@ -164,7 +164,7 @@ fn check_group(
     let (mut receivers, mut event_result) = (BTreeMap::new(), Ok(()));
     for peer_history in index.iter_peers(group, history) {
         let receiver = Receiver::replay_subscriptions(index, calls, peer_history)?;
-        retention::check_gaps(&receiver, log)?;
+        retention::check_gaps(&receiver, log, &index.floors)?;
         membership::check_saved_is_delivered(&receiver, log)?;
         membership::check_boundaries(&receiver)?;
         event_result = event_result.and_then(|()| membership_events::check_events(&receiver));

@@ -8,6 +8,7 @@ use listcast_wire::Time;
 use super::index::PeerHistory;
 use super::membership::{get_added_peers, get_first_sequence, get_last_sequence, is_before};
 use super::messages::GroupLog;
+use super::skips::SkipFloors;
 use super::subscriptions::Receiver;
 use super::{Promise, Violation};
 use crate::features::FeatureCall;
@@ -120,7 +121,7 @@ fn find_purge_end(calls: &[&Call], sequence: Sequence) -> Option<Stamp> {
 
 /// Fails on a gap notice whose messages can neither have expired before a purge, nor have been purged by someone with
 /// that right.
-pub(super) fn check_gaps(receiver: &Receiver, log: &GroupLog) -> Result<(), Violation> {
+pub(super) fn check_gaps(receiver: &Receiver, log: &GroupLog, floors: &SkipFloors) -> Result<(), Violation> {
     for record in &receiver.own.records {
         let Observation::Gap { first_sequence, last_sequence, reason, .. } = record.observation else { continue };
         let may_have_expired = |sequence| {
@@ -128,7 +129,8 @@ pub(super) fn check_gaps(receiver: &Receiver, log: &GroupLog) -> Result<(), Viol
                 find_purge_end(receiver.group_calls, sequence).map_or(record.stamp, |end| end.min(record.stamp));
             may_have_expired(receiver, log, sequence, limit)
         };
-        if reason == GapReason::Expired && !(first_sequence..=last_sequence).all(may_have_expired) {
+        let mut sequences = floors.iter_possible(first_sequence, last_sequence, receiver.history.calls.len());
+        if reason == GapReason::Expired && !sequences.all(may_have_expired) {
             return Promise::GapOnlyIfExpired
                 .fail(format!("no retention period has passed without progress: {record:?}"));
         }
