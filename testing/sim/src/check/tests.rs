@@ -239,6 +239,16 @@ fn gap_needs_a_retention_period_without_progress() {
 }
 
 #[test]
+fn gap_across_a_skip_needs_a_retention_period_without_progress() {
+    let (mut builder, last_sequence) = (Builder::new(), (1 << 47) + 1);
+    builder.history.marker_loss_time = Some(Time(0));
+    builder.advance_time(RETENTION).save_message(7, last_sequence).deliver_message(&[0], 7, last_sequence);
+    let gap = Observation::Gap { group: 0, first_sequence: 1, last_sequence, reason: GapReason::Expired };
+    builder.clone().record_observation(1, gap.clone()).assert_broken(Promise::GapOnlyIfExpired);
+    builder.advance_time(RETENTION).record_observation(1, gap).assert_valid();
+}
+
+#[test]
 fn skipped_message_is_rejected_even_for_an_incomplete_peer() {
     let mut builder = Builder::new();
     builder.save_message(7, 1).save_message(8, 2).assert_broken(Promise::SavedIsDelivered);
