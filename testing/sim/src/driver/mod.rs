@@ -206,8 +206,9 @@ impl Driver<'_> {
         process.peer.finish_batch(clock_time, datagram_count, has_more_input);
         self.flush_process()?;
         let usage = self.machine.usage - start_usage;
-        let key_count =
-            self.machine.process.as_ref().map_or(0, |process| process.peer.count_key_agreements() - start_key_count);
+        // The flush may have restarted the process, whose count then starts at 0.
+        let end_key_count = self.machine.process.as_ref().map_or(0, |process| process.peer.count_key_agreements());
+        let key_count = end_key_count.saturating_sub(start_key_count);
         if let Some(processor) = &mut self.machine.interface.processor {
             processor.charge_iteration(self.now, usage, key_count, self.output.host_cores.get_mut(&self.machine.host));
         }
