@@ -150,7 +150,7 @@ By reading, a name's share is four times the free space, so 57 MiB means 14 MiB 
 
 ## Since 07a145a5
 
-A fourth model reviewed these changes, and wrote none of them except the last two. It read the diffs.
+A fourth model reviewed these changes, and wrote none of them except the last three. It read the diffs.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -162,5 +162,10 @@ A fourth model reviewed these changes, and wrote none of them except the last tw
 | sim: two tests of `home_sites`; `create_home_namespace` | [See above](#the-last-wrong-answers) | Weaker, with a sound reason: an unknown outcome replaces a possibly wrong one, and the repetition is checked. On real processes, 40 of 40 creations right after the command succeeded |
 | sim: seeds with sealing | The scrub's interval is restored | The unjustified change is undone. The new pause between passes is 8 s in the simulator, so no test covers its hour |
 | `test_session_counters.py`, `test_full_disks.py` | [See above](#the-last-wrong-answers) | **Weaker.** Both were expected to fail, and now pass with an unchanged product. The first asserts the limit. The second avoids it, so no test shows 346 any more |
+| conformance: `test_slow_reader_buffers_a_bounded_amount…` (b6fdb73d) | It sends its 2,000 messages 50 at a time. As one burst, they were refused in 18 of 36 starved runs (run by its author) | As strict on the reader's window. **Weaker** in that it no longer demands that a burst of 8 MB is accepted, which is a known missed target |
+| member: `shed_call_causes_refusals…` (1513e361) | A refusal also needs an overload of 4 s | It follows the product, and tests both sides of that bound |
+| sim: `primary_on_a_starved_host_is_replaced…` (db294d5f) | Deleted without a reason | It still passed, and is restored (63c97ef0) |
+| controller: `repeated_requests_for_admission…` (d05638bc); cli: `minority_continues_only…` (35878db8); two tests of the shard's multicasts (ffb42c33) | Ten repeating peers instead of one; a command without `--json`; a wait of 2 s for the new primary's budget | As strict |
 | sim: two tests of `sealed_keys` (43de16c0) | The disk is healthy for 100 µs instead of for no time | Stricter: their mutants are caught. No other model has reviewed it |
 | `test_incremental_backups_in_s3…` | It parses only the standard output. It had failed once on a second line in the merged outputs, probably the log of a repeated S3 request | The assertions are unchanged. No other model has reviewed it |
+| sim: the checker of expired gaps | Within a gap that spans a skip, it checks only the sequences that a send can have, as the checker of subscriptions does | The same for every other gap. On such a gap it had [never ended](last-review-0.5.0.md#simulator-seeds). No other model has reviewed it |

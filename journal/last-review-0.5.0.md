@@ -1,7 +1,7 @@
 # The last review of 0.5.0
 
 A model that had written none of the code repeated the reproductions of earlier bugs, checked the upgrades, and read the last changes. [The recorded check of the promises](last-check-0.5.0.md) is separate, and so are [the verdicts on changed tests](changed-tests-0.5.0.md#since-07a145a5).
-Every result is measured, in one run unless stated, on 32 cores with a load of 80 to 145 from other work.
+Every result is measured, in one run unless stated, on 32 cores that other work mostly loaded to 80 or more.
 
 ## The reproductions
 
@@ -45,3 +45,29 @@ Through nginx 1.22, none of 40 sends on a pooled connection got a 502. The membe
 The runner caught all 27 `segments-*` mutants and both `keys-rewrite-*` ones, at about 43de16c0. The six that have no script needed 7 to 21 seeds.
 
 ## The last changes
+
+Reading the product's changes from d7d182dd to bf56deb7 showed no loss and no wrong answer. Those that looked risky ran on real processes:
+
+| Suspicion | Run | Result |
+|---|---|---|
+| A slow primary that is replaced without its help loses or reorders sends | Four runs of the black-box test with 9 to 16 nodes, at 2d360403, 2e82b801 and 1e5d9251. Besides its kills, drains, loss or home sites, one or two nodes at a time ran for only 8 ms in every 150 to 700 | All pass. The starved nodes come with refusals, 2,204 as `overloaded` beside 104,000 acknowledged calls in the first run |
+| Any of the changes, under all default faults | Three runs of 90 to 120 s, one at each of those commits | All pass. The last saved 291,162 messages through 147 fault steps |
+| 0.4.0 cannot read the manifest's new byte | A rolling upgrade with replacements and drains, at 2e82b801 | It passes. By reading, 0.4.0 ignores that byte |
+| An erasure that resumes after a crash never ends | Three crashes among 900 deletions | It ends, and all deliveries are right. Each node rewrote all its 86 MiB of rows one to three times |
+| A creation right after `namespace create --site` ends as unknown | 40 times, half of them on another node | All succeed |
+| A stopping primary that waits for the controllers delays sends | SIGTERM under load on 2 to 7 nodes, also with a paused leader, before and after 3d2fbfb1 | No send failed, and the longest waits are alike. On 7 nodes, 1 of 45 stops took 3.1 s instead of under 0.4 s, which was not traced |
+
+Not tried: each repair for all members of a large group restarts its report timeout, so repairs without a pause would postpone its reminders.
+
+## Simulator seeds
+
+2,400 new seeds ran with overflow checks: 1,200 at 1e5d9251, and 1,200 at bf56deb7. None broke a promise. Two showed a bug of the simulator, and both pass since its fix:
+
+| Seed | What happened | Cause |
+|---|---|---|
+| 29277544114922 | It never ended | An expired gap spanned a skip, and the checker went through each of its 2^47 sequences |
+| 77120033451262 | An overflow | The driver subtracted a count of key agreements from that of a process which had just restarted |
+
+## The README
+
+In a new clone of 62073c1e, `cargo run --profile demo --bin listcast -- demo` passed after 86 s, with the crates already downloaded. `cargo test --workspace` was left to CI.
