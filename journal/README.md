@@ -122,6 +122,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Where the manual differed from the brief, or from itself](manual-and-brief.md)
 - [The manual's structure, and the size of the code](manual-and-code-size.md)
 - [Roles that move, and the fleet's start](moving-roles.md)
+- [0.5.0 on one machine, and what stands in the way](one-machine-0.5.0.md)
 - [The dashboard, the configuration file and the quota](operator-tools.md)
 - [Reminders during the repair of a large group](reminders-during-repair.md)
 - [Rolling upgrades](rolling-upgrades.md)

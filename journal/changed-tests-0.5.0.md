@@ -161,7 +161,7 @@ A fourth model reviewed these changes, and wrote none of them except the last th
 | sim: `large_group_that_is_behind_is_repaired_by_a_few_multicasts` (e60673d1, b75fbb72) | Seed 1 made 103 fetches against a limit of 100, which was raised to 110. The limit of 100 is restored for each of three seeds, and their mean has a limit of 80 | Stricter. The raised limit hid [a fault](reminders-during-repair.md), which is fixed: 60 seeds give 0 to 33 fetches instead of 0 to 221 (simulated) |
 | sim: two tests of `home_sites`; `create_home_namespace` | [See above](#the-last-wrong-answers) | Weaker, with a sound reason: an unknown outcome replaces a possibly wrong one, and the repetition is checked. On real processes, 40 of 40 creations right after the command succeeded |
 | sim: seeds with sealing | The scrub's interval is restored | The unjustified change is undone. The new pause between passes is 8 s in the simulator, so no test covers its hour |
-| `test_session_counters.py`, `test_full_disks.py` | [See above](#the-last-wrong-answers) | **Weaker.** Both were expected to fail, and now pass with an unchanged product. The first asserts the limit. The second avoids it, so no test shows 346 any more |
+| `test_session_counters.py`, `test_full_disks.py` | [See above](#the-last-wrong-answers) | **Weaker.** Both were expected to fail, and now pass with an unchanged product. The first asserts the limit. The second avoided it, so its original case has been restored beside the new one |
 | conformance: `test_slow_reader_buffers_a_bounded_amount…` (b6fdb73d) | It sends its 2,000 messages 50 at a time. As one burst, they were refused in 18 of 36 starved runs (run by its author) | As strict on the reader's window. **Weaker** in that it no longer demands that a burst of 8 MB is accepted, which is a known missed target |
 | member: `shed_call_causes_refusals…` (1513e361) | A refusal also needs an overload of 4 s | It follows the product, and tests both sides of that bound |
 | sim: `primary_on_a_starved_host_is_replaced…` (db294d5f) | Deleted without a reason | It still passed, and is restored (63c97ef0) |

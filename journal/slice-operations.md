@@ -8,7 +8,7 @@ Home sites, the online backup and the handovers of a rolling upgrade had run onl
 2. Does a restart of every node in turn fail a send?
 3. Does a backup to S3 under load restore whole?
 
-Each answer is measured in one run on 12 machines of 4 cores, without link-time optimization. The first two had the slice's 3,000 nodes and 10,000 sends/s.
+Unless it says otherwise, each answer is measured in one run on 12 machines of 4 cores, without link-time optimization. The first two had the slice's 3,000 nodes and 10,000 sends/s.
 
 ## A lost site
 
@@ -36,7 +36,10 @@ These are simulated, with 300 peers. The lowest index first was rejected on pape
 a random choice costs [two to four times as many replacements](segment-repair.md#long-lived-holders). Roles still collect on the long-lived ones, because they stay there.
 
 A second run with the random order had 4 changes of the leader, and no recovery. **It still failed 1.3% of the sends**, nearly all as `overloaded`. Its machines were slower, with a p99 of 352 ms before
-the restarts instead of 115, and two of them missed the start. So the runs cannot be compared, and no rolling restart under the full load has been free of failures.
+the restarts instead of 115, and two of them missed the start. So those two runs cannot be compared.
+
+After [the fixes for moving roles](moving-roles.md), commit 95ccffee ran three times on 12 other machines, profile-guided and without large groups. **No send of the 3 million failed**, and every delivery was right.
+The p99 was 115; 55; 557 ms during the restarts, and 113; 104; 434 before them. Each run had four changes of the leader.
 
 ## A backup
 

@@ -92,4 +92,4 @@ That is no gain, for 5% more CPU time. The table also shows that the tail falls 
 - On busy machines nearly every primary is slower than its followers, so a slow one stands out only after seconds.
 - The start took 87 s and 63 s. In the first run, the slowest machines took the last 45.
 - One send ended as unknown with the code `invalid_request`. By reading, only a client's permanent failure gives a plain send that pair: its address then belongs to another peer or cluster.
-  The benchmark replaces a departed node on the same port, so that is the expected outcome for a call that was still open. No log confirms it.
+  The benchmark replaces a departed node on the same port, so that is the expected outcome for a call that was still open. [Later runs](fleet-time.md#the-tenths-before-it) have logged that message.

@@ -35,4 +35,4 @@ Two more fixes were worked out against the recovery code, and neither was built.
   Release 0.2.0 stores its commit index only with later records, so both can leave the same disks. Once the primary's disk is lost, voiding the send is right in the first run. In the second, it loses a saved message without a gap or an operator.
 
 So without room for a second copy, a shard must either commit nothing, which is bug 302, or ask the operator after the loss. Withholding alone would only give every member the gap, instead of some.
-The changelog has the step that makes room, and `test_unknown_send_that_has_taken_effect_survives_lost_disk_if_space_was_added_for_the_upgrade` tests it.
+The changelog has the step that makes room, and tests/upgrades/test_full_disks.py runs with and without it. Without it, the bug stays a known issue.

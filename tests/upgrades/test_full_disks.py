@@ -130,15 +130,26 @@ def test_acknowledged_retry_of_unknown_send_survives_lost_disk(cluster):
     assert list_missing_messages(member, saved, 60) == []
 
 
-def test_unknown_send_that_has_taken_effect_survives_lost_disk_if_space_was_added_for_the_upgrade(cluster):
-    """The changelog's step adds 256 MiB. Release 0.2.0 is stopped first, so that it stores no further copy itself."""
+def list_missing_messages_after_upgrade_and_lost_disk(cluster):
+    """Returns the groups' last messages after the upgrade that the member lacks once the large disk is lost."""
     (member,) = cluster.member_nodes
-    fill_backlog(member, 3, timeout_ms=1500)
-    cluster.kill_nodes(cluster.nodes)
-    for node in cluster.storage_nodes[1:]:
-        resize_disk(node, 64 + 256)
     kill_and_upgrade_nodes(cluster)
     time.sleep(10)
     last_messages = {(group, member.get_json(f"/v1/groups/{group}")["last_sequence"]) for group in GROUPS}
     lose_large_disk(cluster)
-    assert list_missing_messages(member, last_messages, 30) == []
+    return list_missing_messages(member, last_messages, 30)
+
+
+@pytest.mark.known_issue(346, is_intermittent=True)
+def test_unknown_send_that_has_taken_effect_survives_lost_disk(cluster):
+    fill_backlog(cluster.member_nodes[0], 3, timeout_ms=1500)
+    assert list_missing_messages_after_upgrade_and_lost_disk(cluster) == []
+
+
+def test_unknown_send_that_has_taken_effect_survives_lost_disk_if_space_was_added_for_the_upgrade(cluster):
+    """The changelog's step adds 256 MiB. Release 0.2.0 is stopped first, so that it stores no further copy itself."""
+    fill_backlog(cluster.member_nodes[0], 3, timeout_ms=1500)
+    cluster.kill_nodes(cluster.nodes)
+    for node in cluster.storage_nodes[1:]:
+        resize_disk(node, 64 + 256)
+    assert list_missing_messages_after_upgrade_and_lost_disk(cluster) == []
