@@ -166,6 +166,19 @@ A fourth model reviewed these changes, and wrote none of them except the last th
 | member: `shed_call_causes_refusals…` (1513e361) | A refusal also needs an overload of 4 s | It follows the product, and tests both sides of that bound |
 | sim: `primary_on_a_starved_host_is_replaced…` (db294d5f) | Deleted without a reason | It still passed, and is restored (63c97ef0) |
 | controller: `repeated_requests_for_admission…` (d05638bc); cli: `minority_continues_only…` (35878db8); two tests of the shard's multicasts (ffb42c33) | Ten repeating peers instead of one; a command without `--json`; a wait of 2 s for the new primary's budget | As strict |
-| sim: two tests of `sealed_keys` (43de16c0) | The disk is healthy for 100 µs instead of for no time | Stricter: their mutants are caught. No other model has reviewed it |
-| `test_incremental_backups_in_s3…` | It parses only the standard output. It had failed once on a second line in the merged outputs, probably the log of a repeated S3 request | The assertions are unchanged. No other model has reviewed it |
-| sim: the checker of expired gaps | Within a gap that spans a skip, it checks only the sequences that a send can have, as the checker of subscriptions does | The same for every other gap. On such a gap it had [never ended](last-review-0.5.0.md#simulator-seeds). No other model has reviewed it |
+| sim: two tests of `sealed_keys` (43de16c0) | The disk is healthy for 100 µs instead of for no time | Stricter: their mutants are caught. [Reviewed below](#the-reviewers-own-changes) |
+| `test_incremental_backups_in_s3…` | It parses only the standard output. It had failed once on a second line in the merged outputs, probably the log of a repeated S3 request | The assertions are unchanged. [Reviewed below](#the-reviewers-own-changes) |
+| sim: the checker of expired gaps | Within a gap that spans a skip, it checks only the sequences that a send can have, as the checker of subscriptions does | The same for every other gap. On such a gap it had [never ended](last-review-0.5.0.md#simulator-seeds). [Reviewed below](#the-reviewers-own-changes) |
+
+### The reviewer's own changes
+
+A fifth model, which wrote none of these, read their diffs. It ran neither the tests nor their mutants.
+
+| Change | Verdict |
+|---|---|
+| 43de16c0, `sealed_keys` | As strict in its assertions, and the set-up now lets the first lookup finish, as the tests intend. It depends on the simulated read of at least 500 µs, which only the mutants guard |
+| 29d34ae6, the backup's JSON | As strict on the result: a failed command or any other line on the standard output still fails. It no longer notices a line on the standard error, which nothing promises to be empty |
+| f840eb09, expired gaps | Unchanged for a gap without a skip. Across a skip, it checks as many sequences after each floor as the history has calls, which includes every one that a send can have |
+| aa576500, the simulator's CPU model | No check changes. An iteration that restarts its process is charged too few key agreements, instead of underflowing |
+| ffb42c33, two waits of 2 s | As strict. Both follow the product's new delay, and keep their assertions. The first also asserts that the senders multicast before it. Neither shows that the delay is as long as 2 s |
+| 84e923d9, `test_full_disks.py` | The case of bug 346 has the steps, limits, assertion and marker of d7d182dd again. The case with added space is a further test |
