@@ -178,7 +178,7 @@ A fifth model, which wrote none of these, read their diffs. It ran neither the t
 |---|---|
 | 43de16c0, `sealed_keys` | As strict in its assertions, and the set-up now lets the first lookup finish, as the tests intend. It depends on the simulated read of at least 500 µs, which only the mutants guard |
 | 29d34ae6, the backup's JSON | As strict on the result: a failed command or any other line on the standard output still fails. It no longer notices a line on the standard error, which nothing promises to be empty |
-| f840eb09, expired gaps | Unchanged for a gap without a skip. Across a skip, it checks as many sequences after each floor as the history has calls, which includes every one that a send can have |
+| f840eb09, expired gaps | Unchanged for a gap without a skip. Across a skip, it checks as many sequences after each observed floor as the history has calls. It omits those after a floor that no client saw |
 | aa576500, the simulator's CPU model | No check changes. An iteration that restarts its process is charged too few key agreements, instead of underflowing |
 | ffb42c33, two waits of 2 s | As strict. Both follow the product's new delay, and keep their assertions. The first also asserts that the senders multicast before it. Neither shows that the delay is as long as 2 s |
 | 84e923d9, `test_full_disks.py` | The case of bug 346 has the steps, limits, assertion and marker of d7d182dd again. The case with added space is a further test |

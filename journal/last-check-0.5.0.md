@@ -105,3 +105,25 @@ The first guess was that a snapshot of large groups never ends, or stalls its pr
 | 200,000 | 12.6 MiB | 100 ms | 11.5 and 12.1 s |
 
 The command has one request for a shard's state in flight, and a new primary starts the state again. That would explain the failure, but the failed command's output was lost, so the cause is inferred. It is **not fixed**, and is in the known issues. A window of requests, as for segments, would shorten it.
+
+## Runs on one machine
+
+Each run had a new random seed and ran once, on 32 cores at a load average of up to 166. Most used a seal size of 1 MiB, and toggled or forced the threads. They combined those with home sites, the loss of a site, backups, leases, tokens, devices, the upgrade from 0.4.0, overloads, quotas, splits, and the process, disk and network faults.
+
+| Commit | B runs | H runs | Deliveries | Failed runs |
+|---|--:|--:|--:|---|
+| d7d182dd | 4 | 4 | 6,244,158 | The error of `Deletion`; bit rot, as below |
+| 43de16c0 | 6 | 5 | 2,055,862 | |
+| e2f79d1c | 10 | 7 | 4,025,487 | |
+| aa026241 | 6 | 3 | 2,496,182 | The error of `OneOrder` |
+| 6c73ee36 | 9 | 7 | 3,267,842 | |
+| 5b4d7e62 | 9 | 9 | 3,619,250 | [The slow backup](#a-slow-backup) |
+| b88f8333 | 2 | 2 | 1,584,119 | |
+| 62073c1e | 5 | 5 | 2,267,130 | |
+| **24c7110f**, the last | 4 | 3 | 1,294,749 | |
+
+**No run found a lost message or a wrong answer.** The two histories that an error of the test had failed pass with its correction.
+
+The last commit has the product code of bf56deb7. Its black-box runs have the seeds 817536 (home sites and backups), 625847 (disks), 770108 (rolling upgrade) and 689816 (overload and drains). The others have 863488 (sites, tokens and erasure), 612921 (upgrade) and 569384 (topology). That set has no short retention period, and no run with three replicas.
+
+**Bit rot.** One run with the default faults failed `Recovery` (seed 611919). It had flipped a bit in every copy of 3,345 segments. When the 60 s had passed, the holders were still finding damaged copies, and one segment had four of five. Every other check passed. Probably the continuing repair kept the cluster from being fully replicated for the 2 s that the test demands. That is inferred from the logs, and the run was not repeated. The later runs with that fault were short ones, and passed.
