@@ -28,8 +28,9 @@ pub fn check_features(model: &Model, group: &Group, order: &Order, report: &mut 
                 ];
                 (Promise::History, select_problem(problems))
             }
-            PageRange::State { last_sequence } => {
-                (Promise::CompactState, find_state_problem(order, page, &sequences, last_sequence))
+            PageRange::State { last_sequence, next_after } => {
+                report.add_count("state pages that end early", next_after.is_some().into());
+                (Promise::CompactState, find_state_problem(order, page, &sequences, last_sequence, next_after))
             }
         };
         if let Some(problem) = problem {
@@ -57,10 +58,19 @@ pub fn list_last_values(order: &Order, first: u64, last: u64) -> Vec<u64> {
     keys.filter(|(_, key)| later_keys.insert(*key)).map(|(sequence, _)| sequence).collect()
 }
 
-/// The workload reads the state only of groups that it never deletes.
-fn find_state_problem(order: &Order, page: &Page, sequences: &[u64], last_sequence: u64) -> Option<&'static str> {
+/// The workload reads the state only of groups that it never deletes. A page has every key up to `next_after`, in the
+/// order of their texts, or without that all keys.
+fn find_state_problem(
+    order: &Order,
+    page: &Page,
+    sequences: &[u64],
+    last_sequence: u64,
+    next_after: Option<u32>,
+) -> Option<&'static str> {
     let mut later_keys = BTreeSet::new();
     let latest = order.sends.range(..=last_sequence).rev().filter(|(_, call)| later_keys.insert(find_key(call)));
+    let is_in_page = |key: u32| next_after.is_none_or(|last_key| key.to_string() <= last_key.to_string());
+    let latest = latest.filter(|(_, call)| find_key(call).is_none_or(is_in_page));
     let expected: BTreeSet<_> = latest.map(|(sequence, _)| sequence).collect();
     select_problem([
         (last_sequence < order.get_sequence_at(page.call_time), "is stale"),

@@ -61,7 +61,7 @@ impl Skips {
 
     fn renumber_range(&self, range: &mut PageRange) {
         match range {
-            PageRange::State { last_sequence } => self.renumber_last(last_sequence),
+            PageRange::State { last_sequence, .. } => self.renumber_last(last_sequence),
             PageRange::History { after, first_available_sequence, next_after } => {
                 // Such an `after` names an undone message, which the page reports as missing.
                 if self.find_enclosing_skip(*after).is_some_and(|skip| skip.floor + 1 == *first_available_sequence) {

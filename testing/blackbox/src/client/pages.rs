@@ -72,7 +72,10 @@ impl Client {
         }
         let mut page = Page { is_restored: true, ..self.decode_page(group, after, call_time, &answer)? };
         match (&mut page.range, page.messages.iter().map(|message| message.get_position().0).max()) {
-            (PageRange::State { last_sequence }, highest_sequence) => *last_sequence = highest_sequence.unwrap_or(0),
+            // Nothing replaces a value in the restored cluster, so one page must have all of them.
+            (range @ PageRange::State { .. }, highest_sequence) => {
+                *range = PageRange::State { last_sequence: highest_sequence.unwrap_or(0), next_after: None }
+            }
             (PageRange::History { first_available_sequence, .. }, None) => *first_available_sequence = 0,
             (PageRange::History { .. }, Some(_)) => {}
         }
@@ -83,7 +86,8 @@ impl Client {
     fn decode_page(&self, group: &Name, after: u64, call_time: Microseconds, answer: &Value) -> Option<Page> {
         let decode_fields = || {
             let (field, range) = if GroupKind::from_name(group) == GroupKind::Compact {
-                ("entries", PageRange::State { last_sequence: answer["last_sequence"].as_u64()? })
+                let next_after = answer["next_after"].as_str().map(str::parse).transpose().ok()?;
+                ("entries", PageRange::State { last_sequence: answer["last_sequence"].as_u64()?, next_after })
             } else {
                 let first_available_sequence = answer["first_available_sequence"].as_u64()?;
                 let next_after = answer["next_after"].as_u64();
