@@ -182,3 +182,12 @@ A fifth model, which wrote none of these, read their diffs. It ran neither the t
 | aa576500, the simulator's CPU model | No check changes. An iteration that restarts its process is charged too few key agreements, instead of underflowing |
 | ffb42c33, two waits of 2 s | As strict. Both follow the product's new delay, and keep their assertions. The first also asserts that the senders multicast before it. Neither shows that the delay is as long as 2 s |
 | 84e923d9, `test_full_disks.py` | The case of bug 346 has the steps, limits, assertion and marker of d7d182dd again. The case with added space is a further test |
+
+## A state page that ends early
+
+One black-box run on two hosts failed because two reads of a compact group's state had only the first 4 of 11 keys. The checker took every answer for the whole state, and ignored `next_after`.
+The API ends a page early if a value is replaced and dropped while the disk is read, and the fifth key was replaced during both reads. **That cause is inferred:** the history lacked `next_after`, and 78,000 reads
+beside concurrent writes on an idle cluster never ended early.
+
+The client now follows `next_after`, and each page must have exactly the last values of the keys in its range. A page without `next_after` still needs all remaining keys, so a repetition with another cause fails again.
+An independent review accepted the check of the first page, and asked for the further pages. That addition has no second review.

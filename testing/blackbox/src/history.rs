@@ -155,7 +155,7 @@ pub fn get_message_key(message: u64) -> u32 {
     message.trailing_zeros()
 }
 
-/// A page of a history, or the first page of a compact group's state.
+/// A page of a history or of a compact group's state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
     /// When it was requested, or when its backup started.
@@ -195,7 +195,7 @@ pub struct AdminMarker {
 #[expect(missing_docs, reason = "the names are those of the API")]
 pub enum PageRange {
     History { after: u64, first_available_sequence: u64, next_after: Option<u64> },
-    State { last_sequence: u64, next_after: Option<u32> },
+    State { after: Option<u32>, last_sequence: u64, next_after: Option<u32> },
 }
 
 /// A request to a group.

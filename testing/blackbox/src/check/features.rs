@@ -28,9 +28,9 @@ pub fn check_features(model: &Model, group: &Group, order: &Order, report: &mut 
                 ];
                 (Promise::History, select_problem(problems))
             }
-            PageRange::State { last_sequence, next_after } => {
+            PageRange::State { after, last_sequence, next_after } => {
                 report.add_count("state pages that end early", next_after.is_some().into());
-                (Promise::CompactState, find_state_problem(order, page, &sequences, last_sequence, next_after))
+                (Promise::CompactState, find_state_problem(order, page, &sequences, last_sequence, [after, next_after]))
             }
         };
         if let Some(problem) = problem {
@@ -58,18 +58,22 @@ pub fn list_last_values(order: &Order, first: u64, last: u64) -> Vec<u64> {
     keys.filter(|(_, key)| later_keys.insert(*key)).map(|(sequence, _)| sequence).collect()
 }
 
-/// The workload reads the state only of groups that it never deletes. A page has every key up to `next_after`, in the
-/// order of their texts, or without that all keys.
+/// The workload reads the state only of groups that it never deletes. A page has every key above the first of
+/// `key_bounds` and up to the second, in the order of their texts.
 fn find_state_problem(
     order: &Order,
     page: &Page,
     sequences: &[u64],
     last_sequence: u64,
-    next_after: Option<u32>,
+    key_bounds: [Option<u32>; 2],
 ) -> Option<&'static str> {
     let mut later_keys = BTreeSet::new();
     let latest = order.sends.range(..=last_sequence).rev().filter(|(_, call)| later_keys.insert(find_key(call)));
-    let is_in_page = |key: u32| next_after.is_none_or(|last_key| key.to_string() <= last_key.to_string());
+    let [after, next_after] = key_bounds.map(|bound| bound.map(|key| key.to_string()));
+    let is_in_page = |key: u32| {
+        let key = Some(key.to_string());
+        after < key && (next_after.is_none() || key <= next_after)
+    };
     let latest = latest.filter(|(_, call)| find_key(call).is_none_or(is_in_page));
     let expected: BTreeSet<_> = latest.map(|(sequence, _)| sequence).collect();
     select_problem([

@@ -39,7 +39,23 @@ impl Client {
         let answer = self.read_json(&format_page_path(group, after, limit)).await?;
         let page = self.decode_page(group, after, call_time, &answer)?;
         self.record(Entry::Page { group: group.clone(), page: page.clone() });
+        self.read_further_state_pages(group, page.range).await;
         Some(page)
+    }
+
+    /// Records the pages of a state that follow `range`, until a read fails.
+    async fn read_further_state_pages(&self, group: &Name, mut range: PageRange) -> Option<()> {
+        while let PageRange::State { next_after: Some(last_key), .. } = range {
+            let call_time = self.history.get_time();
+            let answer = self.read_json(&format!("{}&after={last_key}", format_group_path(group, "/state"))).await?;
+            let mut page = self.decode_page(group, 0, call_time, &answer)?;
+            if let PageRange::State { after, .. } = &mut page.range {
+                *after = Some(last_key);
+            }
+            range = page.range;
+            self.record(Entry::Page { group: group.clone(), page });
+        }
+        Some(())
     }
 
     /// Records all pages of [`LASTING_GROUPS`]. `api` belongs to the restore of a backup that ran from `call_time` to
@@ -74,7 +90,8 @@ impl Client {
         match (&mut page.range, page.messages.iter().map(|message| message.get_position().0).max()) {
             // Nothing replaces a value in the restored cluster, so one page must have all of them.
             (range @ PageRange::State { .. }, highest_sequence) => {
-                *range = PageRange::State { last_sequence: highest_sequence.unwrap_or(0), next_after: None }
+                *range =
+                    PageRange::State { after: None, last_sequence: highest_sequence.unwrap_or(0), next_after: None }
             }
             (PageRange::History { first_available_sequence, .. }, None) => *first_available_sequence = 0,
             (PageRange::History { .. }, Some(_)) => {}
@@ -87,7 +104,10 @@ impl Client {
         let decode_fields = || {
             let (field, range) = if GroupKind::from_name(group) == GroupKind::Compact {
                 let next_after = answer["next_after"].as_str().map(str::parse).transpose().ok()?;
-                ("entries", PageRange::State { last_sequence: answer["last_sequence"].as_u64()?, next_after })
+                (
+                    "entries",
+                    PageRange::State { after: None, last_sequence: answer["last_sequence"].as_u64()?, next_after },
+                )
             } else {
                 let first_available_sequence = answer["first_available_sequence"].as_u64()?;
                 let next_after = answer["next_after"].as_u64();

@@ -82,25 +82,27 @@ fn catches_a_state_that_is_stale_or_lacks_a_last_value() {
     {
         let mut history = History::new();
         (2..=3).for_each(|sequence| history.send_and_deliver(sequence));
-        history.read_page(PageRange::State { last_sequence, next_after: None }, sequences);
+        history.read_page(PageRange::State { after: None, last_sequence, next_after: None }, sequences);
         history.rename_group("compact/0").recover_and_assert(if is_correct { &[] } else { &[Promise::CompactState] });
     }
 }
 
 /// The message 3 has the key 0, and the message 2 the key 1.
 #[test]
-fn state_page_that_ends_early_has_exactly_the_keys_up_to_its_next_after() {
-    for (next_after, sequences, is_correct) in [
-        (0, &[3][..], true),
-        (0, &[1], false),
-        (0, &[], false),
-        (0, &[3, 2], false),
-        (1, &[3], false),
-        (1, &[2], false),
+fn state_page_has_exactly_the_keys_between_its_after_and_its_next_after() {
+    for (after, next_after, sequences, is_correct) in [
+        (None, Some(0), &[3][..], true),
+        (None, Some(0), &[1], false),
+        (None, Some(0), &[], false),
+        (None, Some(0), &[3, 2], false),
+        (None, Some(1), &[3], false),
+        (Some(0), None, &[2], true),
+        (Some(0), None, &[], false),
+        (Some(0), None, &[3, 2], false),
     ] {
         let mut history = History::new();
         (2..=3).for_each(|sequence| history.send_and_deliver(sequence));
-        history.read_page(PageRange::State { last_sequence: 3, next_after: Some(next_after) }, sequences);
+        history.read_page(PageRange::State { after, last_sequence: 3, next_after }, sequences);
         history.rename_group("compact/0").recover_and_assert(if is_correct { &[] } else { &[Promise::CompactState] });
     }
 }
