@@ -65,3 +65,12 @@ A primary takes the older of two random candidates. Simulated repairs per copy a
 | Log-normal, sigma 2 | 2.2 | 1.3 | 0.8 | 0.5 |
 
 Two stay. They have most of the absolute gain, and with n candidates the oldest hosts get n times the mean load, also where age predicts nothing.
+
+## A full queue is no refusal
+
+A black-box run on five hosts stayed under-replicated for over 60 s after one disk had been full for 6 s. By the times of its files, that holder got no copies for 30 s, then those of one shard, and the other's only after its restart.
+A primary orders nothing for 30 s from a holder that has refused. Both shards' 30 s ended together, and their eight repairs and a seal exceed a holder's queue of eight. That was a refusal too, which cost one shard another 30 s.
+**The second refusal is inferred**, since only a debug log names it.
+
+A holder now leaves such an order unanswered. Its primary repeats it each second, and gives up after 8 s. The price is that a stalled holder with a full queue delays an order by those 8 s, instead of passing it on at once.
+A shorter or growing pause after every refusal was not tried: a full disk would then be asked more often.

@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-/// Further orders are refused, and go to another holder.
+/// Further orders get no answer, so their primaries repeat them, and choose another holder after [`ORDER_LIFETIME`]. A refusal
+/// would keep all of a primary's orders away for much longer than a queue lasts.
 const MAX_WAITING_COUNT: usize = 8;
 const MAX_SOURCE_COUNT: usize = 32;
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
@@ -160,12 +161,13 @@ impl Holder {
             accepted.order.bytes_per_second = order.bytes_per_second;
         }
         if is_new
-            && (waiting.len() >= MAX_WAITING_COUNT
-                || self.shedding.is_evacuating
+            && (self.shedding.is_evacuating
                 || !(1..=MAX_SEGMENT_BYTES).contains(&id.segment.data_bytes)
                 || !is_storage_peer(context, context.local))
         {
-            return self.refuse_order(id, primary, "the holder is busy or drained, or the order is invalid");
+            return self.refuse_order(id, primary, "the holder is drained, or the order is invalid");
+        } else if is_new && waiting.len() >= MAX_WAITING_COUNT {
+            return;
         } else if is_new {
             order.sources.truncate(MAX_SOURCE_COUNT);
             waiting.push(AcceptedOrder { order, primary, max_percent, is_background, expiry_time });

@@ -223,6 +223,18 @@ fn background_pull_ends_in_the_foreground_once_it_is_promoted_or_delays_another_
 }
 
 #[test]
+fn order_beyond_the_queue_is_not_refused_and_its_repetition_succeeds() {
+    let mut harness = Harness::new();
+    let copies: Vec<_> = (1..=12).map(|placement_counter| create_copy_id(0, placement_counter)).collect();
+    harness.machines[0].is_disk_stalled = true;
+    copies.iter().for_each(|&copy| harness.send_order(0, copy, &[PRIMARY], 1 << 30));
+    assert_eq!(harness.find_reported_state(0, copies[11]), None);
+    harness.machines[0].is_disk_stalled = false;
+    harness.advance_time(SECOND);
+    assert_eq!(harness.place_copy(0, copies[11], &[PRIMARY]), Intact);
+}
+
+#[test]
 fn failing_or_stalled_disk_fails_the_order_and_not_the_next_one() {
     let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
     harness.machines[0].store.set_writes_failing(true);
