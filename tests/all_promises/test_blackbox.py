@@ -29,10 +29,11 @@ def test_upgrade_from_previous_release_under_load_keeps_every_promise(run_blackb
     assert " upgrade " in output
 
 
-def test_rolling_upgrade_between_other_faults_keeps_every_promise(run_blackbox, find_release, monkeypatch):
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_rolling_upgrade_between_other_faults_keeps_every_promise(run_blackbox, find_release, monkeypatch, release):
     monkeypatch.setenv("LISTCAST_SEAL_SIZE", "1MiB")
     monkeypatch.setenv("LISTCAST_SHARDS", "1")
-    arguments = ["--previous-binary", find_release("0.4.0"), "--faults", "rolling-upgrade,kill,pause,empty-disk"]
+    arguments = ["--previous-binary", find_release(release), "--faults", "rolling-upgrade,kill,pause,empty-disk"]
     output = run_blackbox("--duration", "1s", *arguments, rate=100)
     assert " downgrade " in output and " activate " in output
 

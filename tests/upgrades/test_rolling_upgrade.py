@@ -1,4 +1,4 @@
-"""Release 0.4.0 and the current one share a cluster under load, until and after protocol version 5 is activated."""
+"""An earlier release and the current one share a cluster under load, until and after the activation of version 6."""
 
 import asyncio
 import json
@@ -38,8 +38,11 @@ def read_upgrade(node):
 
 
 @pytest.mark.parametrize("seed", [1, 2])
-async def test_nodes_go_forth_and_back_in_any_order_without_a_failed_send(start_cluster, find_release, seed):
-    previous, generator = find_release("0.4.0"), random.Random(seed)
+@pytest.mark.parametrize(("release", "version"), [("0.4.0", 4), ("0.5.0", 5)])
+async def test_nodes_go_forth_and_back_in_any_order_without_a_failed_send(
+    start_cluster, find_release, release, version, seed
+):
+    previous, generator = find_release(release), random.Random(seed)
     cluster = start_cluster(executable=previous, init_arguments=INIT_ARGUMENTS, network=PrivateLoopback(mtu=1500))
     traffic = Traffic(cluster)
     await traffic.start_storage(5)
@@ -69,13 +72,13 @@ async def test_nodes_go_forth_and_back_in_any_order_without_a_failed_send(start_
     await install_release([last_node], RELEASE_EXECUTABLE)
     await install_release(nodes, previous)
     await install_release(nodes, RELEASE_EXECUTABLE)
-    assert (await asyncio.to_thread(read_upgrade, last_node))["active_version"] == 4
+    assert (await asyncio.to_thread(read_upgrade, last_node))["active_version"] == version
     await asyncio.to_thread(last_node.run_command, "cluster", "upgrade", "--activate")
     await install_release(cluster.storage_nodes[:2], RELEASE_EXECUTABLE)
 
     absentee.node.start_process()
     assert await asyncio.to_thread(absentee.node.process.wait, 30) == OUTDATED_EXIT_CODE
-    assert "the cluster has activated protocol version 5" in absentee.node.log_file.read_text()
+    assert "the cluster has activated protocol version 6" in absentee.node.log_file.read_text()
     absentee.node.executable = RELEASE_EXECUTABLE
     absentee.node.start_process()
     await absentee.wait_until_ready()
@@ -119,13 +122,34 @@ def test_new_features_wait_for_the_activation_and_earlier_release_then_refuses_t
     for storage_node in cluster.storage_nodes:
         storage_node.start_process()
         assert storage_node.process.wait(30) != 0
-        assert "has disk format version 5, but this release writes version 4" in storage_node.log_file.read_text()
+        assert "has disk format version 6, but this release writes version 4" in storage_node.log_file.read_text()
     cluster.upgrade_nodes()
     assert [entry["key"] for entry in node.get_json("/v1/groups/presence/state")["entries"]] == ["user"]
+
+
+def test_previous_release_opens_the_data_only_until_the_activation(start_cluster, find_release):
+    previous = find_release("0.5.0")
+    cluster = start_cluster(3, executable=previous)
+    node = cluster.nodes[0]
+    node.create_group("room", [node])
+    saved = node.save_messages(["room"], 10)
+    for executable in (RELEASE_EXECUTABLE, previous, RELEASE_EXECUTABLE):
+        cluster.upgrade_nodes(executable)
+    node.run_command("cluster", "upgrade", "--activate")
+    assert poll_until(lambda: all(read_upgrade(other)["active_version"] == 6 for other in cluster.nodes), 20)
+
+    cluster.stop_nodes(cluster.nodes)
+    cluster.set_executable(previous)
+    for storage_node in cluster.storage_nodes:
+        storage_node.start_process()
+        assert storage_node.process.wait(30) != 0
+        assert "has disk format version 6" in storage_node.log_file.read_text()
+    cluster.upgrade_nodes()
+    node.assert_delivery(saved)
 
 
 def test_cluster_of_a_release_before_rolling_upgrades_needs_no_activation(start_cluster, find_release):
     cluster = start_cluster(3, executable=find_release("0.3.0"))
     cluster.upgrade_nodes()
     upgrade = read_upgrade(cluster.nodes[0])
-    assert (upgrade["active_version"], upgrade["outdated_peer_count"]) == (5, 0)
+    assert (upgrade["active_version"], upgrade["outdated_peer_count"]) == (6, 0)

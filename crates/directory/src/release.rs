@@ -60,14 +60,14 @@ const fn parse_number(text: &str) -> u8 {
 }
 
 impl Release {
-    /// This executable. The `min` of a release must be the `max` of the previous one.
+    /// This executable. The `min` of a release must be at most the `max` of the previous one.
     pub const CURRENT: Self = Self {
         number: [
             parse_number(env!("CARGO_PKG_VERSION_MAJOR")),
             parse_number(env!("CARGO_PKG_VERSION_MINOR")),
             parse_number(env!("CARGO_PKG_VERSION_PATCH")),
         ],
-        protocols: ProtocolRange { min: 4, max: 5 },
+        protocols: ProtocolRange { min: 4, max: 6 },
     };
 
     /// Returns what a process announces whose options need `version`. It is admitted only once that is active.
@@ -96,11 +96,11 @@ impl Directory {
         self.contents.active_version
     }
 
-    /// Makes a new directory that of a cluster which the previous release has created, for a test of upgrades.
+    /// Makes a new directory that of a cluster which a release with `version` has created, for a test of upgrades.
     #[must_use]
-    pub fn with_previous_version(mut self) -> Self {
+    pub fn with_active_version(mut self, version: ProtocolVersion) -> Self {
         assert_eq!(self.version(), 0, "the active version of a used directory cannot be lowered");
-        std::sync::Arc::make_mut(&mut self.contents).active_version = Release::CURRENT.protocols.min;
+        std::sync::Arc::make_mut(&mut self.contents).active_version = version;
         self
     }
 
@@ -110,6 +110,11 @@ impl Directory {
     /// be older. Applying an entry must not depend on the answer, which differs between replicas and replays.
     pub fn is_version_5_active(&self) -> bool {
         self.active_version() >= 5
+    }
+
+    /// Like [`Self::is_version_5_active`], for what release 0.5.0 does not know.
+    pub fn is_version_6_active(&self) -> bool {
+        self.active_version() >= 6
     }
 
     /// Returns whether it has peers, and only releases before 0.4.0 have run them. Such a cluster cannot go back anyway.
@@ -142,7 +147,7 @@ mod tests {
     use crate::{Change, ClusterSettings};
     use listcast_wire::{decode, encode};
 
-    const NEXT_RELEASE: Release = Release { number: [0, 6, 1], protocols: ProtocolRange { min: 5, max: 6 } };
+    const NEXT_RELEASE: Release = Release { number: [0, 7, 1], protocols: ProtocolRange { min: 6, max: 7 } };
 
     #[test]
     fn snapshot_keeps_the_releases_and_a_new_occupant_inherits_none() {
@@ -151,10 +156,10 @@ mod tests {
         changes.extend([0, 1, 3, 4].map(|index| Change::SetRelease { index: PeerIndex(index), release: NEXT_RELEASE }));
         changes.extend([1, 4].map(|index| Change::Remove { index: PeerIndex(index) }));
         changes.push(create_admission(4, "site", 4));
-        changes.extend([6, 5].map(|version| Change::ActivateVersion { version }));
+        changes.extend([7, 6].map(|version| Change::ActivateVersion { version }));
         directory.apply_changes(changes).unwrap();
         let directory: Directory = decode(&encode(&directory)).unwrap();
-        assert_eq!((directory.active_version(), directory.get_release(PeerIndex(3))), (6, NEXT_RELEASE));
-        assert!(directory.iter_outdated_peers(6).map(|(index, _)| index.0).eq([2, 4]));
+        assert_eq!((directory.active_version(), directory.get_release(PeerIndex(3))), (7, NEXT_RELEASE));
+        assert!(directory.iter_outdated_peers(7).map(|(index, _)| index.0).eq([2, 4]));
     }
 }

@@ -260,8 +260,8 @@ impl<'a> EventLoop<'a> {
         if is_status_due {
             self.update_readiness();
             self.hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
-            if self.instance.peer.get_directory().is_some_and(|directory| directory.is_version_5_active()) {
-                self.instance.monitors.iter().for_each(|monitor| monitor.activate_format());
+            if let Some(version) = self.instance.peer.get_directory().map(|directory| directory.active_version()) {
+                self.instance.monitors.iter().for_each(|monitor| monitor.activate_format(version));
             }
         }
         let Supervisor { dispatcher, poller, socket, .. } = &mut *self.supervisor;

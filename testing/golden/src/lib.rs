@@ -15,7 +15,7 @@ use std::path::Path;
 /// The unreleased version.
 pub const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
 /// A version is added when it is released, which freezes its files.
-const RELEASED_VERSIONS: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+const RELEASED_VERSIONS: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 const UPDATE_VARIABLE: &str = "LISTCAST_UPDATE_GOLDEN";
 
 /// One line of a golden file.

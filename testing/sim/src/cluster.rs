@@ -123,8 +123,7 @@ impl Cluster {
             ..Machine::new(peer, self.random.random())
         };
         if peer == 0 {
-            machine
-                .create_cluster(self.configuration.settings.clone(), self.configuration.starts_with_previous_version);
+            machine.create_cluster(self.configuration.settings.clone(), self.configuration.initial_version);
         }
         self.network.sites.push(site as u8);
         self.machines.get_worker(peer).machines.push(machine);

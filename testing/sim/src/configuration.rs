@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use listcast_directory::ClusterSettings;
+use listcast_directory::{ClusterSettings, ProtocolVersion, Release};
 use listcast_wire::ThresholdKind;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -172,8 +172,8 @@ pub struct RunConfiguration {
     pub spool_bytes: usize,
     /// A spool loses one block in this many.
     pub spool_loss_interval: Option<u64>,
-    /// Whether the previous release has created the cluster. `worker_count` must then be 1.
-    pub starts_with_previous_version: bool,
+    /// The protocol version with which the cluster is created. Below the newest, `worker_count` must be 1.
+    pub initial_version: ProtocolVersion,
     /// The kinds of fault to draw from.
     pub fault_kinds: Vec<FaultKind>,
     /// Whether an operator takes backups all the time.
@@ -212,7 +212,7 @@ impl RunConfiguration {
             lowered_thresholds: Vec::new(),
             spool_bytes: 1 << 30,
             spool_loss_interval: None,
-            starts_with_previous_version: false,
+            initial_version: Release::CURRENT.protocols.max,
             fault_kinds: Vec::new(),
             has_backups: false,
             fault_count: 0,
@@ -310,7 +310,11 @@ impl RunConfiguration {
         }
         configuration.fault_kinds.extend((seed % 7 == 4).then_some(FaultKind::SlowHost));
         configuration.fault_kinds.extend((seed % 5 == 3).then_some(FaultKind::RollingUpgrade));
-        configuration.starts_with_previous_version = seed % 5 == 3 && seed % 15 != 13;
+        match seed % 15 {
+            3 => configuration.initial_version = 4,
+            8 => configuration.initial_version = 5,
+            _ => {}
+        }
         configuration.fault_kinds.extend((seed % 7 == 4).then_some(FaultKind::LeaseExpiry));
         if matches!(seed % 11, 2 | 4 | 5) {
             configuration.fault_kinds.extend([FaultKind::HomeSiteChange; 2].into_iter().chain([FaultKind::SiteLoss]));

@@ -55,7 +55,7 @@ pub use restore::MachineImage;
 pub use run::{RunReport, run_configuration, run_seed};
 pub use simulation::Simulation;
 pub use subscriber::Interruption;
-pub use upgrades::{NEXT_RELEASE, PREVIOUS_RELEASE};
+pub use upgrades::NEXT_RELEASE;
 
 /// A generator whose output does not depend on the platform.
 type Random = rand::rngs::Xoshiro256PlusPlus;

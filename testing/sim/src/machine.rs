@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use listcast_client::Role;
 use listcast_connection::{AbsenceDetector, CaughtUpMark, ConnectionId, Dispatcher, Protocol};
-use listcast_directory::{ClusterSettings, Directory, Release};
+use listcast_directory::{ClusterSettings, Directory, ProtocolVersion, Release};
 use listcast_frames::Reply;
 use listcast_group::{OperationError, Request, Response};
 use listcast_peer::{Peer, create_cluster_from};
@@ -123,10 +123,9 @@ impl Machine {
     }
 
     /// Does what `listcast init` does.
-    pub fn create_cluster(&mut self, settings: ClusterSettings, has_previous_version: bool) {
+    pub fn create_cluster(&mut self, settings: ClusterSettings, version: ProtocolVersion) {
         let mut storage = MemoryStorage::new();
-        let directory = Directory::new(CLUSTER_ID, settings);
-        let directory = if has_previous_version { directory.with_previous_version() } else { directory };
+        let directory = Directory::new(CLUSTER_ID, settings).with_active_version(version);
         create_cluster_from(&mut storage, self.peer_id, directory);
         self.volumes[CONTROLLER_VOLUME].image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
         (self.cluster_file.cluster_id, self.first_incarnation) = (Some(CLUSTER_ID), Some(0));

@@ -58,7 +58,7 @@ impl Simulation {
     /// Returns a simulation without machines.
     pub(crate) fn new(configuration: RunConfiguration) -> Self {
         listcast_wire::ThresholdKind::set_lowered(&configuration.lowered_thresholds);
-        crate::upgrades::forbid_new_variants(configuration.starts_with_previous_version);
+        crate::upgrades::forbid_variants_after(configuration.initial_version);
         Self {
             history: History {
                 retention_settings: vec![RetentionSetting::new(configuration.settings.retention, Time(0))],

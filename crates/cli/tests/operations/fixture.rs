@@ -162,9 +162,9 @@ fn assert_no_storage_was_discarded(cluster: &LocalCluster) {
         let log = fs::read_to_string(cluster.get_log_file(index)).unwrap();
         assert!(!log.contains("damaged"), "{log}");
         // A manifest starts with its format version, by which the earlier release refuses the storage.
-        // It becomes 5 soon after the activation, which a cluster from before 0.4.0 makes by itself.
+        // It is raised soon after the activation, which a cluster from before 0.4.0 makes by itself.
         let version = fs::read(cluster.get_data_directory(index).join("shards/manifest-0")).unwrap()[0];
-        assert!(matches!(version, 4 | 5), "the manifest has version {version}");
+        assert!(matches!(version, 4..=6), "the manifest has version {version}");
     }
 }
 

@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
 
-/// The format version of a whole storage directory, while the previous release must be able to open it.
+/// The format version of a whole storage directory, while release 0.4.0 must be able to open it.
 pub(crate) const FORMAT_VERSION: u64 = 4;
-/// Has the same files. It keeps the previous release from taking the records of this one for damage.
-pub(crate) const ACTIVATED_FORMAT_VERSION: u64 = 5;
+/// The later versions are those of the protocol, and have the same files. Each keeps earlier releases from taking its
+/// records for damage.
+const MAX_FORMAT_VERSION: u64 = 6;
 /// Version 2 has a subset of the records, and its manifest lists no lost blocks.
-pub(crate) const READABLE_VERSIONS: std::ops::RangeInclusive<u64> = 2..=ACTIVATED_FORMAT_VERSION;
+pub(crate) const READABLE_VERSIONS: std::ops::RangeInclusive<u64> = 2..=MAX_FORMAT_VERSION;
 pub(crate) const MANIFEST_NAMES: [&str; 2] = ["manifest-0", "manifest-1"];
 
 /// A segment as a part of a table.
@@ -115,8 +116,8 @@ pub(crate) struct ManifestFiles {
     pub needs_rewrite: bool,
     /// Whether a file has an earlier format version than the one that is written.
     pub has_earlier_version: bool,
-    /// Whether [`ACTIVATED_FORMAT_VERSION`] is written. It never reverts.
-    is_activated: bool,
+    /// The highest version that has been read or activated.
+    activated_version: u64,
     /// The number of the last attempted write.
     last_number: u64,
     /// The bytes of a write that would block, and how many of its three operations have completed.
@@ -124,14 +125,16 @@ pub(crate) struct ManifestFiles {
 }
 
 impl ManifestFiles {
-    /// Makes the next write use [`ACTIVATED_FORMAT_VERSION`].
+    /// Makes the next write use at least `version`.
     #[cfg(feature = "file")]
-    pub fn activate_format(&mut self) {
-        self.has_earlier_version |= !std::mem::replace(&mut self.is_activated, true);
+    pub fn activate_format(&mut self, version: u64) {
+        let version = version.min(MAX_FORMAT_VERSION);
+        self.has_earlier_version |= version > self.get_version();
+        self.activated_version = self.activated_version.max(version);
     }
 
     fn get_version(&self) -> u64 {
-        if self.is_activated { ACTIVATED_FORMAT_VERSION } else { FORMAT_VERSION }
+        self.activated_version.max(FORMAT_VERSION)
     }
 
     /// Returns the newest manifest of `files`, and notes whether the other one equals it.
@@ -140,7 +143,7 @@ impl ManifestFiles {
         let is_identical = files[0] == files[1];
         let [first, second] = files.map(decode_manifest);
         let copies = [first?, second?];
-        self.is_activated |= copies.iter().flatten().any(|(version, _)| *version == ACTIVATED_FORMAT_VERSION);
+        self.activated_version = copies.iter().flatten().map(|copy| copy.0).fold(self.activated_version, u64::max);
         self.has_earlier_version = copies.iter().flatten().any(|(version, _)| *version < self.get_version());
         let mut copies = copies.map(|copy| copy.map(|(_, manifest)| manifest));
         if let [Some(((first, ..), _)), Some(((second, ..), _))] = &copies

@@ -194,10 +194,10 @@ impl<D: Directory> Engine<D> {
         Ok(())
     }
 
-    /// Raises the format version for good. Returns whether [`Self::rewrite_manifest`] has yet to store that.
+    /// Raises the format version to `version` for good. Returns whether [`Self::rewrite_manifest`] has yet to store that.
     #[cfg(feature = "file")]
-    pub fn activate_format(&mut self) -> bool {
-        self.manifest_files.activate_format();
+    pub fn activate_format(&mut self, version: u64) -> bool {
+        self.manifest_files.activate_format(version);
         self.manifest_files.has_earlier_version
     }
 

@@ -5,7 +5,7 @@ use super::directory::FileDirectory;
 use super::shared::{RETRY_INTERVAL, Shared};
 use crate::MaintenanceRequest;
 use crate::directory::Directory;
-use crate::engine::{Command, Engine, Event, MANIFEST_NAMES};
+use crate::engine::{Command, Engine, Event, FORMAT_VERSION, MANIFEST_NAMES};
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
@@ -109,9 +109,8 @@ impl EngineThread {
     }
 
     fn needs_format_rewrite(&mut self) -> bool {
-        self.shared.observed.is_format_activated.load(Ordering::Relaxed)
-            && self.shared.log_files.get().is_some()
-            && self.engine.activate_format()
+        let version = self.shared.observed.activated_format_version.load(Ordering::Relaxed);
+        version > FORMAT_VERSION && self.shared.log_files.get().is_some() && self.engine.activate_format(version)
     }
 
     /// Returns whether there was a step to run.

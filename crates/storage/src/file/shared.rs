@@ -40,7 +40,7 @@ pub(super) struct Observed {
     #[serde(skip)]
     failure: OnceLock<String>,
     #[serde(skip)]
-    pub(super) is_format_activated: AtomicBool,
+    pub(super) activated_format_version: AtomicU64,
     /// Syncs of the write-ahead log.
     pub(super) sync_count: AtomicU64,
     /// Microseconds spent syncing the write-ahead log.
@@ -87,10 +87,10 @@ impl StorageMonitor {
         self.0.failure.get().map(String::as_str)
     }
 
-    /// Has the format version raised within two seconds, or when the storage closes. The previous release then refuses
-    /// the storage. It cannot be undone.
-    pub fn activate_format(&self) {
-        self.0.is_format_activated.store(true, Ordering::Relaxed);
+    /// Has the format version raised to `version` within two seconds, or when the storage closes. Earlier releases then
+    /// refuse the storage. It cannot be undone.
+    pub fn activate_format(&self, version: u8) {
+        self.0.activated_format_version.fetch_max(version.into(), Ordering::Relaxed);
     }
 
     /// Returns the description of the counter `storage_<statistic>`.

@@ -107,7 +107,7 @@ impl Simulation {
         let (configuration, history) = (&self.cluster.configuration, &mut self.history.features);
         let random = &mut self.feature_workload.0;
         let is_enabled = configuration.settings.retention >= RunConfiguration::LONG_RETENTION;
-        let has_version_5 = !configuration.starts_with_previous_version;
+        let has_version_5 = configuration.initial_version >= 5;
         if !is_enabled
             || history.calls.len() >= MAX_CALL_COUNT + self.transient_workload.call_count
             || random.random_bool(0.6)
