@@ -245,12 +245,12 @@ fn newer_format_version_is_an_error_that_changes_nothing() {
     let files = fixture.write_files(|files| {
         files.remove("log-1");
         let header = files.get_mut("log-0").unwrap();
-        header[8] = 6;
+        header[8] = 7;
         let checksum = xxhash_rust::xxh3::xxh3_64(&header[..56]);
         header[56..64].copy_from_slice(&checksum.to_le_bytes());
     });
     let result = FileStorage::open(&fixture.directory, FileStorageOptions::default());
-    assert!(matches!(result, Err(OpenError::UnsupportedVersion { version: 6, .. })));
+    assert!(matches!(result, Err(OpenError::UnsupportedVersion { version: 7, .. })));
     assert!(read_files(&fixture.directory) == files);
 }
 
