@@ -22,6 +22,16 @@ pub(crate) struct Absence {
     /// Its `absent_time` is zero.
     #[n(1)]
     pub peer: AbsentPeer,
+    /// The value of [`Lifecycles::clock`] since which the peer is absent from a successor cluster that it has never joined.
+    #[n(2)]
+    pub unjoined_clock: Option<Duration>,
+}
+
+impl Absence {
+    /// Returns whether the peer may still wait for a successor's secret at `clock`. It gets one `retention` period.
+    pub fn may_lack_secret(&self, clock: Duration, retention: Duration) -> bool {
+        self.unjoined_clock.is_some_and(|start_clock| clock.saturating_sub(start_clock) < retention)
+    }
 }
 
 #[derive(Default, Encode, Decode)]
@@ -87,7 +97,7 @@ impl State {
     pub fn list_absent_peers(&self, after: Option<PeerId>, clock: Duration) -> AbsentPeerPage {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         let absences = self.tables.lifecycles.iter().flat_map(|lifecycles| lifecycles.absences.range(range));
-        let describe_peer = |(_, Absence { start_clock, peer }): (_, &Absence)| AbsentPeer {
+        let describe_peer = |(_, Absence { start_clock, peer, .. }): (_, &Absence)| AbsentPeer {
             absent_time: clock.saturating_sub(*start_clock),
             ..peer.clone()
         };
@@ -123,6 +133,10 @@ impl State {
                     lifecycles.leases.remove(&peer_id);
                     lifecycles.expired_peers.remove(&peer_id);
                 }
+                Change::Restore => {
+                    let Some(Lifecycles { clock, absences, .. }) = &mut self.tables.lifecycles else { return };
+                    absences.values_mut().for_each(|absence| absence.unjoined_clock = Some(*clock));
+                }
                 _ => {}
             }
         }
@@ -146,7 +160,9 @@ impl State {
                 lease,
                 absent_time: Duration::ZERO,
             };
-            lifecycles.absences.entry(record.peer_id).or_insert(Absence { start_clock: lifecycles.clock, peer });
+            let start_clock = lifecycles.clock;
+            let unjoined_clock = (record.incarnation < self.directory.restored_version()).then_some(start_clock);
+            lifecycles.absences.entry(record.peer_id).or_insert(Absence { start_clock, peer, unjoined_clock });
         }
     }
 

@@ -142,6 +142,7 @@ impl Leader {
                 >= period.saturating_add(ADMISSION_MARGIN)
                 && draft.now - expiries.available_time >= period.min(MAX_RETURN_TIME).max(backoff) + ADMISSION_MARGIN;
             if !is_expired
+                || absence.may_lack_secret(expiries.clock, draft.directory.settings().retention)
                 || expiries.update.expired_peers.len() >= max_count
                 || queued_peers.contains(&peer_id)
                 || roster.is_changed(&peer_id)
