@@ -45,7 +45,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let repository = Repository::open(&store).await?;
         repository.list_backups().await?;
         let backup = repository.open_backup(None).await?;
-        backup.verify(&|_| {}).await?;
+        repository.verify_backup(None, &|_| {}).await?;
         backup.restore(&mut MemoryTarget::default(), options, &|_| {}).await
     };
     let mut restore = std::pin::pin!(restore);

@@ -219,7 +219,7 @@ def test_wrong_tokens_nodes_destinations_and_secrets_are_refused(start_cluster, 
     assert_refusal(node, "holds no backup 7", "backup", destination, "--verify", "--id", "7")
 
     new_node, new_secret = cluster.create_node(), tmp_path / "new-secret"
-    assert_refusal(new_node, "not that of a successor", "restore", destination, "--secret-file", node.secret_file)
+    assert_refusal(new_node, "needs a new secret", "restore", destination, "--secret-file", node.secret_file)
     assert_refusal(new_node, "No such file", "restore", destination, "--secret-file", new_secret, "--part", "2/2")
     assert_refusal(
         new_node, "NUMBER is 1 to COUNT", "restore", destination, "--secret-file", new_secret, "--part", "3/2"

@@ -1,11 +1,11 @@
 //! Takes one backup: all shards, then the controllers' state, and then the manifest.
 
-use crate::format::{CHUNK_BYTES, Chunk, ManifestName, ShardManifest, check_protocol_version};
+use crate::format::{CHUNK_BYTES, Chunk, MANIFEST_DIRECTORY, ManifestName, ShardManifest, check_protocol_version};
 use crate::source::{Reader, Retry, report_unavailable};
 use crate::{BackupError, BackupId, BackupSummary, Manifest, Repository, Source, Store};
 use bytes::Bytes;
 use futures_util::lock::Mutex;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use listcast_controller::ControllerImage;
 use listcast_directory::ShardId;
 use listcast_peer::{ClusterDescription, ExportRequest, ExportResponse};
@@ -28,6 +28,8 @@ pub struct BackupOptions {
     pub bytes_per_second: Option<u64>,
     /// The backup fails once one of its parts has been unavailable for this long.
     pub unavailable_timeout: Duration,
+    /// A random number, which separates this command from others that write to the store.
+    pub writer_id: u64,
 }
 
 /// How far a running backup is.
@@ -73,18 +75,22 @@ pub async fn create_backup<'a, S: Source, T: Store>(
     let (reader, unavailable_timeout) = (Reader::new(source, options.bytes_per_second), options.unavailable_timeout);
     let cluster =
         Retry::new(unavailable_timeout).repeat_attempts(source, async || reader.describe_cluster().await).await?;
+    // A refusal must leave the store unchanged, and another command may write a manifest before the claim.
+    load_previous_shards(repository, &cluster).await?;
+    let id = repository.claim_id(source, options.writer_id).await?;
     let previous_shards = load_previous_shards(repository, &cluster).await?;
     let job = Job {
         reader,
         repository,
         unavailable_timeout,
-        id: repository.list_manifests().last().map_or(1, |name| name.id + 1),
+        id,
         template: Manifest {
             cluster_id: cluster.cluster_id,
             start_time_ms: options.wall_time.as_millis() as u64,
             protocol_version: cluster.protocol_version,
             controllers: Vec::new(),
             shards: Vec::new(),
+            restored_version: Some(cluster.restored_version),
         },
         shards: RefCell::new(previous_shards.into_iter().map(|shard| (shard.shard, shard)).collect()),
         finished_shards: RefCell::default(),
@@ -92,31 +98,38 @@ pub async fn create_backup<'a, S: Source, T: Store>(
         progress_time: Mutex::new(source.get_elapsed_time()),
         report_progress,
     };
-    job.write_incomplete_manifest().await?;
-    let result = job.copy_cluster(cluster).await;
+    let result = job.write_incomplete_manifest().and_then(|()| job.copy_cluster(cluster)).await;
     if result.is_err() {
+        drop(repository.refresh_directories(&[MANIFEST_DIRECTORY]).await);
+        repository.check_not_superseded(id)?;
         // The first error is the cause. Without this write, the next backup only copies more.
         drop(job.write_incomplete_manifest().await);
     }
     result
 }
 
-/// Returns the shards of the newest manifest that is not damaged.
+/// Returns the shards of the newest manifest that is not damaged. Fails if the store has another history than `cluster`.
 async fn load_previous_shards(
     repository: &Repository<'_, impl Store>,
     cluster: &ClusterDescription,
 ) -> Result<Vec<ShardManifest>, BackupError> {
+    let mut newest_shards = None;
     for name in repository.list_manifests().into_iter().rev() {
-        let Some(Manifest { cluster_id, shards, .. }) = repository.read_usable_manifest(name).await? else { continue };
-        if cluster_id != cluster.cluster_id {
+        let Some(manifest) = repository.read_usable_manifest(name).await? else { continue };
+        if manifest.cluster_id != cluster.cluster_id {
             return Err(BackupError::OtherCluster {
-                stored: hex::encode(cluster_id),
+                stored: hex::encode(manifest.cluster_id),
                 current: hex::encode(cluster.cluster_id),
             });
         }
-        return Ok(shards);
+        newest_shards.get_or_insert_with(|| manifest.shards.clone());
+        match repository.read_restored_version(name, manifest).await? {
+            Some(version) if version != cluster.restored_version => return Err(BackupError::OtherHistory(name.id)),
+            Some(_) if name.is_complete => break,
+            _ => {}
+        }
     }
-    Ok(Vec::new())
+    Ok(newest_shards.unwrap_or_default())
 }
 
 fn iter_ancestors(shard: ShardId) -> impl Iterator<Item = ShardId> {
@@ -190,12 +203,8 @@ impl<S: Source, T: Store> Job<'_, S, T> {
         if !is_same_cluster {
             return Err(BackupError::ClusterReplaced);
         }
-        // Another process may have deleted files.
-        self.repository.refresh_files().await?;
-        self.repository.check_files(self.id, &manifest)?;
-        let name = ManifestName { id: self.id, is_complete: true };
-        self.repository.write_manifest(name, &manifest).await?;
-        Ok(self.repository.summarize_backup(name, Some(&manifest)))
+        self.repository.commit_manifest(self.id, &manifest).await?;
+        Ok(self.repository.summarize_backup(ManifestName { id: self.id, is_complete: true }, Some(&manifest)))
     }
 
     async fn add_state_chunks(&self, state: Bytes) -> Result<Vec<Chunk>, BackupError> {

@@ -22,6 +22,7 @@ pub(crate) const CHUNK_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::S
 const MAGIC: &[u8] = b"listcast-backup\n";
 const FORMAT_VERSION: u8 = 1;
 const HASH_BYTES: usize = 32;
+pub(crate) const WRONG_CHECKSUM: &str = "has a wrong checksum";
 /// No log index or epoch reaches these, so the restored ones cannot overflow.
 const MAX_POSITION: LogPosition = LogPosition { epoch: 1 << 62, index: 1 << 61 };
 
@@ -48,6 +49,27 @@ impl ManifestName {
     }
 }
 
+/// Returns the name of the empty file with which the command `writer_id` claims the backup `id`.
+pub(crate) fn get_claim_name(id: BackupId, writer_id: u64) -> String {
+    format!("{MANIFEST_DIRECTORY}/{id:08}.claim-{writer_id:016x}")
+}
+
+/// Returns the name that the file `name` has once its write has ended.
+pub(crate) fn remove_temporary_suffix(name: &str) -> &str {
+    name.rsplit_once('#').filter(|(_, number)| number.parse::<u32>().is_ok()).map_or(name, |(name, _)| name)
+}
+
+/// Returns the ID of the backup whose manifest or claim is, or was to become, the file `name`.
+pub(crate) fn parse_backup_id(name: &str) -> Option<BackupId> {
+    let name = remove_temporary_suffix(name);
+    let parse_claim = || {
+        let (digits, writer_id) = name.strip_prefix(MANIFEST_DIRECTORY)?.strip_prefix('/')?.split_once(".claim-")?;
+        let id = digits.parse::<u32>().ok()?.into();
+        (get_claim_name(id, u64::from_str_radix(writer_id, 16).ok()?) == name).then_some(id)
+    };
+    ManifestName::parse_text(name).map(|name| name.id).or_else(parse_claim)
+}
+
 pub(crate) fn get_segment_name(segment: SegmentId) -> String {
     format!("{SEGMENT_DIRECTORY}/{segment}")
 }
@@ -68,6 +90,33 @@ impl Chunk {
 
     pub fn get_name(&self) -> String {
         format!("{CHUNK_DIRECTORY}/{}", hex::encode(self.hash))
+    }
+}
+
+/// A file whose name determines its contents.
+#[derive(Clone, Copy)]
+pub(crate) enum DataFile {
+    Chunk(Chunk),
+    Segment(SegmentId),
+}
+
+impl DataFile {
+    pub fn get_name_and_size(self) -> (String, u64) {
+        match self {
+            Self::Chunk(chunk) => (chunk.get_name(), chunk.byte_count.into()),
+            Self::Segment(segment) => (get_segment_name(segment), segment.get_file_bytes()),
+        }
+    }
+
+    /// Describes what is wrong with `contents`, unless they are exactly those of this file.
+    pub fn find_damage(self, contents: &[u8]) -> Option<&'static str> {
+        match self {
+            Self::Chunk(chunk) => (compute_hash(contents) != chunk.hash).then_some(WRONG_CHECKSUM),
+            Self::Segment(segment) => match segment.verify_file(contents) {
+                Some(corrected) => (corrected != contents).then_some("has damage that its parity still corrects"),
+                None => Some(WRONG_CHECKSUM),
+            },
+        }
     }
 }
 
@@ -107,15 +156,15 @@ pub(crate) struct ShardManifest {
 }
 
 impl ShardManifest {
+    fn iter_data_files(&self) -> impl Iterator<Item = DataFile> {
+        let chunks = self.records.iter().chain(&self.rows).copied().map(DataFile::Chunk);
+        chunks.chain(self.segments.iter().copied().map(DataFile::Segment))
+    }
+
     /// Returns the name and the size of each file of the shard.
     pub fn iter_files(&self) -> impl Iterator<Item = (String, u64)> {
-        let segments = self.segments.iter().map(|&segment| (get_segment_name(segment), segment.get_file_bytes()));
-        iter_chunk_files(&self.records).chain(iter_chunk_files(&self.rows)).chain(segments)
+        self.iter_data_files().map(DataFile::get_name_and_size)
     }
-}
-
-pub(crate) fn iter_chunk_files(chunks: &[Chunk]) -> impl Iterator<Item = (String, u64)> {
-    chunks.iter().map(|chunk| (chunk.get_name(), chunk.byte_count.into()))
 }
 
 /// The list of the files of one backup.
@@ -135,6 +184,9 @@ pub struct Manifest {
     /// In a complete backup they cover each hash once, in ascending order.
     #[n(4)]
     pub(crate) shards: Vec<ShardManifest>,
+    /// With `cluster_id`, it names the history: each successor has its own. Release 0.5.0 has it only in `controllers`.
+    #[n(5)]
+    pub(crate) restored_version: Option<u64>,
 }
 
 impl Manifest {
@@ -150,7 +202,7 @@ impl Manifest {
     pub(crate) fn decode_file(name: ManifestName, contents: &[u8]) -> Result<Self, BackupError> {
         let report_damage = |problem: &str| BackupError::from_damage(name.id, &name.format_text(), problem);
         let checked = contents.split_last_chunk().filter(|(checked, hash)| compute_hash(checked) == **hash);
-        let (checked, _) = checked.ok_or_else(|| report_damage("has a wrong checksum"))?;
+        let (checked, _) = checked.ok_or_else(|| report_damage(WRONG_CHECKSUM))?;
         let (&version, body) = (checked.strip_prefix(MAGIC).and_then(<[u8]>::split_first))
             .ok_or_else(|| report_damage("is not a manifest"))?;
         let subject = format!("backup {}", name.id);
@@ -186,14 +238,21 @@ impl Manifest {
         self.shards.get(index).filter(|found| found.shard.contains_shard(leaf))
     }
 
-    /// Returns the name and the size of each file of the backup. The halves of a split shard may share some.
-    pub(crate) fn iter_files(&self) -> impl Iterator<Item = (String, u64)> {
-        iter_chunk_files(&self.controllers).chain(self.shards.iter().flat_map(ShardManifest::iter_files))
+    /// Returns each file of the backup. The halves of a split shard may share some.
+    pub(crate) fn iter_data_files(&self) -> impl Iterator<Item = DataFile> {
+        let controllers = self.controllers.iter().copied().map(DataFile::Chunk);
+        controllers.chain(self.shards.iter().flat_map(ShardManifest::iter_data_files))
     }
 
-    /// Returns a number that differs between any two backups.
-    pub(crate) fn compute_fingerprint(&self) -> u32 {
-        u32::from_le_bytes(*self.encode_file().last_chunk().expect("the file ends with a hash"))
+    /// Returns the name and the size of each file of the backup.
+    pub(crate) fn iter_files(&self) -> impl Iterator<Item = (String, u64)> {
+        self.iter_data_files().map(DataFile::get_name_and_size)
+    }
+
+    /// Returns a number that differs between any two backups, and between any two values of `salt`.
+    pub(crate) fn compute_fingerprint(&self, salt: &[u8]) -> u32 {
+        let hash = compute_hash(&[&self.encode_file(), salt].concat());
+        u32::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
     }
 }
 

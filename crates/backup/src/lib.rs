@@ -6,7 +6,8 @@
 //!
 //! Invariants:
 //! - A backup has everything that was acknowledged before it started. Each shard is at one committed position.
-//! - A manifest is written only after all files that it names, and no such file is ever changed.
+//! - A manifest is written only after all files that it names, each of which the command has written or verified.
+//! - A store takes the backups of one history. Its commands need no lock.
 //! - No byte of a store is used before its checksum is verified, and none causes a panic.
 //! - The cluster keeps nothing for a backup but the sessions at its primaries, which expire.
 
@@ -19,6 +20,7 @@ mod restore;
 mod shard_copy;
 mod source;
 mod store;
+mod writers;
 
 pub use create::{BackupOptions, BackupProgress, create_backup};
 pub use error::BackupError;

@@ -1,12 +1,17 @@
 //! The backups in one store, which share their chunks and segments.
 
-use crate::format::{CHUNK_DIRECTORY, Chunk, MANIFEST_DIRECTORY, ManifestName, SEGMENT_DIRECTORY};
+use crate::format::{
+    CHUNK_DIRECTORY, Chunk, DataFile, MANIFEST_DIRECTORY, ManifestName, SEGMENT_DIRECTORY, parse_backup_id,
+};
 use crate::{BackupError, BackupId, Manifest, Store};
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroUsize;
+
+/// The files that are read at a time.
+pub(crate) const CONCURRENT_READ_COUNT: usize = 4;
 
 /// Whether a backup can be restored, as far as its manifest and the sizes of its files show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -40,24 +45,40 @@ pub struct Repository<'a, S> {
     store: &'a S,
     /// The size of each file by its name.
     files: RefCell<BTreeMap<String, u64>>,
+    /// The data files that were written through this value, or read and found intact.
+    verified_names: RefCell<BTreeSet<String>>,
     written_bytes: Cell<u64>,
 }
 
 impl<'a, S: Store> Repository<'a, S> {
     /// Lists the files of `store`.
     pub async fn open(store: &'a S) -> Result<Self, BackupError> {
-        let repository = Self { store, files: RefCell::default(), written_bytes: Cell::new(0) };
+        let repository =
+            Self { store, files: RefCell::default(), verified_names: RefCell::default(), written_bytes: Cell::new(0) };
         repository.refresh_files().await.map(|()| repository)
     }
 
     pub(crate) async fn refresh_files(&self) -> Result<(), BackupError> {
-        let mut files = BTreeMap::new();
         // The manifests come first, so that all files of each are in the later lists.
-        for directory in [MANIFEST_DIRECTORY, CHUNK_DIRECTORY, SEGMENT_DIRECTORY] {
-            files.extend(self.store.list_files(directory).await.map_err(BackupError::for_store("list", directory))?);
+        self.refresh_directories(&[MANIFEST_DIRECTORY, CHUNK_DIRECTORY, SEGMENT_DIRECTORY]).await
+    }
+
+    pub(crate) async fn refresh_directories(&self, directories: &[&str]) -> Result<(), BackupError> {
+        for directory in directories {
+            let (listed, mut files) = (self.list_directory(directory).await?, self.files.borrow_mut());
+            files.retain(|name, _| !name.starts_with(directory));
+            files.extend(listed);
         }
-        self.files.replace(files);
         Ok(())
+    }
+
+    pub(crate) async fn list_directory(&self, directory: &str) -> Result<Vec<(String, u64)>, BackupError> {
+        self.store.list_files(directory).await.map_err(BackupError::for_store("list", directory))
+    }
+
+    /// Returns the names of the known files that `is_selected` accepts.
+    pub(crate) fn list_names(&self, is_selected: impl Fn(&str) -> bool) -> Vec<String> {
+        self.files.borrow().keys().filter(|name| is_selected(name)).cloned().collect()
     }
 
     /// Returns the size of the chunks and segments that were written through this value.
@@ -100,95 +121,102 @@ impl<'a, S: Store> Repository<'a, S> {
         Manifest::decode_file(name, &self.read_file(&name.format_text()).await?)
     }
 
-    /// Returns `None` if the manifest is damaged.
+    /// Returns `None` if the manifest is damaged, or if another command has deleted it since it was listed.
     pub(crate) async fn read_usable_manifest(&self, name: ManifestName) -> Result<Option<Manifest>, BackupError> {
         match self.read_manifest(name).await {
             Err(BackupError::Damaged { .. }) => Ok(None),
+            Err(error) if error.is_not_found() => Ok(None),
             result => result.map(Some),
         }
     }
 
-    /// Writes `manifest`, and deletes the incomplete ones that it replaces.
+    /// Writes `manifest`, and deletes the claims and the incomplete manifests that it replaces.
     pub(crate) async fn write_manifest(&self, name: ManifestName, manifest: &Manifest) -> Result<(), BackupError> {
         self.write_file(name.format_text(), manifest.encode_file()).await?;
-        let is_replaced =
-            |text: &str| ManifestName::parse_text(text).is_some_and(|other| !other.is_complete && other < name);
-        self.delete_files(is_replaced).await
+        let is_replaced = |text: &str| match ManifestName::parse_text(text) {
+            Some(other) => !other.is_complete && other < name,
+            // A temporary file may be that of an earlier backup that still runs, unless that is superseded.
+            None => parse_backup_id(text).is_some_and(|id| id <= name.id && (name.is_complete || !text.contains('#'))),
+        };
+        for name in self.list_names(is_replaced) {
+            self.delete_file(&name).await?;
+        }
+        Ok(())
     }
 
-    pub(crate) fn has_file(&self, (name, byte_count): &(String, u64)) -> bool {
-        self.files.borrow().get(name) == Some(byte_count)
+    /// Describes what is wrong with `file`, if it is absent or has another size.
+    fn find_listed_damage(&self, (name, expected_bytes): &(String, u64)) -> Option<String> {
+        match self.files.borrow().get(name) {
+            Some(byte_count) if byte_count == expected_bytes => None,
+            Some(byte_count) => Some(format!("has {byte_count} bytes, expected {expected_bytes}")),
+            None => Some("is missing".into()),
+        }
     }
 
     /// Fails unless each file of the backup `id` exists, with its size.
     pub(crate) fn check_files(&self, id: BackupId, manifest: &Manifest) -> Result<(), BackupError> {
-        let Some((name, expected_bytes)) = manifest.iter_files().find(|file| !self.has_file(file)) else {
-            return Ok(());
+        let find_problem = |file| self.find_listed_damage(&file).map(|problem| (file.0, problem));
+        BackupError::check_problems(id, manifest.iter_files().filter_map(find_problem).collect())
+    }
+
+    pub(crate) fn is_verified(&self, name: &str) -> bool {
+        self.verified_names.borrow().contains(name)
+    }
+
+    /// Reads those of `files` that are not verified yet, and returns the problem of each that is not intact, by its name.
+    pub(crate) async fn verify_files(&self, files: impl Iterator<Item = DataFile>) -> BTreeMap<String, String> {
+        let verifications = stream::iter(files).map(|file| self.verify_file(file));
+        verifications.buffer_unordered(CONCURRENT_READ_COUNT).filter_map(async |problem| problem).collect().await
+    }
+
+    async fn verify_file(&self, file: DataFile) -> Option<(String, String)> {
+        let listed = file.get_name_and_size();
+        if self.is_verified(&listed.0) {
+            return None;
+        }
+        let problem = match self.find_listed_damage(&listed) {
+            None => match self.store.read_file(&listed.0).await {
+                Ok(contents) => file.find_damage(&contents).map(String::from),
+                Err(error) => Some(format!("cannot be read: {error}")),
+            },
+            problem => problem,
         };
-        let describe_size = |byte_count| format!("has {byte_count} bytes, expected {expected_bytes}");
-        Err(BackupError::from_damage(
-            id,
-            &name,
-            self.files.borrow().get(&name).map_or("is missing".into(), describe_size),
-        ))
+        self.verified_names.borrow_mut().extend(problem.is_none().then(|| listed.0.clone()));
+        problem.map(|problem| (listed.0, problem))
     }
 
     pub(crate) async fn read_file(&self, name: &str) -> Result<Bytes, BackupError> {
         self.store.read_file(name).await.map_err(BackupError::for_store("read", name))
     }
 
-    async fn write_file(&self, name: String, contents: Bytes) -> Result<(), BackupError> {
+    pub(crate) async fn write_file(&self, name: String, contents: Bytes) -> Result<(), BackupError> {
         let byte_count = contents.len() as u64;
         self.store.write_file(&name, contents).await.map_err(BackupError::for_store("write", &name))?;
         self.files.borrow_mut().insert(name, byte_count);
         Ok(())
     }
 
-    /// Writes a chunk or a segment, unless the store has it. The name of either determines its contents.
-    pub(crate) async fn add_file(&self, name: String, contents: Bytes) -> Result<(), BackupError> {
-        let file = (name, contents.len() as u64);
-        if !self.has_file(&file) {
-            self.write_file(file.0, contents).await?;
-            self.written_bytes.update(|byte_count| byte_count + file.1);
-        }
+    /// Writes a chunk or a segment, or replaces a damaged one.
+    pub(crate) async fn write_data_file(&self, name: String, contents: Bytes) -> Result<(), BackupError> {
+        let added_bytes = contents.len() as u64;
+        self.write_file(name.clone(), contents).await?;
+        self.written_bytes.update(|byte_count| byte_count + added_bytes);
+        self.verified_names.borrow_mut().insert(name);
         Ok(())
     }
 
+    /// Writes a chunk, unless the store has it intact.
     pub(crate) async fn add_chunk(&self, contents: Bytes) -> Result<Chunk, BackupError> {
         let chunk = Chunk::from_contents(&contents);
-        self.add_file(chunk.get_name(), contents).await.map(|()| chunk)
+        if let Some((name, _)) = self.verify_file(DataFile::Chunk(chunk)).await {
+            self.write_data_file(name, contents).await?;
+        }
+        Ok(chunk)
     }
 
-    async fn delete_files(&self, is_deleted: impl Fn(&str) -> bool) -> Result<(), BackupError> {
-        let names = Vec::from_iter(self.files.borrow().keys().filter(|name| is_deleted(name)).cloned());
-        for name in names {
-            self.store.delete_file(&name).await.map_err(BackupError::for_store("delete", &name))?;
-            self.files.borrow_mut().remove(&name);
-        }
+    pub(crate) async fn delete_file(&self, name: &str) -> Result<(), BackupError> {
+        self.store.delete_file(name).await.map_err(BackupError::for_store("delete", name))?;
+        self.files.borrow_mut().remove(name);
         Ok(())
-    }
-
-    /// Deletes the backups before the newest `kept_count` that have ended, and then the files that no other one names.
-    /// Returns the numbers of those backups. It deletes nothing if a kept manifest is damaged.
-    pub async fn prune_backups(&self, kept_count: NonZeroUsize) -> Result<Vec<BackupId>, BackupError> {
-        let mut deleted = self.list_manifests();
-        let first_kept = deleted.iter().filter(|name| name.is_complete).rev().nth(kept_count.get() - 1).copied();
-        let kept = deleted.split_off(deleted.partition_point(|&name| Some(name) < first_kept));
-        let mut needed_names = BTreeSet::new();
-        for name in kept {
-            needed_names.extend(self.read_manifest(name).await?.iter_files().map(|(name, _)| name));
-        }
-        self.delete_files(|text| ManifestName::parse_text(text).is_some_and(|name| deleted.contains(&name))).await?;
-        self.delete_files(|name| is_data_file(name) && !needed_names.contains(name)).await?;
-        Ok(deleted.iter().map(|name| name.id).collect())
-    }
-}
-
-/// Returns whether a backup may have written the chunk or the segment `name`. The directories may hold a user's files too.
-fn is_data_file(name: &str) -> bool {
-    match name.split_once('/') {
-        Some((CHUNK_DIRECTORY, digits)) => hex::decode_to_slice(digits, &mut [0; 32]).is_ok(),
-        Some((SEGMENT_DIRECTORY, id)) => listcast_holder::SegmentId::parse_text(id).is_some(),
-        _ => false,
     }
 }

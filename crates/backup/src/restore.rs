@@ -3,7 +3,8 @@
 //! Each *part* is one data directory with some of the shards and their segments, and the first also has the controllers'
 //! state. Once its node runs, the cluster spreads the data as it does after the loss of all other copies.
 
-use crate::format::{Chunk, ManifestName, ShardManifest, decode_rows, get_segment_name};
+use crate::format::{Chunk, DataFile, ManifestName, ShardManifest, WRONG_CHECKSUM, decode_rows, get_segment_name};
+use crate::repository::CONCURRENT_READ_COUNT;
 use crate::{BackupError, BackupId, BackupSummary, Manifest, Repository, Store, SuccessorOptions};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -17,9 +18,6 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::str::FromStr;
-
-/// The files that are read at a time.
-const CONCURRENT_READ_COUNT: usize = 4;
 
 /// One of the data directories among which a restore divides a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,14 +96,55 @@ pub struct Backup<'a, S> {
 impl<S: Store> Repository<'_, S> {
     /// Returns the backup `id`, or else the newest that has ended. It fails if that lacks a file.
     pub async fn open_backup(&self, id: Option<BackupId>) -> Result<Backup<'_, S>, BackupError> {
+        let backup = self.find_backup(id).await?;
+        self.check_files(backup.name.id, &backup.manifest).map(|()| backup)
+    }
+
+    /// Reads and decodes all that a restore of the backup `id` would, or else of the newest that has ended, and writes
+    /// nothing. The error names every file that is missing or damaged.
+    pub async fn verify_backup(
+        &self,
+        id: Option<BackupId>,
+        report_progress: &dyn Fn(RestoreProgress),
+    ) -> Result<BackupSummary, BackupError> {
+        let backup = self.find_backup(id).await?;
+        let meter = Meter::new(&backup.select_shards(Part::WHOLE), report_progress);
+        let mut problems = BTreeMap::new();
+        for shard in &backup.manifest.shards {
+            problems.extend(self.verify_files(shard.segments.iter().copied().map(DataFile::Segment)).await);
+            meter.add_bytes(shard.segments.iter().map(SegmentId::get_file_bytes).sum());
+        }
+        let result = backup.decode_chunks(&meter).await;
+        if result.is_err() {
+            problems.extend(self.verify_files(backup.manifest.iter_data_files()).await);
+        }
+        BackupError::check_problems(backup.name.id, problems).and(result).map(|()| backup.summarize())
+    }
+
+    /// Returns the restored version of the cluster of a backup, unless release 0.5.0 has not ended it or it is damaged.
+    pub(crate) async fn read_restored_version(
+        &self,
+        name: ManifestName,
+        manifest: Manifest,
+    ) -> Result<Option<u64>, BackupError> {
+        if manifest.restored_version.is_some() || !name.is_complete {
+            return Ok(manifest.restored_version);
+        }
+        match (Backup { repository: self, name, manifest }).read_controllers().await {
+            Err(BackupError::Damaged { .. }) => Ok(None),
+            Err(error) if error.is_not_found() => Ok(None),
+            result => result.map(|image| Some(image.get_directory().restored_version())),
+        }
+    }
+
+    async fn find_backup(&self, id: Option<BackupId>) -> Result<Backup<'_, S>, BackupError> {
         let names = self.list_manifests().into_iter().filter(|name| id.is_none_or(|id| id == name.id));
         let name = names.max_by_key(|name| (name.is_complete, name.id));
         let name = name.ok_or(id.map_or(BackupError::NoBackup, BackupError::UnknownBackup))?;
         if !name.is_complete {
             return Err(BackupError::Incomplete(name.id));
         }
-        let manifest = self.read_manifest(name).await?;
-        self.check_files(name.id, &manifest).map(|()| Backup { repository: self, name, manifest })
+        Ok(Backup { repository: self, name, manifest: self.read_manifest(name).await? })
     }
 }
 
@@ -133,8 +172,11 @@ impl<'a> Meter<'a> {
     }
 
     fn add_file(&self, contents: &[u8]) {
-        self.progress
-            .update(|progress| RestoreProgress { read_bytes: progress.read_bytes + contents.len() as u64, ..progress });
+        self.add_bytes(contents.len() as u64);
+    }
+
+    fn add_bytes(&self, byte_count: u64) {
+        self.progress.update(|progress| RestoreProgress { read_bytes: progress.read_bytes + byte_count, ..progress });
         (self.report_progress)(self.progress.get());
     }
 }
@@ -150,17 +192,18 @@ impl<S: Store> Backup<'_, S> {
         self.manifest.cluster_id
     }
 
-    /// Reads and decodes all that a restore would, and writes nothing.
-    pub async fn verify(&self, report_progress: &dyn Fn(RestoreProgress)) -> Result<RestoreProgress, BackupError> {
+    /// Returns a text that all parts of a restore of this backup share, and that differs if they would not fit together.
+    pub fn get_restore_tag(&self, part: Part) -> String {
+        format!("-backup-{}-{:08x}-parts-{}", self.name.id, self.manifest.compute_fingerprint(&[]), part.count)
+    }
+
+    async fn decode_chunks(&self, meter: &Meter<'_>) -> Result<(), BackupError> {
         self.read_controllers().await?;
-        let shards = self.select_shards(Part::WHOLE);
-        let meter = Meter::new(&shards, report_progress);
-        for shard in shards {
-            self.read_image(shard, &meter).await?;
-            self.stream_rows(&shard.rows, &meter).try_for_each(async |_| Ok(())).await?;
-            self.stream_segments(shard, &meter).try_for_each(async |_| Ok(())).await?;
+        for shard in &self.manifest.shards {
+            self.read_image(shard, meter).await?;
+            self.stream_rows(&shard.rows, meter).try_for_each(async |_| Ok(())).await?;
         }
-        Ok(meter.progress.get())
+        Ok(())
     }
 
     /// Writes one part to `target`. After an error, `target` must be discarded.
@@ -171,11 +214,8 @@ impl<S: Store> Backup<'_, S> {
         report_progress: &dyn Fn(RestoreProgress),
     ) -> Result<RestoreProgress, BackupError> {
         let controllers = self.read_controllers().await?;
-        if controllers.get_directory().final_id() == Some(successor.final_id) {
-            return Err(BackupError::UsedSecret(self.name.id));
-        }
-        // No other log has this era, so the controllers can tell the parts of this backup from any other disk.
-        let era = self.manifest.compute_fingerprint();
+        // No other log has this era, so the controllers can tell the parts of this restore from any other disk.
+        let era = self.manifest.compute_fingerprint(&successor.final_id);
         let get_position = |shard: &ShardManifest| LogPosition {
             epoch: create_epoch_after(shard.position.epoch, era),
             ..shard.position
@@ -244,11 +284,7 @@ impl<S: Store> Backup<'_, S> {
     }
 
     fn report_wrong_checksum(&self, name: &str) -> BackupError {
-        BackupError::from_damage(
-            self.name.id,
-            name,
-            "has a wrong checksum; delete it, so that no further backup uses it",
-        )
+        BackupError::from_damage(self.name.id, name, WRONG_CHECKSUM)
     }
 
     async fn read_controllers(&self) -> Result<ControllerImage, BackupError> {

@@ -5,7 +5,7 @@
 //! the deletion of a segment before it was copied: the next snapshot no longer lists it.
 
 use crate::create::Job;
-use crate::format::{CHUNK_BYTES, Chunk, ShardManifest, get_segment_name, iter_chunk_files, sum_chunk_bytes};
+use crate::format::{CHUNK_BYTES, Chunk, DataFile, ShardManifest, get_segment_name, sum_chunk_bytes};
 use crate::source::{Retry, report_unavailable};
 use crate::{BackupError, Source, Store};
 use bytes::Bytes;
@@ -64,6 +64,9 @@ fn is_mostly_dead(rows: &[Chunk], image: &ShardImage) -> bool {
 
 impl<S: Source, T: Store> ShardCopy<'_, S, T> {
     async fn run_attempt(&mut self) -> Result<(), BackupError> {
+        // The primary's session would expire during these reads.
+        let stored_rows = self.job.find_stored_shard(self.shard).map(|stored| stored.rows).unwrap_or_default();
+        self.job.repository.verify_files(stored_rows.into_iter().map(DataFile::Chunk)).await;
         let (snapshot, cursor) = self.read_snapshot().await?;
         let records = snapshot.records.iter().map(|(key, value)| (&key[..], &value[..]));
         let image =
@@ -111,7 +114,7 @@ impl<S: Source, T: Store> ShardCopy<'_, S, T> {
         let (position, has_started) = (snapshot.get_position(), std::mem::replace(&mut self.has_started, true));
         let stored = self.job.find_stored_shard(self.shard).filter(|stored| {
             snapshot.descends_from(stored.position)
-                && iter_chunk_files(&stored.rows).all(|file| self.job.repository.has_file(&file))
+                && stored.rows.iter().all(|chunk| self.job.repository.is_verified(&chunk.get_name()))
                 && (has_started || !stored.missing_rows.is_empty() || !is_mostly_dead(&stored.rows, image))
         });
         let (rows, mut missing_rows, first_index) = stored
@@ -181,10 +184,11 @@ impl<S: Source, T: Store> ShardCopy<'_, S, T> {
 
     /// Copies the newest segments first, because the oldest are the first to be deleted.
     async fn copy_segments(&mut self, segments: Vec<(SegmentId, Vec<PeerId>)>) -> Result<(), BackupError> {
+        self.job.repository.verify_files(segments.iter().map(|(segment, _)| DataFile::Segment(*segment))).await;
         for (segment, holders) in segments.into_iter().rev() {
-            let file = (get_segment_name(segment), segment.get_file_bytes());
-            if !self.job.repository.has_file(&file) {
-                self.job.repository.add_file(file.0, self.read_segment(segment, holders).await?).await?;
+            let name = get_segment_name(segment);
+            if !self.job.repository.is_verified(&name) {
+                self.job.repository.write_data_file(name, self.read_segment(segment, holders).await?).await?;
                 self.has_progress = true;
                 self.job.report_progress(None);
             }

@@ -182,7 +182,7 @@ pub(crate) fn create_file_if_absent(path: &Path, contents: &str) -> Result<bool,
     }
 }
 
-fn replace_file(path: &Path, contents: &str) -> Result<(), NodeError> {
+pub(crate) fn replace_file(path: &Path, contents: &str) -> Result<(), NodeError> {
     write_temporary_file(path, contents)
         .and_then(|file| Ok(file.persist(path)?))
         .and_then(|_| sync_parent(path))

@@ -32,9 +32,10 @@ pub enum NodeError {
     #[error("secret file {0:?} is that of a successor cluster; `init` needs a secret of its own")]
     SuccessorSecret(PathBuf),
     #[error(
-        "secret file {0:?} is not that of a successor cluster; name a new file, or run `listcast secret create-successor`"
+        "secret file {0:?} is not from part 1 of a restore of this backup with this number of parts; copy the file that \
+         part 1 has generated, and pass the same --id and COUNT"
     )]
-    NoSuccessorSecret(PathBuf),
+    SecretOfOtherRestore(PathBuf),
     #[error(
         "data directory {0:?} belongs to a cluster or has a storage; a restore needs a new one, with at most an identity.key"
     )]

@@ -1,7 +1,7 @@
 //! The cluster secrets of a running node, and their rotation.
 
 use crate::NodeError;
-use crate::secret::read_secret;
+use crate::secret::{format_fingerprint, read_secret};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_peer::{ClusterSecret, Peer};
 use std::path::Path;
@@ -45,7 +45,6 @@ impl Secrets {
         }
         *self = next;
         self.apply_to_peer(peer);
-        let format_fingerprint = |secret| hex::encode(ClusterSecret::from_bytes(secret).compute_fingerprint());
         let (current, accepted) = (format_fingerprint(&self.current), self.accepted.as_deref().map(format_fingerprint));
         tracing::info!(current, accepted, "reloaded the cluster secret");
         Ok(SecretFingerprints { current, accepted })

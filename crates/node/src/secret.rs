@@ -59,11 +59,22 @@ pub(crate) fn read_secret(path: &Path) -> Result<Vec<u8>, NodeError> {
 /// Writes the secret of a new successor cluster to `path`, which must not exist, and returns its fingerprint. A node
 /// that gets this secret leaves its cluster, and joins the successor once [`crate::Node::recover_cluster`] has started it.
 pub fn create_successor_secret(path: &Path) -> Result<String, NodeError> {
-    let secret = format!("{}{}", ClusterSecret::SUCCESSOR_PREFIX, hex::encode(generate_random_bytes::<32>()?));
-    if !create_file_if_absent(path, &format!("{secret}\n"))? {
-        return Err(NodeError::SecretExists(path.into()));
-    }
-    Ok(hex::encode(ClusterSecret::from_bytes(secret.as_bytes()).compute_fingerprint()))
+    let secret = generate_successor_secret()?;
+    write_new_secret(path, &secret).map(|()| format_fingerprint(secret.as_bytes()))
+}
+
+pub(crate) fn generate_successor_secret() -> Result<String, NodeError> {
+    Ok(format!("{}{}", ClusterSecret::SUCCESSOR_PREFIX, hex::encode(generate_random_bytes::<32>()?)))
+}
+
+/// Fails if `path` exists.
+pub(crate) fn write_new_secret(path: &Path, secret: &str) -> Result<(), NodeError> {
+    let is_created = create_file_if_absent(path, &format!("{secret}\n"))?;
+    is_created.then_some(()).ok_or_else(|| NodeError::SecretExists(path.into()))
+}
+
+pub(crate) fn format_fingerprint(secret: &[u8]) -> String {
+    hex::encode(ClusterSecret::from_bytes(secret).compute_fingerprint())
 }
 
 /// Writes 256 random bits as hex digits to `path` unless it exists. Returns whether it created the file.

@@ -107,13 +107,21 @@ fn run_to_completion<T>(future: impl Future<Output = T>) -> T {
     }
 }
 
+async fn run_backup_command(source: &SimulatedSource, store: &MemoryStore, options: BackupOptions) -> BackupResult {
+    let repository = Repository::open(store).await?;
+    let summary = create_backup(source, &repository, options, &|progress| tracing::debug!(?progress)).await?;
+    repository.prune_backups(summary.id, NonZeroUsize::MIN.saturating_add(1)).await?;
+    Ok((summary, repository.get_written_bytes()))
+}
+
 impl Simulation {
     /// Returns the destination of all backups.
     pub fn get_backup_store(&self) -> &MemoryStore {
         &self.backups.store
     }
 
-    /// Starts `listcast cluster backup --keep 2` through `peer`. A running one is killed.
+    /// Starts `listcast cluster backup --keep 2` through `peer`. A running one is killed. A successor gets a new
+    /// destination.
     pub fn start_backup(&mut self, peer: PeerNumber, bytes_per_second: Option<u64>) {
         tracing::info!(peer, bytes_per_second, "starting a backup");
         let (source, store) = (Rc::<SimulatedSource>::default(), self.backups.store.clone());
@@ -121,14 +129,17 @@ impl Simulation {
             wall_time: self.get_wall_time(),
             bytes_per_second,
             unavailable_timeout: UNAVAILABLE_TIMEOUT,
+            writer_id: self.backups.last_token,
         };
-        let command_source = source.clone();
+        let (command_source, may_have_forked) = (source.clone(), self.may_fork_history());
         let command = Box::pin(async move {
-            let repository = Repository::open(&*store).await?;
-            let summary =
-                create_backup(&*command_source, &repository, options, &|progress| tracing::debug!(?progress)).await?;
-            repository.prune_backups(NonZeroUsize::MIN.saturating_add(1)).await?;
-            Ok((summary, repository.get_written_bytes()))
+            match run_backup_command(&command_source, &store, options).await {
+                Err(BackupError::OtherHistory(_)) if may_have_forked => {
+                    store.files.take();
+                    run_backup_command(&command_source, &store, options).await
+                }
+                result => result,
+            }
         });
         let (replies, start_time) = (Default::default(), self.cluster.now);
         self.backups.running = Some(RunningBackup { command, source, peer, replies, start_time, kill_time: None });

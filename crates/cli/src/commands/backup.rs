@@ -154,7 +154,8 @@ async fn take_backup(
         start_time: Instant::now(),
     };
     let bytes_per_second = Some(max_rate.as_u64()).filter(|&rate| rate > 0);
-    let options = BackupOptions { wall_time: UNIX_EPOCH.elapsed()?, bytes_per_second, unavailable_timeout };
+    let (wall_time, writer_id) = (UNIX_EPOCH.elapsed()?, getrandom::u64().map_err(std::io::Error::other)?);
+    let options = BackupOptions { wall_time, bytes_per_second, unavailable_timeout, writer_id };
     let printer = ProgressPrinter::new(output);
     let summary = create_backup(&source, repository, options, &|progress| printer.print_backup(progress)).await;
     let (summary, written_bytes) = (summary.map_err(convert_error)?, repository.get_written_bytes());
@@ -168,7 +169,7 @@ async fn take_backup(
     let mut deleted_ids = Vec::new();
     if let Some(kept_count) = keep {
         deleted_ids =
-            repository.prune_backups(kept_count).await.with_context(|| format!("{text}, but --keep has failed"))?;
+            repository.prune_backups(id, kept_count).await.with_context(|| format!("{text}, but --keep has failed"))?;
         write!(text, "; deleted {} older backups", deleted_ids.len())?;
     }
     Ok(output.print_result(
@@ -192,9 +193,8 @@ async fn verify_backup(
     id: Option<BackupId>,
     output: Output,
 ) -> anyhow::Result<()> {
-    let (backup, printer) = (repository.open_backup(id).await?, ProgressPrinter::new(output));
-    backup.verify(&|progress| printer.print_restore(progress)).await?;
-    let summary = backup.summarize();
+    let printer = ProgressPrinter::new(output);
+    let summary = repository.verify_backup(id, &|progress| printer.print_restore(progress)).await?;
     let text =
         format!("backup {} of {} is intact: {}", summary.id, format_start_time(&summary), ByteSize(summary.byte_count));
     Ok(output.print_result(&json!({ "backup": summary }), text)?)

@@ -19,7 +19,7 @@ pub struct RestoreArguments {
     /// The data directory to create. It may hold an identity.key
     #[arg(long = "data-dir", env = "LISTCAST_DATA_DIR", value_name = "DIR")]
     data_directory: PathBuf,
-    /// The secret of the new cluster, from `listcast secret create-successor`; part 1 generates it if the file is absent
+    /// The secret of the new cluster. Part 1 creates the file, and the other parts need a copy of it
     #[arg(long, env = "LISTCAST_SECRET_FILE", value_name = "FILE")]
     secret_file: PathBuf,
     /// Divide the backup among COUNT hosts, and restore the share of this one
@@ -41,7 +41,7 @@ pub async fn run_restore(arguments: RestoreArguments, output: Output) -> anyhow:
     output.print_progress(format!("restoring {name}"))?;
 
     let client_paths = ClientPaths::find_absent(&data_directory);
-    let mut target = RestoredDirectory::create(&data_directory, &secret_file, part)?;
+    let mut target = RestoredDirectory::create(&data_directory, &secret_file, part, &backup.get_restore_tag(part))?;
     let (options, is_secret_created) = (target.options, target.is_secret_created);
     let result = backup.restore(&mut target, options, &|progress| printer.print_restore(progress)).await;
     let RestoreProgress { shard_count, byte_count, .. } = result.with_context(describe_source)?;

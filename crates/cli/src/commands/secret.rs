@@ -9,7 +9,7 @@ use std::path::PathBuf;
 pub enum SecretCommand {
     /// Make the node read its secret file again, and FILE.accepted if that exists; print their fingerprints
     Reload(ConnectionArguments),
-    /// Write the secret of a successor cluster, for a restore or a recovery that may lose data. It needs no node
+    /// Write the secret of a successor cluster, for a recovery that may lose data. It needs no node
     CreateSuccessor {
         /// The file to create
         file: PathBuf,
@@ -27,8 +27,8 @@ pub async fn run_secret(command: SecretCommand, output: Output) -> anyhow::Resul
         SecretCommand::CreateSuccessor { file } => {
             let fingerprint = listcast_node::create_successor_secret(&file)?;
             let text = format!(
-                "created {file:?} with fingerprint {fingerprint}. Pass it to `listcast cluster restore`, or make it \
-                 the secret of every storage node that is to continue, start those, and run `listcast cluster recover --accept-data-loss`"
+                "created {file:?} with fingerprint {fingerprint}. Make it the secret of every storage node that is to \
+                 continue, start those, and run `listcast cluster recover --accept-data-loss`"
             );
             (SecretBody { fingerprint, accepted_fingerprint: None }, text)
         }

@@ -85,13 +85,14 @@ async fn take_backup() -> MemoryStore {
     }
     node.ack_durably(&group, 1).await.unwrap();
     let (source, store) = (NodeSource(node, Instant::now()), MemoryStore::default());
-    let options = BackupOptions {
-        wall_time: UNIX_EPOCH.elapsed().unwrap(),
-        bytes_per_second: None,
-        unavailable_timeout: TIMEOUT,
-    };
-    create_backup(&source, &Repository::open(&store).await.unwrap(), options, &|_| {}).await.unwrap();
+    add_backup(&source, &store).await.unwrap();
     store
+}
+
+async fn add_backup(source: &NodeSource, store: &MemoryStore) -> Result<(), BackupError> {
+    let wall_time = UNIX_EPOCH.elapsed().unwrap();
+    let options = BackupOptions { wall_time, bytes_per_second: None, unavailable_timeout: TIMEOUT, writer_id: 1 };
+    create_backup(source, &Repository::open(store).await?, options, &|_| {}).await.map(drop)
 }
 
 /// Each backup differs, so an update keeps the file of this version. Delete that file to replace it.
@@ -110,7 +111,8 @@ async fn restore_backup(store: &MemoryStore, directory: &TempDir) -> Result<(), 
     let repository = Repository::open(store).await?;
     let backup = repository.open_backup(None).await?;
     let [data_directory, secret_file] = ["data", "secret"].map(|name| directory.path().join(name));
-    let mut target = RestoredDirectory::create(&data_directory, &secret_file, Part::WHOLE).unwrap();
+    let restore_tag = backup.get_restore_tag(Part::WHOLE);
+    let mut target = RestoredDirectory::create(&data_directory, &secret_file, Part::WHOLE, &restore_tag).unwrap();
     let options = target.options;
     backup.restore(&mut target, options, &|_| {}).await?;
     target.finish(backup.get_cluster_id()).unwrap();
@@ -138,8 +140,15 @@ async fn check_restored_contents(store: &MemoryStore) {
     assert_eq!(cluster.settings().retention, RETENTION);
     assert_eq!(cluster.tenancy().find_namespace(group.as_str()).unwrap().max_bytes, Some(1 << 30));
     let is_refused = |result| matches!(result, Err(NodeError::RestoreOverData(_)));
-    node.abort().await.unwrap();
-    assert!(is_refused(RestoredDirectory::create(&directory.path().join("data"), Path::new("secret"), Part::WHOLE)));
+    let source = NodeSource(node, Instant::now());
+    assert!(matches!(add_backup(&source, store).await, Err(BackupError::OtherHistory(1))));
+    source.0.abort().await.unwrap();
+    assert!(is_refused(RestoredDirectory::create(
+        &directory.path().join("data"),
+        Path::new("secret"),
+        Part::WHOLE,
+        ""
+    )));
 }
 
 #[test]
@@ -162,7 +171,7 @@ async fn check_damaged_copies(original: &MemoryStore) {
             store.files.borrow_mut().remove(name);
             store.files.borrow_mut().extend(damaged.map(|contents| (name.clone(), contents)));
             let repository = Repository::open(&store).await.unwrap();
-            let verification = async { repository.open_backup(None).await?.verify(&|_| {}).await.map(drop) }.await;
+            let verification = repository.verify_backup(None, &|_| {}).await;
             for error in [verification.unwrap_err(), restore_backup(&store, &directory).await.unwrap_err()] {
                 assert!(error.to_string().starts_with(&format!("backup 1 is damaged: {name:?}")), "{error}");
             }

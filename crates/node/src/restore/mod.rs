@@ -5,10 +5,12 @@ mod golden;
 
 use crate::data_directory::{
     CONTROLLER_STORE, DataDirectory, SEGMENT_STORE, SHARD_STORE, UNFINISHED_RESTORE_FILE, create_file_if_absent,
-    create_private_directory, get_parent, sync_parent,
+    create_private_directory, get_parent, replace_file, sync_parent,
 };
-use crate::secret::{generate_random_bytes, read_secret};
-use crate::{NodeError, belongs_to_cluster, create_successor_secret, load_tokens};
+use crate::secret::{
+    format_fingerprint, generate_random_bytes, generate_successor_secret, read_secret, write_new_secret,
+};
+use crate::{NodeError, belongs_to_cluster, load_tokens};
 use listcast_backup::{Part, RestoreOptions, RestoreTarget, SuccessorOptions};
 use listcast_holder::{CopyId, FileSegmentStore};
 use listcast_storage::{FileStorage, FileStorageOptions, ImportTarget, Storage, StorageError};
@@ -28,7 +30,7 @@ pub struct RestoredDirectory {
     data_directory: DataDirectory,
     /// What the restore needs to know of this directory and its secret.
     pub options: RestoreOptions,
-    /// Whether the secret file was absent and has been generated.
+    /// Whether the secret file has been generated.
     pub is_secret_created: bool,
 }
 
@@ -38,10 +40,31 @@ fn list_store_files(path: &Path) -> io::Result<Vec<fs::DirEntry>> {
     Ok(entries.into_iter().filter(|entry: &fs::DirEntry| entry.file_name() != "lost+found").collect())
 }
 
+/// Generates the secret of a restore, which ends with `restore_tag`, and returns whether it has. An existing `secret_file`
+/// is refused, because another cluster may have it, unless `marker_file` shows that it is from an unfinished attempt.
+fn prepare_secret(secret_file: &Path, marker_file: &Path, restore_tag: &str) -> Result<bool, NodeError> {
+    if secret_file.exists() {
+        let secret = read_secret(secret_file)?;
+        if fs::read_to_string(marker_file).ok() != Some(format_fingerprint(&secret)) {
+            return Err(NodeError::SecretExists(secret_file.into()));
+        }
+        // The other parts may have a copy already.
+        if secret.ends_with(restore_tag.as_bytes()) {
+            return Ok(false);
+        }
+        fs::remove_file(secret_file).map_err(NodeError::for_file("delete", secret_file))?;
+    }
+    let secret = generate_successor_secret()? + restore_tag;
+    replace_file(marker_file, &format_fingerprint(secret.as_bytes()))?;
+    create_private_directory(get_parent(secret_file))?;
+    write_new_secret(secret_file, &secret).map(|()| true)
+}
+
 impl RestoredDirectory {
     /// Prepares `path` for `part`. It may hold an `identity.key`, or what an unfinished restore has left, which is deleted.
-    /// `secret_file` must be a successor's. For the first part, it is generated if it is absent.
-    pub fn create(path: &Path, secret_file: &Path, part: Part) -> Result<Self, NodeError> {
+    /// The first part generates `secret_file`, and the others need a copy of it. `restore_tag` is
+    /// [`listcast_backup::Backup::get_restore_tag`].
+    pub fn create(path: &Path, secret_file: &Path, part: Part, restore_tag: &str) -> Result<Self, NodeError> {
         let (data_directory, marker_file) = (DataDirectory::lock_path(path)?, path.join(UNFINISHED_RESTORE_FILE));
         let mut old_files = Vec::new();
         for store in STORES.map(|name| path.join(name)) {
@@ -50,13 +73,11 @@ impl RestoredDirectory {
         if !marker_file.exists() && (belongs_to_cluster(path) || !old_files.is_empty()) {
             return Err(NodeError::RestoreOverData(path.into()));
         }
-        let is_secret_created = part.is_first() && !secret_file.exists();
-        if is_secret_created {
-            create_private_directory(get_parent(secret_file))?;
-            create_successor_secret(secret_file)?;
-        }
-        let final_id = ClusterSecret::from_bytes(&read_secret(secret_file)?).get_successor_id();
-        let final_id = final_id.ok_or_else(|| NodeError::NoSuccessorSecret(secret_file.into()))?;
+        let is_secret_created = part.is_first() && prepare_secret(secret_file, &marker_file, restore_tag)?;
+        let secret = read_secret(secret_file)?;
+        let final_id = ClusterSecret::from_bytes(&secret).get_successor_id();
+        let final_id = (final_id.filter(|_| secret.ends_with(restore_tag.as_bytes())))
+            .ok_or_else(|| NodeError::SecretOfOtherRestore(secret_file.into()))?;
         create_file_if_absent(&marker_file, "")?;
         for file in old_files.iter().map(fs::DirEntry::path) {
             let result = if file.is_dir() { fs::remove_dir_all(&file) } else { fs::remove_file(&file) };

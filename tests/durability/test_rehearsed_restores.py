@@ -1,0 +1,110 @@
+"""Each restore is a history of its own, which shares no destination, secret or log with another."""
+
+import shutil
+import time
+
+import pytest
+
+from harness import find_delivery_error, get_messages, summarize_events
+
+GROUPS = [f"room-{index}" for index in range(16)]
+
+
+def restore_parts(cluster, source, secret_name, node_count, part_count=1):
+    """Returns `node_count` stopped nodes with a new secret, of which the first `part_count` have the backup."""
+    nodes = [cluster.create_node() for _ in range(node_count)]
+    for node in nodes:
+        node.secret_file, node.seeds = cluster.directory / secret_name, [nodes[0].address]
+    for number, node in enumerate(nodes[:part_count], 1):
+        part = f"--part={number}/{part_count}"
+        node.run_command("cluster", "restore", source, "--secret-file", node.secret_file, part)
+    return nodes
+
+
+def move_node(node, successor_node):
+    node.secret_file, node.seeds = successor_node.secret_file, [successor_node.address]
+
+
+def list_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_destination_takes_only_one_history(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas", "1"])
+    (live_node,), live_destination = cluster.nodes, cluster.directory / "live"
+    live_node.run_command("cluster", "backup", live_destination)
+    (rehearsal_node,) = restore_parts(cluster, live_destination, "rehearsal-secret", 1)
+    rehearsal_node.start()
+    rehearsal_destination = cluster.directory / "rehearsal"
+    rehearsal_node.run_command("cluster", "backup", rehearsal_destination)
+    for node, destination in [(rehearsal_node, live_destination), (live_node, rehearsal_destination)]:
+        files = list_files(destination)
+        exit_code, output = node.try_command("cluster", "backup", destination, "--keep=1")
+        assert exit_code == 1 and "backup 1 is of another history" in output, output
+        assert list_files(destination) == files
+
+
+def test_secret_serves_one_restore_and_only_its_parts(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas", "1"])
+    (live_node,), source = cluster.nodes, cluster.directory / "backups"
+    for _ in range(2):
+        live_node.run_command("cluster", "backup", source)
+    first_node, node = restore_parts(cluster, source, "new-secret", 2)
+    secret_file = first_node.secret_file
+    shutil.rmtree(first_node.data_directory)
+    exit_code, output = first_node.try_command("cluster", "restore", source, "--secret-file", secret_file)
+    assert exit_code == 1 and "needs a new secret" in output, output
+
+    secret_file.unlink()
+    first_node.run_command("cluster", "restore", source, "--secret-file", secret_file, "--part=1/2")
+    for arguments in (["--part=2/3"], ["--part=2/2", "--id=1"]):
+        exit_code, output = node.try_command("cluster", "restore", source, "--secret-file", secret_file, *arguments)
+        assert exit_code == 1 and "is not from part 1 of a restore of this backup" in output, output
+    node.run_command("cluster", "restore", source, "--secret-file", secret_file, "--part=2/2")
+
+
+@pytest.mark.parametrize("part_count", [1, 2])
+def test_restore_overwrites_disks_of_a_rehearsal_of_its_backup(start_cluster, part_count):
+    """The rehearsal's nodes get the new secret, and start before the last part."""
+    cluster = start_cluster(2, 1)
+    (member,), sender, source = cluster.member_nodes, cluster.storage_nodes[0], cluster.directory / "backups"
+    for group in GROUPS:
+        sender.create_group(group, [member], public=True)
+    saved = sender.save_messages(GROUPS, 5)
+    sender.run_command("cluster", "backup", source)
+    cluster.kill_nodes(cluster.nodes)
+
+    spare_nodes = restore_parts(cluster, source, "rehearsal-secret", 3)
+    cluster.start_nodes(spare_nodes)
+    for group in GROUPS:
+        spare_nodes[0].save_message(group, "rehearsal")
+        spare_nodes[0].call_route("POST", f"/v1/groups/{group}/purge", role="operator")
+    cluster.stop_nodes(spare_nodes)
+
+    parts = restore_parts(cluster, source, "new-secret", part_count, part_count)
+    for node in [*spare_nodes, member]:
+        move_node(node, parts[0])
+    cluster.start_nodes(parts[:-1])
+    for node in spare_nodes:
+        node.start_process()
+    time.sleep(5)
+    cluster.start_nodes([parts[-1], member])
+    assert find_delivery_error(member.receive_through(saved, 60), saved) is None
+
+
+def test_lease_waits_until_its_member_can_have_the_secret(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas", "1"])
+    (node,), source = cluster.nodes, cluster.directory / "backups"
+    member = cluster.add_member(arguments=["--lease=1s"])
+    member.create_group("room", [member])
+    saved = member.save_messages(["room"], 10)
+    node.run_command("cluster", "backup", source)
+    node.kill_process()
+
+    (restored_node,) = restore_parts(cluster, source, "new-secret", 1)
+    restored_node.start()
+    time.sleep(10)
+    move_node(member, restored_node)
+    cluster.restart_nodes([member])
+    events = member.receive_through(saved, 30)
+    assert get_messages(events) == saved, summarize_events(events)
