@@ -106,6 +106,9 @@ impl Follower {
 
     fn apply_delta(&mut self, now: Time, delta: &Delta, statistics: &mut ClusterStatistics) {
         let Some(directory) = &mut self.directory else { return };
+        if directory.lacks_tenancy_for(delta) {
+            return tracing::warn!("the directory lacks tokens, namespaces or kicks, so a snapshot must replace it");
+        }
         self.update.get_or_insert_default().record_delta(directory, delta);
         let base_version = directory.version();
         match directory.apply_delta(delta) {

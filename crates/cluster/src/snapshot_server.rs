@@ -5,7 +5,7 @@
 
 use crate::ClusterMessage;
 use crate::follower::Follower;
-use listcast_directory::Directory;
+use listcast_directory::{Delta, Directory};
 use listcast_wire::{DirectoryVersion, RateBudget, Time};
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -63,7 +63,10 @@ impl SnapshotServer {
             return Some(self.create_referral(directory, client, random));
         }
         let history = follower.history();
-        if let Some(deltas) = version.and_then(|version| history.get_deltas_after(directory, version)) {
+        // A client that does not get past an activation has an outdated release, or a directory that lacks fields.
+        let is_usable = |deltas: &Vec<Delta>| !(is_repeated && deltas.iter().any(Delta::is_activation));
+        if let Some(deltas) = version.and_then(|version| history.get_deltas_after(directory, version)).filter(is_usable)
+        {
             self.record_answer(now, client, deltas.iter().map(|delta| delta.changes.len()).sum());
             return Some(ClusterMessage::Deltas { deltas, latest_version: directory.version() });
         }

@@ -50,6 +50,7 @@ fn list_changes() -> Vec<Change> {
     ]);
     changes.extend(list_tenancy_changes().map(|change| Change::Tenancy(change.into())));
     changes.push(Change::SetSegmentCopyCount { copy_count: 7 });
+    changes.push(Change::ConfirmTenancy { revision: 15 });
     changes
 }
 

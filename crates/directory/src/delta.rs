@@ -141,6 +141,11 @@ pub enum Change {
         /// The new number.
         copy_count: u8,
     },
+    /// Accompanies `ActivateVersion`, and changes nothing. See [`Directory::lacks_tenancy_for`].
+    ConfirmTenancy {
+        /// The controllers' [`crate::Tenancy::revision`].
+        revision: u64,
+    },
 }
 
 /// The changes that lead from one directory version to the next.
@@ -155,6 +160,11 @@ pub struct Delta {
 }
 
 impl Delta {
+    /// Returns whether the delta raises the active protocol version.
+    pub fn is_activation(&self) -> bool {
+        self.changes.iter().any(|change| matches!(change, Change::ActivateVersion { .. }))
+    }
+
     /// Returns the heap bytes that the delta owns.
     pub fn get_heap_bytes(&self) -> usize {
         let get_owned_bytes = |change: &Change| match change {
@@ -260,6 +270,7 @@ impl DirectoryUpdate {
                 | Change::RememberPeer { .. }
                 | Change::SetRelease { .. }
                 | Change::ActivateVersion { .. }
+                | Change::ConfirmTenancy { .. }
                 | Change::AgeRemovedPeers => {}
             }
         }

@@ -155,6 +155,16 @@ impl Directory {
         Ok(())
     }
 
+    /// Returns whether `delta` shows that this directory descends from a snapshot from which release 0.4.0 has dropped the
+    /// tenancy. A follower must then replace it by a snapshot.
+    pub fn lacks_tenancy_for(&self, delta: &Delta) -> bool {
+        let own_revision = self.contents.tenancy.revision();
+        delta
+            .changes
+            .iter()
+            .any(|change| matches!(*change, Change::ConfirmTenancy { revision } if revision > own_revision))
+    }
+
     /// The version of the last delta.
     #[inline]
     pub fn version(&self) -> DirectoryVersion {
@@ -391,6 +401,7 @@ impl Contents {
             }
             Change::SetRelease { index, release } => self.peers.set_release(index, release),
             Change::ActivateVersion { version } => self.active_version = self.active_version.max(version),
+            Change::ConfirmTenancy { .. } => {}
             Change::AgeRemovedPeers => self.removed_peers.advance_ages(),
             Change::Remove { index } => self.peers.remove_record(index),
             Change::Revoke { peer_id } => {

@@ -20,6 +20,8 @@ use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 4;
 const MIN_FORMAT_VERSION: u8 = 3;
+/// The last protocol version whose snapshots have no [`Header::encoder_version`].
+const LAST_UNMARKED_VERSION: ProtocolVersion = 5;
 const PEER_INDEXES_PER_CHUNK: u32 = 512;
 const SHARD_IDS_PER_CHUNK: u32 = 1024;
 const REMOVED_PEERS_PER_CHUNK: usize = 1024;
@@ -92,6 +94,10 @@ struct Header {
     active_version: Option<ProtocolVersion>,
     #[n(12)]
     tenancy: Option<Box<Tenancy>>,
+    /// The newest protocol version of the release that has encoded the snapshot, once version 6 is active. A release drops
+    /// the fields of later versions when it encodes a directory again, and those before 0.6.0 drop this one too.
+    #[n(13)]
+    encoder_version: Option<ProtocolVersion>,
 }
 
 impl_serde_as_tagged!(Header);
@@ -116,6 +122,9 @@ pub enum SnapshotError {
     /// The chunk belongs to another directory version than the first chunk.
     #[error("directory snapshot chunk belongs to another version than the first chunk")]
     MixedVersions,
+    /// A release that has missed the activation of this protocol version has encoded the snapshot.
+    #[error("directory snapshot lacks the fields of protocol version {0}, because an earlier release has written it")]
+    OutdatedEncoder(ProtocolVersion),
     /// A field is out of range.
     #[error("directory snapshot has an invalid {0}")]
     InvalidField(&'static str),
@@ -151,6 +160,7 @@ impl Directory {
             lineage: contents.lineage.clone(),
             tenancy: (contents.tenancy.revision() > 0).then(|| Tenancy::clone(&contents.tenancy).into()),
             active_version: Some(contents.active_version),
+            encoder_version: self.is_version_6_active().then_some(Release::CURRENT.protocols.max),
         });
         let chunk = Chunk {
             history_hash: contents.history_hash,
@@ -268,6 +278,10 @@ fn check_field(is_valid: bool, field_name: &'static str) -> Result<(), SnapshotE
 }
 
 fn create_contents(header: Header, history_hash: u64) -> Result<Contents, SnapshotError> {
+    let active_version = header.active_version.unwrap_or(FIRST_ACTIVE_VERSION);
+    if header.encoder_version.unwrap_or(LAST_UNMARKED_VERSION) < active_version.min(Release::CURRENT.protocols.max) {
+        return Err(SnapshotError::OutdatedEncoder(active_version));
+    }
     check_field(header.version <= MAX_VERSION, "version")?;
     check_field(header.index_limit <= Directory::MAX_PEER_COUNT, "index_limit")?;
     check_field(header.peer_count <= header.index_limit, "peer_count")?;
@@ -284,7 +298,7 @@ fn create_contents(header: Header, history_hash: u64) -> Result<Contents, Snapsh
         settings,
         version,
         history_hash,
-        active_version: header.active_version.unwrap_or(FIRST_ACTIVE_VERSION),
+        active_version,
         controllers,
         site_names,
         revoked_peers,
@@ -341,5 +355,22 @@ impl<'de> de::Visitor<'de> for SnapshotDecoder {
             directory = self.add_chunk(chunk).map_err(de::Error::custom)?;
         }
         directory.ok_or_else(|| de::Error::custom("directory snapshot ends before its last chunk"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshot_that_an_earlier_release_has_encoded_after_an_activation_is_refused() {
+        for (active_version, is_accepted) in [(4, true), (5, true), (6, false), (7, false)] {
+            let directory = Directory::new([0; 16], ClusterSettings::default()).with_active_version(active_version);
+            let mut chunk = directory.build_chunk(0);
+            assert!(SnapshotDecoder::new().decode_chunk(&listcast_wire::encode(&chunk)).is_ok());
+            let VersionedChunk::Version4(Chunk { header: Some(header), .. }, _) = &mut chunk else { unreachable!() };
+            header.encoder_version = None;
+            assert_eq!(SnapshotDecoder::new().decode_chunk(&listcast_wire::encode(&chunk)).is_ok(), is_accepted);
+        }
     }
 }

@@ -86,6 +86,9 @@ impl Leader {
             return Err(CommandError::OutdatedPeers { version, peer_count: 1 + outdated_peers.count(), peer_id });
         }
         self.draft.changes.push(Change::ActivateVersion { version });
+        // Only version 5 has a tenancy before an activation, so every live peer knows this change.
+        let revision = self.draft.directory.tenancy().revision();
+        self.draft.changes.extend((revision > 0).then_some(Change::ConfirmTenancy { revision }));
         Ok(())
     }
 
