@@ -230,3 +230,29 @@ def test_wrong_tokens_nodes_destinations_and_secrets_are_refused(start_cluster, 
     cluster.kill_nodes(cluster.nodes)
     (other_node,) = start_cluster(1, init_arguments=["--replicas", "1"]).nodes
     assert_refusal(other_node, "choose another destination", "backup", destination)
+
+
+def test_slow_backup_ends_while_a_segment_is_rewritten_again_and_again(start_cluster):
+    """At `--max-rate`, the copy of a segment of 8 MiB takes 32 s, and its rewrite takes 1 s."""
+    arguments = ["--replicas=1", "--shards=1", "--seal-size=128MiB", "--max-payload-bytes=32000"]
+    cluster = start_cluster(1, init_arguments=arguments, is_in_memory=True)
+    (node,), destination, stop = cluster.nodes, cluster.directory / "backups", threading.Event()
+    node.create_group("room", [], history_ms=3_600_000)
+    node.save_messages(["room"], 4200, 32_000)
+    wait_until(lambda: node.get_metric("shard_segments") and not node.get_metric("shard_sealing_shards"), "the sealing")
+    node.run_command("cluster", "backup", destination, "--max-rate=0")
+
+    def delete_messages():
+        for sequence in itertools.takewhile(lambda _: not stop.wait(0.5), itertools.count(1)):
+            node.call_route("DELETE", f"/v1/groups/room/messages/{sequence}")
+
+    first_copies = set(node.data_directory.glob("sealed/*"))
+    with ThreadPoolExecutor(1) as executor:
+        deletions = executor.submit(delete_messages)
+        try:
+            wait_until(lambda: first_copies - set(node.data_directory.glob("sealed/*")), "a rewrite")
+            node.run_command("cluster", "backup", destination, "--max-rate=256KiB", "--unavailable-timeout=60s")
+        finally:
+            stop.set()
+    deletions.result()
+    node.run_command("cluster", "backup", destination, "--verify")

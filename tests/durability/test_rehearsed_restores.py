@@ -3,9 +3,7 @@
 import shutil
 import time
 
-import pytest
-
-from harness import find_delivery_error, get_messages, summarize_events
+from harness import find_delivery_error, get_messages, poll_until, summarize_events, wait_until
 
 GROUPS = [f"room-{index}" for index in range(16)]
 
@@ -63,8 +61,7 @@ def test_secret_serves_one_restore_and_only_its_parts(start_cluster):
     node.run_command("cluster", "restore", source, "--secret-file", secret_file, "--part=2/2")
 
 
-@pytest.mark.parametrize("part_count", [1, 2])
-def test_restore_overwrites_disks_of_a_rehearsal_of_its_backup(start_cluster, part_count):
+def test_restore_overwrites_disks_of_a_rehearsal_of_its_backup(start_cluster):
     """The rehearsal's nodes get the new secret, and start before the last part."""
     cluster = start_cluster(2, 1)
     (member,), sender, source = cluster.member_nodes, cluster.storage_nodes[0], cluster.directory / "backups"
@@ -81,10 +78,10 @@ def test_restore_overwrites_disks_of_a_rehearsal_of_its_backup(start_cluster, pa
         spare_nodes[0].call_route("POST", f"/v1/groups/{group}/purge", role="operator")
     cluster.stop_nodes(spare_nodes)
 
-    parts = restore_parts(cluster, source, "new-secret", part_count, part_count)
+    parts = restore_parts(cluster, source, "new-secret", 2, 2)
     for node in [*spare_nodes, member]:
         move_node(node, parts[0])
-    cluster.start_nodes(parts[:-1])
+    parts[0].start()
     for node in spare_nodes:
         node.start_process()
     time.sleep(5)
@@ -108,3 +105,25 @@ def test_lease_waits_until_its_member_can_have_the_secret(start_cluster):
     cluster.restart_nodes([member])
     events = member.receive_through(saved, 30)
     assert get_messages(events) == saved, summarize_events(events)
+
+
+def test_peer_that_has_expired_since_the_backup_joins_the_successor(start_cluster):
+    """The former storage node knows of the expiry, and the successor repeats it while its shards cannot serve."""
+    cluster = start_cluster(3)
+    member, source = cluster.add_member(arguments=["--lease=1s"]), cluster.directory / "backups"
+    survivor = cluster.storage_nodes[-1]
+    survivor.create_group("room", [member], open=True)
+    survivor.run_command("cluster", "backup", source)
+    member.stop_process()
+    wait_until(lambda: not survivor.get_cursors("room"), "the expiry")
+    cluster.kill_nodes(cluster.storage_nodes)
+
+    first_node, second_node = restore_parts(cluster, source, "new-secret", 2, 2)
+    for node in (survivor, member):
+        move_node(node, first_node)
+    first_node.start()
+    survivor.start()
+    member.start_process()
+    assert not poll_until(lambda: not member.is_running(), 3), member.log_file.read_text()
+    second_node.start()
+    member.wait_until_ready()

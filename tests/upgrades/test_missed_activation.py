@@ -1,4 +1,4 @@
-"""A node that is cut off during an activation never keeps or spreads a directory that lacks the new version's fields."""
+"""A node that is cut off during an activation never keeps or spreads a directory that lacks fields."""
 
 import pytest
 
@@ -24,7 +24,7 @@ def install_release(nodes, executable):
 
 
 def miss_activation(cluster, executable):
-    """Upgrades all nodes but the member to `executable`. Returns a new token, once the stopped member has learned that."""
+    """Upgrades all nodes but the member to `executable`. Returns a new token, once the member has exited."""
     (late_node,), node = cluster.member_nodes, cluster.storage_nodes[0]
     partition_nodes([late_node], cluster.storage_nodes)
     wait_until(lambda: node.get_field("live_peer_count") == 3, "the member to be marked down")

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The shards that are copied at a time. Each may hold its records and a segment in memory.
-const CONCURRENT_SHARD_COUNT: usize = 4;
+pub(crate) const CONCURRENT_SHARD_COUNT: usize = 4;
 /// An interrupted backup loses the rows that it has copied in this time.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const CONTROLLERS: &str = "the controllers' state";

@@ -3,10 +3,13 @@
 //! A row never changes, and a dead one stays dead. So the rows that were copied for one snapshot serve every later one of
 //! the same history, and the next backup, a failover, a split and an interruption all continue in the same way. So does
 //! the deletion of a segment before it was copied: the next snapshot no longer lists it.
+//!
+//! A shard that erases deleted messages replaces its segments all the time. So once those of the first snapshot are copied
+//! or gone, the copy *catches up*: it reads faster than the shard can rewrite, until it has all segments of one snapshot.
 
-use crate::create::Job;
+use crate::create::{CONCURRENT_SHARD_COUNT, Job};
 use crate::format::{CHUNK_BYTES, Chunk, DataFile, ShardManifest, get_segment_name, sum_chunk_bytes};
-use crate::source::{Retry, report_unavailable};
+use crate::source::{Reader, Retry, report_unavailable};
 use crate::{BackupError, Source, Store};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -16,12 +19,15 @@ use listcast_peer::{ExportRequest, ExportResponse};
 use listcast_shard::{ExportCursor, ExportedSnapshot, ShardExportRequest, ShardExportResponse, ShardImage};
 use listcast_storage::{KeyRange, Region};
 use listcast_wire::{PeerId, encode_into};
+use std::collections::BTreeSet;
 
 /// The reads of one segment that run at a time.
 const CONCURRENT_READ_COUNT: usize = 4;
 /// The failed attempts that renew the timeout because they have copied something. Past it, the shard probably changes
 /// faster than it is copied.
 const MAX_RENEWAL_COUNT: usize = 64;
+/// The least rate at which a copy catches up. It is four times the rate at which a shard rewrites segments.
+const CATCH_UP_BYTES_PER_SECOND: u64 = 32 << 20;
 /// An earlier backup's rows are reused until they exceed twice the shard's size by a chunk, or until they have this many
 /// chunks more than their size needs.
 const MAX_SMALL_CHUNK_COUNT: usize = 64;
@@ -34,16 +40,30 @@ struct ShardCopy<'a, S, T> {
     has_started: bool,
     /// Whether the present attempt has copied something that the next one would otherwise have had to.
     has_progress: bool,
+    /// The segments of the first snapshot that are still listed, and not copied yet.
+    first_segments: Option<BTreeSet<SegmentId>>,
+    catch_up_reader: Reader<'a, S>,
 }
 
 impl<S: Source, T: Store> Job<'_, S, T> {
     /// Adds `shard` to the backup, unless it is split first.
     pub async fn copy_shard(&self, shard: ShardId) -> Result<(), BackupError> {
-        let mut copy = ShardCopy { job: self, shard, has_started: false, has_progress: false };
+        let raise_rate = |rate: u64| CATCH_UP_BYTES_PER_SECOND.max(rate / CONCURRENT_SHARD_COUNT as u64);
+        let catch_up_reader = Reader::new(self.reader.source, self.reader.bytes_per_second.map(raise_rate));
+        let mut copy = ShardCopy {
+            job: self,
+            shard,
+            has_started: false,
+            has_progress: false,
+            first_segments: None,
+            catch_up_reader,
+        };
         let (mut retry, mut renewal_count) = (Retry::new(self.unavailable_timeout), 0);
         while let Err(error) = copy.run_attempt().await {
             if std::mem::take(&mut copy.has_progress) && renewal_count < MAX_RENEWAL_COUNT {
-                (retry, renewal_count) = (Retry::new(self.unavailable_timeout), renewal_count + 1);
+                retry = Retry::new(self.unavailable_timeout);
+                // The first segments only get fewer, so their copy ends without the limit.
+                renewal_count += usize::from(copy.first_segments.as_ref().is_none_or(BTreeSet::is_empty));
             }
             self.report_progress(Some(&error).filter(|error| matches!(error, BackupError::Unavailable { .. })));
             retry.wait_after(self.reader.source, error).await?;
@@ -83,6 +103,11 @@ impl<S: Source, T: Store> ShardCopy<'_, S, T> {
         self.job.record_shard(&manifest).await
     }
 
+    fn get_reader(&self) -> &Reader<'_, S> {
+        let is_catching_up = self.first_segments.as_ref().is_some_and(BTreeSet::is_empty);
+        if is_catching_up { &self.catch_up_reader } else { &self.job.reader }
+    }
+
     fn report_failure(&self, cause: impl std::fmt::Display) -> BackupError {
         report_unavailable(format_args!("shard {}", self.shard), cause)
     }
@@ -90,7 +115,7 @@ impl<S: Source, T: Store> ShardCopy<'_, S, T> {
     async fn call_primary(&self, request: ShardExportRequest) -> Result<ShardExportResponse, BackupError> {
         let select = |response| if let ExportResponse::Shard(response) = response { Some(response) } else { None };
         let (subject, request) = (format!("shard {}", self.shard), ExportRequest::Shard(self.shard, request));
-        match self.job.reader.read_export(subject, request, select).await? {
+        match self.get_reader().read_export(subject, request, select).await? {
             ShardExportResponse::Declined(refusal) => Err(self.report_failure(refusal)),
             response => Ok(response),
         }
@@ -182,16 +207,24 @@ impl<S: Source, T: Store> ShardCopy<'_, S, T> {
         self.flush_chunk(&mut chunk, &mut chunks).await.map(|()| chunks)
     }
 
-    /// Copies the newest segments first, because the oldest are the first to be deleted.
-    async fn copy_segments(&mut self, segments: Vec<(SegmentId, Vec<PeerId>)>) -> Result<(), BackupError> {
+    /// Copies the first snapshot's segments before the later ones. Of each, the newest go first, because the oldest are
+    /// the first to be deleted.
+    async fn copy_segments(&mut self, mut segments: Vec<(SegmentId, Vec<PeerId>)>) -> Result<(), BackupError> {
         self.job.repository.verify_files(segments.iter().map(|(segment, _)| DataFile::Segment(*segment))).await;
+        segments.retain(|(segment, _)| !self.job.repository.is_verified(&get_segment_name(*segment)));
+        let missing_segments = BTreeSet::from_iter(segments.iter().map(|(segment, _)| *segment));
+        let first_segments = self.first_segments.get_or_insert_with(|| missing_segments.clone());
+        first_segments.retain(|segment| missing_segments.contains(segment));
+        segments.sort_by_key(|(segment, _)| first_segments.contains(segment));
         for (segment, holders) in segments.into_iter().rev() {
             let name = get_segment_name(segment);
+            // The other half of a split shard may have copied it meanwhile.
             if !self.job.repository.is_verified(&name) {
                 self.job.repository.write_data_file(name, self.read_segment(segment, holders).await?).await?;
                 self.has_progress = true;
                 self.job.report_progress(None);
             }
+            self.first_segments.iter_mut().for_each(|first_segments| _ = first_segments.remove(&segment));
         }
         Ok(())
     }
@@ -201,7 +234,7 @@ impl<S: Source, T: Store> ShardCopy<'_, S, T> {
         let select = |response| if let ExportResponse::Segment(blocks) = response { Some(blocks) } else { None };
         let read_blocks = |first_block: u32| {
             let blocks = first_block..first_block + ExportRequest::MAX_BLOCK_COUNT;
-            self.job.reader.read_export(
+            self.get_reader().read_export(
                 &subject,
                 ExportRequest::Segment { segment, holders: holders.clone(), blocks },
                 select,

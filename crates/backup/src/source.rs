@@ -26,7 +26,7 @@ pub trait Source {
 
 pub(crate) struct Reader<'a, S> {
     pub source: &'a S,
-    bytes_per_second: Option<u64>,
+    pub bytes_per_second: Option<u64>,
     /// When the responses so far are paid for.
     resume_time: Cell<Duration>,
 }

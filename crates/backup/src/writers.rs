@@ -55,15 +55,16 @@ impl<S: Store> Repository<'_, S> {
         assert!(manifest.iter_files().all(|(name, _)| self.is_verified(&name)), "backup {id} has an unverified file");
         self.refresh_files().await?;
         self.check_not_superseded(id)?;
-        self.check_files(id, manifest)?;
-        let name = ManifestName { id, is_complete: true };
-        self.write_manifest(name, manifest).await?;
+        let (name, file_check) = (ManifestName { id, is_complete: true }, self.check_files(id, manifest));
+        if file_check.is_ok() {
+            self.write_manifest(name, manifest).await?;
+        }
         self.refresh_directories(&[MANIFEST_DIRECTORY]).await?;
         let result = self.check_not_superseded(id);
         if result.is_err() {
             self.delete_file(&name.format_text()).await?;
         }
-        result
+        result.and(file_check)
     }
 
     /// Deletes the backups before the newest `kept_count` that have ended by `own_id`, which the caller has completed, and
@@ -121,34 +122,40 @@ mod tests {
     use super::*;
     use crate::format::ShardManifest;
     use crate::{ExportRequest, ExportResponse, MemoryStore};
-    use futures_util::{FutureExt, pending};
+    use futures_util::FutureExt;
     use listcast_directory::ShardId;
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
     use std::io;
+    use std::task::Poll;
 
     /// Lets another command run before each operation.
     #[derive(Default)]
     struct YieldingStore(MemoryStore);
 
+    async fn yield_once() {
+        let mut polls = [Poll::Pending, Poll::Ready(())].into_iter();
+        std::future::poll_fn(|_| polls.next().unwrap()).await;
+    }
+
     impl Store for YieldingStore {
         async fn list_files(&self, directory: &str) -> io::Result<Vec<(String, u64)>> {
-            pending!();
+            yield_once().await;
             self.0.list_files(directory).await
         }
 
         async fn read_file(&self, name: &str) -> io::Result<Bytes> {
-            pending!();
+            yield_once().await;
             self.0.read_file(name).await
         }
 
         async fn write_file(&self, name: &str, contents: Bytes) -> io::Result<()> {
-            pending!();
+            yield_once().await;
             self.0.write_file(name, contents).await
         }
 
         async fn delete_file(&self, name: &str) -> io::Result<()> {
-            pending!();
+            yield_once().await;
             self.0.delete_file(name).await
         }
     }

@@ -8,30 +8,40 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, path::Path as ObjectPath};
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{env, fs, io};
 
-/// The default of 30 s is too short for a segment on a slow link.
-const REQUEST_TIMEOUT: &str = "10m";
+/// An S3 operation that takes this long is repeated with twice the timeout, because it may be stalled or only slow.
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
+/// An attempt with this timeout or a longer one is the last.
+const LAST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub struct BackupStore {
     objects: Box<dyn ObjectStore>,
     /// The local directory. `object_store` neither lists nor deletes the temporary files that it leaves there.
     directory: Option<PathBuf>,
+    attempt_timeout: Cell<Duration>,
 }
 
 impl BackupStore {
     /// Opens `location`, which is a directory or `s3://BUCKET/PREFIX`. With `is_created`, an absent directory is created.
     pub fn open(location: &str, is_created: bool) -> anyhow::Result<Self> {
+        let attempt_timeout = Cell::new(FIRST_ATTEMPT_TIMEOUT);
         match location.split_once("://") {
             Some((scheme, rest)) if scheme.eq_ignore_ascii_case("s3") => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 anyhow::ensure!(!bucket.is_empty(), "expected s3://BUCKET/PREFIX");
-                let timeout = env::var("AWS_TIMEOUT").unwrap_or(REQUEST_TIMEOUT.into());
+                let timeout = env::var("AWS_TIMEOUT").unwrap_or(format!("{}s", LAST_ATTEMPT_TIMEOUT.as_secs()));
                 let builder = AmazonS3Builder::from_env()
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout);
                 let bucket = builder.with_bucket_name(bucket).build()?;
-                Ok(Self { objects: Box::new(PrefixStore::new(bucket, ObjectPath::parse(prefix)?)), directory: None })
+                Ok(Self {
+                    objects: Box::new(PrefixStore::new(bucket, ObjectPath::parse(prefix)?)),
+                    directory: None,
+                    attempt_timeout,
+                })
             }
             Some((scheme, _)) => bail!("expected a directory or an s3:// URL, got the scheme {scheme:?}"),
             None => {
@@ -42,9 +52,21 @@ impl BackupStore {
                 }
                 anyhow::ensure!(Path::new(location).is_dir(), "it is not a directory");
                 let objects = Box::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
-                Ok(Self { objects, directory: Some(location.into()) })
+                Ok(Self { objects, directory: Some(location.into()), attempt_timeout })
             }
         }
+    }
+
+    /// Runs `operation` until it ends within its timeout. `object_store` repeats no request after three minutes.
+    async fn repeat_stalled<T>(&self, operation: impl AsyncFn() -> object_store::Result<T>) -> io::Result<T> {
+        while self.directory.is_none() && self.attempt_timeout.get() < LAST_ATTEMPT_TIMEOUT {
+            let timeout = self.attempt_timeout.get();
+            match tokio::time::timeout(timeout, operation()).await {
+                Ok(result) => return Ok(result?),
+                Err(_) => self.attempt_timeout.update(|current| current.max(2 * timeout)),
+            }
+        }
+        Ok(operation().await?)
     }
 }
 
@@ -71,23 +93,41 @@ impl Store for BackupStore {
         if let Some(root) = &self.directory {
             return list_local_files(root, directory);
         }
-        let files = self.objects.list(Some(&directory.into())).map_ok(|file| (file.location.into(), file.size));
-        Ok(files.try_collect().await?)
+        let list_files = || self.objects.list(Some(&directory.into())).map_ok(|file| (file.location.into(), file.size));
+        self.repeat_stalled(async || list_files().try_collect().await).await
     }
 
     async fn read_file(&self, name: &str) -> io::Result<Bytes> {
-        Ok(self.objects.get(&name.into()).await?.bytes().await?)
+        self.repeat_stalled(async || self.objects.get(&name.into()).await?.bytes().await).await
     }
 
     async fn write_file(&self, name: &str, contents: Bytes) -> io::Result<()> {
-        Ok(self.objects.put(&name.into(), contents.into()).await.map(drop)?)
+        self.repeat_stalled(async || self.objects.put(&name.into(), contents.clone().into()).await.map(drop)).await
     }
 
     async fn delete_file(&self, name: &str) -> io::Result<()> {
         let result = match &self.directory {
             Some(root) => fs::remove_file(root.join(name)),
-            None => self.objects.delete(&name.into()).await.map_err(io::Error::from),
+            None => self.repeat_stalled(async || self.objects.delete(&name.into()).await).await,
         };
         ignore_not_found(result).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn stalled_operation_is_repeated_with_a_longer_timeout() {
+        let (objects, first_timeout) = (Box::new(object_store::memory::InMemory::new()), Duration::from_millis(1));
+        let store = BackupStore { objects, directory: None, attempt_timeout: Cell::new(first_timeout) };
+        let attempt_count = Cell::new(0);
+        let operation = async || match attempt_count.replace(attempt_count.get() + 1) {
+            0 | 1 => std::future::pending().await,
+            _ => Ok(()),
+        };
+        store.repeat_stalled(operation).await.unwrap();
+        assert_eq!((attempt_count.get(), store.attempt_timeout.get()), (3, 4 * first_timeout));
     }
 }

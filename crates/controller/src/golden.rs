@@ -185,6 +185,7 @@ fn create_lines() -> Vec<Line> {
             expired_peers: vec![PeerId([5; 16])],
             forgotten_peers: vec![PeerId([6; 16])],
             forgotten_version: Some(3),
+            restored_version: Some(4),
         }),
         ..Batch::default()
     };

@@ -52,6 +52,9 @@ pub(crate) struct Lifecycles {
     /// The expiries up to this version are no longer recorded, except for the peers that have returned.
     #[n(5)]
     pub forgotten_version: Option<DirectoryVersion>,
+    /// The restored version to which each [`Absence::unjoined_clock`] refers.
+    #[n(6)]
+    pub restored_version: Option<DirectoryVersion>,
 }
 
 /// Is part of every batch of a leader once protocol version 5 is active.
@@ -72,6 +75,10 @@ pub(crate) struct LifecycleUpdate {
     pub forgotten_peers: Vec<PeerId>,
     #[n(5)]
     pub forgotten_version: Option<DirectoryVersion>,
+    /// A new value of [`Lifecycles::restored_version`]. It needs no activation, because the successor of a backup of
+    /// release 0.5.0 has none. That release drops it, and a later leader then repeats it, which only delays expiries.
+    #[n(6)]
+    pub restored_version: Option<DirectoryVersion>,
 }
 
 /// How a peer was last decommissioned.
@@ -115,6 +122,13 @@ impl State {
                 None => lifecycles.leases.remove(&peer_id),
             };
         }
+        if update.restored_version.is_some() {
+            lifecycles.restored_version = update.restored_version;
+            for (peer_id, absence) in &mut lifecycles.absences {
+                let incarnation = find_peer(&self.directory, peer_id).map(|(_, record)| record.incarnation);
+                absence.unjoined_clock = (incarnation < update.restored_version).then_some(lifecycles.clock);
+            }
+        }
         if is_first {
             (0..self.directory.index_limit()).for_each(|index| self.track_peer(PeerIndex(index)));
         }
@@ -132,10 +146,6 @@ impl State {
                     lifecycles.absences.remove(&peer_id);
                     lifecycles.leases.remove(&peer_id);
                     lifecycles.expired_peers.remove(&peer_id);
-                }
-                Change::Restore => {
-                    let Some(Lifecycles { clock, absences, .. }) = &mut self.tables.lifecycles else { return };
-                    absences.values_mut().for_each(|absence| absence.unjoined_clock = Some(*clock));
                 }
                 _ => {}
             }
@@ -161,7 +171,7 @@ impl State {
                 absent_time: Duration::ZERO,
             };
             let start_clock = lifecycles.clock;
-            let unjoined_clock = (record.incarnation < self.directory.restored_version()).then_some(start_clock);
+            let unjoined_clock = (Some(record.incarnation) < lifecycles.restored_version).then_some(start_clock);
             lifecycles.absences.entry(record.peer_id).or_insert(Absence { start_clock, peer, unjoined_clock });
         }
     }

@@ -78,7 +78,9 @@ impl Expiries {
 
     /// Adds the update to a batch that has other changes or needs it.
     pub fn finish_batch(&mut self, draft: &mut Draft, state: &State) {
-        let update = std::mem::take(&mut self.update);
+        let mut update = std::mem::take(&mut self.update);
+        let saved_version = state.tables.lifecycles.as_ref().and_then(|saved| saved.restored_version).unwrap_or(0);
+        update.restored_version = Some(draft.directory.restored_version()).filter(|&version| version > saved_version);
         let is_due = state.tables.lifecycles.as_ref().is_none_or(|saved| {
             saved.peer_expiry != self.peer_expiry || saved.clock + CLOCK_SAVE_INTERVAL <= self.clock
         });

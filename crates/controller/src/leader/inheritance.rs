@@ -53,8 +53,11 @@ impl Leader {
             Removal::Revocation(peer_id) => (peer_id, Change::Revoke { peer_id }, directory.is_revoked(&peer_id)),
             Removal::Decommission(version, peer_id) => {
                 // A peer that an operator has moved may have joined groups since, which a decommission would end.
-                let has_moved = find_peer(directory, &peer_id)
-                    .is_some_and(|(_, record)| record.incarnation > directory.restored_version());
+                let absence = state.tables.lifecycles.as_ref().and_then(|lifecycles| lifecycles.absences.get(&peer_id));
+                let has_moved = match find_peer(directory, &peer_id) {
+                    Some((_, record)) => record.incarnation > directory.restored_version(),
+                    None => absence.is_some_and(|absence| absence.unjoined_clock.is_none()),
+                };
                 let is_known = state.tables.decommission_versions.get(&peer_id) >= Some(&version)
                     || directory.is_decommissioned(&peer_id);
                 (peer_id, Change::Decommission { peer_id }, is_known || has_moved)
@@ -69,6 +72,8 @@ impl Leader {
             tracing::warn!(%peer_id, ?removal, "the predecessor has removed a peer that has roles here; it stays");
             return false;
         }
+        // It may have been an expiry, and only an operator can give the peer this cluster's secret. So it may join again.
+        self.expiries.update.expired_peers.extend(matches!(removal, Removal::Decommission(..)).then_some(peer_id));
         self.roster.remove_peer(&mut self.draft, peer_id, change);
         true
     }

@@ -276,3 +276,31 @@ fn successor_repeats_the_removals_that_a_later_disk_knows_of() -> TestResult {
     assert_peers_removed(&mut simulation);
     Ok(())
 }
+
+#[test]
+fn successor_spares_a_moved_peer_that_has_left_the_directory() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    let images = Vec::from_iter(STORAGE_PEERS.map(|peer| simulation.copy_image(peer)));
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    let moved_id = simulation.get_peer_id(RECEIVER);
+    remove_peers(&mut simulation, [moved_id], |peer_id| OperatorCommand::Decommission { peer_id })?;
+    let late_image = simulation.copy_image(4);
+    STORAGE_PEERS.zip(&images).try_for_each(|(peer, image)| simulation.restore_image(peer, image))?;
+    simulation.restore_image(4, &late_image)?;
+    apply_faults(&mut simulation, (0..4).map(Fault::Start))?;
+    simulation.recover_cluster(0)?;
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    assert!(simulation.wait_until(SECOND * 30, |next| next.get_directory(RECEIVER).is_some())?);
+    simulation.apply_fault(Fault::Kill(RECEIVER))?;
+    assert!(
+        simulation.wait_until(SECOND * 700, |next| next.get_directory(0).unwrap().find_index(&moved_id).is_none())?
+    );
+    simulation.apply_fault(Fault::Start(4))?;
+    simulation.advance_time(SECOND * 30)?;
+    let result = simulation.complete_call(SENDER, GROUP, Action::Describe)?;
+    assert!(
+        matches!(&result, CallResult::Acknowledged(Response::Group(summary)) if summary.member_count == 2),
+        "{result:?}"
+    );
+    Ok(())
+}
