@@ -188,6 +188,10 @@ impl ListedKeys {
         let indexes = (keys.iter().map(|key| key.index).min()?, keys.iter().map(|key| key.index).max()?);
         Some(Self { indexes, fingerprints: keys.iter().flat_map(|key| compute_fingerprint(key.suffix)).collect() })
     }
+
+    pub(super) fn iter_fingerprints(&self) -> impl Iterator<Item = &[u8]> {
+        self.fingerprints.chunks(FINGERPRINT_BYTES)
+    }
 }
 
 impl BucketBuilder {
@@ -244,6 +248,12 @@ pub(super) fn put_fingerprints(storage: &mut dyn Storage, index: u64, extent: &E
 pub(crate) fn match_fingerprint(row: &Row, suffix: u128) -> Option<(Location, bool)> {
     let FingerprintRow { location, fingerprints } = decode_tagged(&row.value).ok()?;
     Some((location, fingerprints.as_chunks().0.contains(&compute_fingerprint(suffix))))
+}
+
+/// Returns the keys of the fingerprint row `row`, whose rows are within `indexes`.
+pub(super) fn decode_listed_keys(row: &Row, indexes: (u64, u64)) -> Option<ListedKeys> {
+    let FingerprintRow { fingerprints, .. } = decode_tagged(&row.value).ok()?;
+    Some(ListedKeys { indexes, fingerprints: Bytes::copy_from_slice(fingerprints) })
 }
 
 impl ShardState {

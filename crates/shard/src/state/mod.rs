@@ -24,6 +24,7 @@ mod namespace_sizes;
 pub(crate) mod notices;
 mod prefetch;
 mod records;
+pub(crate) mod replacements;
 pub(crate) mod rows;
 pub(crate) mod segments;
 mod sorted_set;

@@ -170,9 +170,12 @@ impl Sealing {
         })
     }
 
-    /// Returns whether no replica needs to have the messages of `segment`.
+    /// Returns whether a row in the region of `segment` is dropped, so that the rows cannot replace it.
+    ///
+    /// The dropped rows include each lower key and index. The region of a rewrite is the bounding box of its inputs, so its
+    /// other corners may be beyond them.
     pub fn has_dropped_rows_of(&self, segment: &Segment) -> bool {
-        self.is_dropped(&segment.region.keys.start, *segment.region.indexes.end())
+        self.is_dropped(&segment.region.keys.start, *segment.region.indexes.start())
     }
 
     /// Returns whether a run has ended whose rows are not all dropped.

@@ -99,7 +99,7 @@ fn run_checkpoint(state: &mut ShardState, storage: &mut dyn Storage, records: &m
 }
 
 /// Applies a call of one peer at `index`, whose verdict is `sequence`.
-fn apply_effect(
+pub(super) fn apply_effect(
     state: &mut ShardState,
     storage: &mut dyn Storage,
     index: u64,

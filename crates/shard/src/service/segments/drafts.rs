@@ -8,6 +8,7 @@ use super::rewrites::Rewrite;
 use super::sealing::Scan;
 use crate::service::Server;
 use crate::state::extents::{PackedSegment, TRAILER_BYTES};
+use crate::state::replacements::ReplacedExtent;
 use crate::state::segments::{Placement, Segment, SegmentEntry, SegmentIndex};
 use itertools::Itertools;
 use listcast_holder::{Address, Body, CopyId, CopyState, MAX_SEGMENT_BYTES, Role, SegmentId};
@@ -50,6 +51,8 @@ pub(super) struct Draft {
     pub purpose: Purpose,
     pub region: Region,
     pub replaced: Vec<SegmentIndex>,
+    /// What those have. It stays empty if an operator has accepted their loss.
+    pub replaced_extents: Vec<ReplacedExtent>,
     /// Whether a message of `region` has been deleted since the start.
     needs_erasure: bool,
     pub phase: Phase,
@@ -140,9 +143,9 @@ impl Server<'_> {
     }
 
     pub(super) fn start_draft(&mut self, purpose: Purpose, region: Region, replaced: Vec<SegmentIndex>, phase: Phase) {
-        let _permit = self.environment.sealing_permit.clone();
+        let (_permit, replaced_extents) = (self.environment.sealing_permit.clone(), Vec::new());
         self.service.segments.drafts.current =
-            Some(Draft { _permit, purpose, region, replaced, needs_erasure: false, phase }.into());
+            Some(Draft { _permit, purpose, region, replaced, replaced_extents, needs_erasure: false, phase }.into());
     }
 
     /// Must accompany the deletion of the message whose row has `key` and `row_index`.
@@ -187,6 +190,13 @@ impl Server<'_> {
     pub(super) fn place_draft(&mut self, packed: Option<PackedSegment>) {
         if !self.is_draft_current() {
             return self.postpone_draft("a replaced segment has been repaired or removed");
+        }
+        let draft = self.service.segments.drafts.current.as_ref().expect("the draft is current");
+        let extents = packed.as_ref().map_or(&[][..], |packed| &packed.extents);
+        if let Err(error) = self.state.verify_replacement(&draft.replaced_extents, extents) {
+            tracing::error!(shard = %self.state.shard, error, "keeping sealed segments whose replacement is incomplete");
+            debug_assert!(false, "the replacement of the segments {:?} is incomplete: {error}", draft.replaced);
+            return self.postpone_draft("the replacement is incomplete");
         }
         match packed {
             Some(packed) if packed.data.len() > (MAX_SEGMENT_BYTES - TRAILER_BYTES) as usize => {

@@ -11,6 +11,7 @@ use super::unlisted::UnlistedExtent;
 use crate::service::Server;
 use crate::state::extents::{self, Extent, Location, SegmentPacker};
 use crate::state::key_extents::{Bucket, SealedKey};
+use crate::state::replacements::ReplacedExtent;
 use crate::state::rows;
 use crate::state::segments::{SegmentIndex, get_shard_keys};
 use bytes::Bytes;
@@ -231,6 +232,10 @@ impl Server<'_> {
 
     fn add_live_extents(&mut self, index: SegmentIndex, list_data: Option<Vec<u8>>) -> Option<()> {
         let listed = list_data.and_then(|data| extents::decode_extent_list(&data));
+        let draft = self.service.segments.drafts.current.as_mut()?;
+        if draft.purpose != Purpose::Salvage {
+            draft.replaced_extents.extend(listed.iter().flatten().map(ReplacedExtent::from_listed));
+        }
         let live = listed.iter().flat_map(|listed| extents::iter_locations(listed));
         let live = live.filter(|(next, _)| self.is_extent_live(next)).map(|(next, location)| LiveExtent {
             source: Source::Listed(index),

@@ -7,6 +7,7 @@ use super::row_scan::RowScan;
 use crate::service::Server;
 use crate::state::extents::SegmentPacker;
 use crate::state::key_extents::{self, KeySealing, SealedKey, Slot};
+use crate::state::replacements::ReplacedExtent;
 use crate::state::rows;
 use crate::state::segments::{SegmentEntry, SegmentIndex, get_shard_keys};
 use listcast_storage::{Read, ReadId, ReadResult, Region};
@@ -20,6 +21,8 @@ const SCAN_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Segment, 256 
 /// A draft that is being read from the rows.
 pub(super) struct Scan {
     rows: RowScan,
+    /// The scan that follows while `rows` are the location and fingerprint rows of a replaced segment.
+    next_rows: Option<RowScan>,
     read_id: Option<ReadId>,
     packer: SegmentPacker,
     /// That of its buckets of idempotency keys.
@@ -80,7 +83,17 @@ impl Server<'_> {
         // A replacement may divide its keys differently, so its buckets need a slot of their own.
         let get_slot = |keys: &KeySealing| if purpose == Purpose::Run { keys.run_slot } else { keys.free_slot };
         let slot = self.state.header.sealing.keys.as_ref().map_or(0, get_slot);
-        self.start_draft(purpose, region, replaced, Phase::Scanning(Scan { rows, read_id: None, packer, slot }));
+        // An operator has accepted the loss of a segment without placements.
+        let is_verified = |&&index: &&SegmentIndex| {
+            self.state.segments.get_segment(index).is_some_and(|old| !old.placements.is_empty())
+        };
+        let (rows, next_rows) =
+            match replaced.first().filter(is_verified).and_then(|&index| self.state.find_location_region(index)) {
+                Some(location_region) => (RowScan::new(location_region), Some(rows)),
+                None => (rows, None),
+            };
+        let scan = Scan { rows, next_rows, read_id: None, packer, slot };
+        self.start_draft(purpose, region, replaced, Phase::Scanning(scan));
         self.continue_scan();
     }
 
@@ -105,7 +118,18 @@ impl Server<'_> {
     pub(super) fn continue_scan(&mut self) {
         let (max_bytes, is_backlogged) = (self.get_max_data_bytes(), self.is_backlogged());
         let Some(draft) = self.service.segments.drafts.current.as_deref_mut() else { return };
-        let Phase::Scanning(Scan { rows, read_id: read_id @ None, packer, slot }) = &mut draft.phase else { return };
+        let Phase::Scanning(Scan { rows, next_rows, read_id: read_id @ None, packer, slot }) = &mut draft.phase else {
+            return;
+        };
+        if next_rows.is_some() {
+            let location_rows = std::iter::from_fn(|| rows.pop_row());
+            draft
+                .replaced_extents
+                .extend(location_rows.filter_map(|row| ReplacedExtent::from_row(&row, &draft.region)));
+        }
+        if let Some(next_rows) = next_rows.take_if(|_| rows.get_next_read().is_none()) {
+            *rows = next_rows;
+        }
         let mut is_full = false;
         while !is_full && let Some(row) = rows.pop_row() {
             let message = rows::parse_message_key(&row.key).filter(|(name, sequence)| {

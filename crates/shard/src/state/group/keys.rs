@@ -131,6 +131,12 @@ impl Group {
         self.keys.0.iter().any(|span| span.overlaps_indexes(indexes))
     }
 
+    /// Returns the ranges of indexes of the last group's unexpired keys. A later send may replace those of a predecessor.
+    pub(in crate::state) fn iter_own_key_spans(&self) -> impl Iterator<Item = (u64, u64)> {
+        let spans = self.keys.0.iter().filter(|span| span.predecessor_millis.is_none());
+        spans.map(|span| (span.first_index, span.last_index))
+    }
+
     /// Records that `bucket` has keys from the first to the last of `indexes`.
     pub(in crate::state) fn record_bucket(&mut self, indexes: (u64, u64), bucket: Bucket) {
         for span in self.keys.0.iter_mut().filter(|span| span.overlaps_indexes(indexes)) {
