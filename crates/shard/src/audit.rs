@@ -49,8 +49,8 @@ pub fn audit_segments(
             .as_ref()
             .and_then(|data| extents::decode_extent_list(data.get(segment.list_offset as usize..)?));
         for extent in list.iter().flatten().filter(|extent| extent.keys.is_none()) {
-            let range = (extent.first, extent.get_last_sequence());
-            if let Some(sequence) = state.groups.get(&extent.group).and_then(|group| group.iter_deleted(range).next()) {
+            let group = state.groups.get(&extent.group);
+            if let Some(sequence) = extent.iter_sequences().find(|&next| group.is_some_and(|group| group.find_deleted(next).is_some())) {
                 return Err(format!(
                     "segment {index} has the deleted message {sequence} of {:?}, and no mark",
                     extent.group
@@ -82,7 +82,10 @@ pub fn audit_segments(
         let Some(data) = &data[&index] else { continue };
         let extent = data.get(location.range.start as usize..location.range.end as usize).unwrap_or_default();
         let messages = extents::decode_extent(name, &location, extent).unwrap_or_default();
-        if !messages.iter().any(|(next, value)| *next == sequence && row.is_none_or(|row| row.value == value)) {
+        let value = messages.iter().find(|(next, _)| *next == sequence).map(|(_, value)| value);
+        // A salvage pads the messages that it has not found.
+        let may_be_lost = row.is_none() && state.header.sealing.loss_index > 0 && !messages.is_empty();
+        if value.map_or(!may_be_lost, |value| row.is_some_and(|row| row.value != value)) {
             return Err(format!("segment {index} lacks message {sequence} of {name:?}, or differs from its row"));
         }
         compared_count += 1;

@@ -4,10 +4,14 @@
 //! one group, within one lookup prefix. So it never spans a skip of the sequences. Other extents are
 //! [buckets of idempotency keys](super::key_extents). A rewritten segment ends with a *trailer*, by which a shard that has no
 //! record of it finds its list.
+//!
+//! A replacement has an empty value, its *padding*, for each message that is gone from the middle of an extent. So it has
+//! about as many extents as what it replaces, and its list fits into one log entry.
 
 use super::key_extents::{self, Bucket, BucketBuilder, ListedKeys, SealedKey, Slot};
 use super::rows::{self, kind};
 use bytes::Bytes;
+use itertools::Itertools;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
 use listcast_holder::UniqueId;
@@ -15,6 +19,7 @@ use listcast_storage::{Read, Row, Storage};
 use listcast_wire::{
     Threshold, ThresholdKind, as_positional, decode_tagged, encode, encode_tagged, encode_tagged_into,
 };
+use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 use std::ops::Range;
 
@@ -44,6 +49,9 @@ pub(crate) struct Extent {
     /// Present if it has idempotency keys, and no message.
     #[n(4)]
     pub keys: Option<ListedKeys>,
+    /// One bit for each sequence from `first` on, which is set if its value is padding. It needs protocol version 6.
+    #[n(5)]
+    padding_mask: Option<ByteArray<32>>,
 }
 
 /// The stored form of an extent.
@@ -79,8 +87,22 @@ pub(crate) struct Location {
 }
 
 impl Extent {
+    /// Returns the extent that the location row `row` points to. The row does not show its padding.
+    pub(super) fn from_location_row(row: &Row) -> Option<Self> {
+        let (group, first, last) = parse_location_row(row)?;
+        let later_count = last.checked_sub(first)?.try_into().ok()?;
+        Some(Self { group, first, later_count, byte_count: 0, keys: None, padding_mask: None })
+    }
+
     pub fn get_last_sequence(&self) -> Sequence {
         self.first.saturating_add(self.later_count.into())
+    }
+
+    /// Returns the sequences of its messages, which do not include the padding.
+    pub fn iter_sequences(&self) -> impl Iterator<Item = Sequence> + use<> {
+        let (first, mask) = (self.first, self.padding_mask.map_or([0; 32], |mask| *mask));
+        let has_message = move |offset: &u8| mask[usize::from(offset / 8)] >> (offset % 8) & 1 == 0;
+        (0..=self.later_count).filter(has_message).map(move |offset| first.saturating_add(offset.into()))
     }
 
     /// Returns the key of its location or fingerprint row.
@@ -150,6 +172,18 @@ impl SegmentPacker {
             || self.fingerprint_bytes >= MAX_FINGERPRINT_BYTES
     }
 
+    /// Pads the open extent up to the next message, `sequence` of `group`, if `is_padded` accepts each sequence between.
+    pub fn pad_extent(&mut self, group: &GroupName, sequence: Sequence, is_padded: impl Fn(Sequence) -> bool) {
+        if let Some(open) = self.open_extent.as_mut().filter(|open| open.group == *group)
+            && self.open_bytes < MAX_EXTENT_BYTES.get()
+            && sequence <= rows::get_last_readable(open.first)
+            && let gap = (open.first + open.values.len() as u64..sequence)
+            && gap.clone().all(is_padded)
+        {
+            open.values.extend(gap.map(|_| Bytes::new()));
+        }
+    }
+
     pub fn add_message(&mut self, group: GroupName, sequence: Sequence, value: Bytes) {
         self.pack_buckets(true);
         let is_continued = self.open_extent.as_ref().is_some_and(|open| {
@@ -205,7 +239,12 @@ impl SegmentPacker {
         encode_tagged_into(&extent, &mut self.data);
         (self.open_bytes, self.list_bytes) = (0, self.list_bytes + LISTED_EXTENT_BYTES + extent.group.as_str().len());
         let (later_count, byte_count) = ((extent.values.len() - 1) as u8, (self.data.len() - offset) as u32);
-        self.extents.push(Extent { group: extent.group, first: extent.first, later_count, byte_count, keys });
+        let mut padding_mask = None;
+        for offset in extent.values.iter().positions(Bytes::is_empty) {
+            padding_mask.get_or_insert([0; 32])[offset / 8] |= 1 << (offset % 8);
+        }
+        let (ExtentData { group, first, .. }, padding_mask) = (extent, padding_mask.map(ByteArray::from));
+        self.extents.push(Extent { group, first, later_count, byte_count, keys, padding_mask });
     }
 
     /// Returns `None` if no message was added.
@@ -245,7 +284,7 @@ fn decode_accepted_extent(
 ) -> Option<Vec<(Sequence, Bytes)>> {
     let extent = decode_tagged::<ExtentData>(data).ok()?;
     (extent.group.get_hash() == name.get_hash() && extent.first == location.first && is_accepted(&extent))
-        .then(|| (extent.first..=Sequence::MAX).zip(extent.values).collect())
+        .then(|| (extent.first..=Sequence::MAX).zip(extent.values).filter(|(_, value)| !value.is_empty()).collect())
 }
 
 /// Returns each of a segment's `extents` with its location.
@@ -303,6 +342,26 @@ mod tests {
         assert_eq!(decode_list_offset(trailer, [2; 16], origin), None);
         assert_eq!(decode_list_offset(trailer, [1; 16], UniqueId { counter: 2, ..origin }), None);
         assert_eq!(decode_extent_list(&packed.data[packed.list_offset as usize..]).unwrap().len(), 1);
+    }
+
+    /// The group has 62,000 messages with the longest name, and every second one is deleted.
+    #[test]
+    fn padding_keeps_the_list_of_a_replacement_as_short_as_that_of_its_input() {
+        let name: GroupName = "x".repeat(255).parse().unwrap();
+        let (sequences, mut packer) = ((1 << 47..(1 << 47) + 62_000).step_by(2), SegmentPacker::new(0));
+        for sequence in sequences.clone() {
+            packer.pad_extent(&name, sequence, |_| true);
+            packer.add_message(name.clone(), sequence, "value".into());
+        }
+        let PackedSegment { data, list_offset, .. } = packer.finish_segment().unwrap();
+        let extents = decode_extent_list(&data[list_offset as usize..]).unwrap();
+        assert_eq!(extents.len(), 62_000usize.div_ceil(256));
+        assert!(extents.iter().flat_map(Extent::iter_sequences).eq(sequences.clone()));
+        let decoded = iter_locations(&extents).flat_map(|(_, location)| {
+            let bytes = &data[location.range.start as usize..location.range.end as usize];
+            decode_unverified_extent(&name, &location, bytes).unwrap()
+        });
+        assert!(decoded.eq(sequences.map(|sequence| (sequence, "value".into()))));
     }
 
     #[test]

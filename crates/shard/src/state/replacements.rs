@@ -1,22 +1,17 @@
 //! Compares a new segment with those that it replaces, before their copies are released.
 
 use super::ShardState;
-use super::extents::{self, Extent};
+use super::extents::Extent;
 use super::hash_ordered_map::get_hash_prefix;
 use super::key_extents::{self, ListedKeys};
 use super::rows::{self, kind};
 use itertools::Itertools;
-use listcast_group::{GroupName, Sequence};
 use listcast_storage::{Region, Row};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a replaced segment has, according to an element of its list, or to a location or fingerprint row.
 pub(crate) enum ReplacedExtent {
-    Messages {
-        name: GroupName,
-        first: Sequence,
-        last: Sequence,
-    },
+    Messages(Extent),
     Keys {
         group_hash: u64,
         /// For a row, its indexes are those of the segment's region.
@@ -30,16 +25,14 @@ impl ReplacedExtent {
     pub fn from_listed(extent: &Extent) -> Self {
         match extent.keys.clone() {
             Some(keys) => Self::Keys { group_hash: extent.group.get_hash(), keys, has_all_keys: false },
-            None => {
-                Self::Messages { name: extent.group.clone(), first: extent.first, last: extent.get_last_sequence() }
-            }
+            None => Self::Messages(extent.clone()),
         }
     }
 
     /// Decodes a location or fingerprint row of the segment that a run has built from `region`.
     pub fn from_row(row: &Row, region: &Region) -> Option<Self> {
         let (group_hash, kind::FINGERPRINTS, _) = rows::parse_key(&row.key)? else {
-            return extents::parse_location_row(row).map(|(name, first, last)| Self::Messages { name, first, last });
+            return Extent::from_location_row(row).map(Self::Messages);
         };
         let create_key = |suffix: u128| rows::create_key(group_hash, kind::IDEMPOTENCY_KEY, &[&suffix.to_be_bytes()]);
         let has_all_keys = [0, u128::MAX].into_iter().all(|suffix| region.keys.contains(&create_key(suffix)));
@@ -60,10 +53,11 @@ impl ShardState {
             }
         }
         replaced.iter().try_for_each(|old| match old {
-            ReplacedExtent::Messages { name, first, last } => {
-                let candidates = message_extents.range((name, *first)..=(name, rows::get_last_readable(*first)));
-                let present = candidates.flat_map(|(_, extent)| extent.first..=extent.get_last_sequence());
-                let mut absent = (*first..=*last).merge_join_by(present, Ord::cmp).filter_map(|next| next.just_left());
+            ReplacedExtent::Messages(old) => {
+                let (name, first) = (&old.group, old.first);
+                let candidates = message_extents.range((name, first)..=(name, rows::get_last_readable(first)));
+                let present = candidates.flat_map(|(_, extent)| extent.iter_sequences());
+                let mut absent = old.iter_sequences().merge_join_by(present, Ord::cmp).filter_map(|next| next.just_left());
                 let group = self.groups.get(name);
                 let lost = absent.find(|&sequence| group.is_some_and(|group| group.is_sealable(sequence)));
                 lost.map_or(Ok(()), |sequence| Err(format!("the retained message {sequence} of {name:?} is absent")))
@@ -102,6 +96,7 @@ mod tests {
     use crate::state::tests::apply_effect;
     use bytes::Bytes;
     use listcast_directory::ShardId;
+    use listcast_group::Sequence;
     use listcast_holder::{SegmentId, UniqueId};
     use listcast_replication::StateMachine;
     use listcast_storage::{KeyRange, MemoryStorage, Read, Storage};

@@ -26,6 +26,8 @@ const MAX_BYTES_PER_SECOND: u64 = 64 << 20;
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 /// After this many failed orders, a draft gets no further holder.
 const MAX_FAILED_ORDER_COUNT: usize = 32;
+/// One log entry has the list of a segment, and must fit into a frame. Only a replacement without padding reaches this.
+const MAX_LOGGED_LIST_BYTES: usize = 4 << 20;
 /// The delay after a segment that could not be built or placed doubles from the first value to the second.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Threshold<Duration> =
@@ -199,7 +201,10 @@ impl Server<'_> {
             return self.postpone_draft("the replacement is incomplete");
         }
         match packed {
-            Some(packed) if packed.data.len() > (MAX_SEGMENT_BYTES - TRAILER_BYTES) as usize => {
+            Some(packed)
+                if packed.data.len() > (MAX_SEGMENT_BYTES - TRAILER_BYTES) as usize
+                    || packed.data.len() - packed.list_offset as usize > MAX_LOGGED_LIST_BYTES =>
+            {
                 self.postpone_draft("the segment is too large")
             }
             Some(mut packed) => {

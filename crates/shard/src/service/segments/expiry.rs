@@ -97,6 +97,13 @@ impl Server<'_> {
         group.into_iter().flat_map(move |group| group.iter_retained(after, last))
     }
 
+    /// Returns the number of messages of `extent` that this shard retains, and the last of them.
+    fn count_retained_messages(&self, extent: &Extent) -> (u64, Sequence) {
+        let retained = self.iter_retained_ranges(extent).flat_map(|(first, last)| first..=last);
+        let stored = retained.merge_join_by(extent.iter_sequences(), Ord::cmp).filter_map(|next| next.both());
+        stored.fold((0, 0), |(count, _), (sequence, _)| (count + 1, sequence))
+    }
+
     /// Handles the `data` of the list of the segment at `index`. A list that cannot be read removes nothing.
     pub(super) fn handle_extent_list(&mut self, index: SegmentIndex, data: Option<Vec<u8>>) {
         self.service.segments.expiry.reading_indexes.remove(&index);
@@ -126,9 +133,8 @@ impl Server<'_> {
             if self.state.has_unexpired_keys(extent) {
                 (live_bytes, bucket_count) = (live_bytes + location.range.len() as u64, bucket_count + 1);
             }
-            let ranges = self.iter_retained_ranges(extent);
-            let (count, last) = ranges.fold((0, 0), |(count, _), (first, last)| (count + last - first + 1, last));
-            live_bytes += location.range.len() as u64 * count / (extent.get_last_sequence() - extent.first + 1);
+            let (count, last) = self.count_retained_messages(extent);
+            live_bytes += location.range.len() as u64 * count / extent.iter_sequences().count().max(1) as u64;
             last_messages.extend((count > 0).then_some((&extent.group, last)));
         }
         let sample = last_messages.get(self.draw_number(index) as usize % last_messages.len().max(1));

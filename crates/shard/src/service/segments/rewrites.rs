@@ -259,6 +259,7 @@ impl Server<'_> {
         else {
             return None;
         };
+        let can_pad = self.context.directory.is_version_6_active();
         let (mut remaining, mut is_complete) = (data.as_deref().unwrap_or_default(), true);
         for _ in 0..rewrite.reading_count {
             let extent = rewrite.extents.pop_front()?;
@@ -284,8 +285,12 @@ impl Server<'_> {
             values.sort_by_key(|(sequence, _)| *sequence);
             values.dedup_by_key(|(sequence, _)| *sequence);
             let group = self.state.groups.get(&name);
+            let is_sealable = |sequence| group.is_some_and(|group| group.is_sealable(sequence));
+            // Another segment may have a message that is outside the replaced extent.
+            let is_padded = |sequence| can_pad && (replaced.contains(&sequence) || !is_sealable(sequence));
             for (sequence, value) in values {
-                if replaced.contains(&sequence) && group.is_some_and(|group| group.is_sealable(sequence)) {
+                if replaced.contains(&sequence) && is_sealable(sequence) {
+                    rewrite.packer.pad_extent(&name, sequence, is_padded);
                     rewrite.packer.add_message(name.clone(), sequence, value);
                 }
             }

@@ -130,6 +130,7 @@ impl Server<'_> {
         if let Some(next_rows) = next_rows.take_if(|_| rows.get_next_read().is_none()) {
             *rows = next_rows;
         }
+        let can_pad = draft.purpose != Purpose::Run && self.context.directory.is_version_6_active();
         let mut is_full = false;
         while !is_full && let Some(row) = rows.pop_row() {
             let message = rows::parse_message_key(&row.key).filter(|(name, sequence)| {
@@ -145,6 +146,8 @@ impl Server<'_> {
             if is_full {
                 draft.region.keys.end = packer.remove_open_keys().unwrap_or_else(|| row.key.to_vec().into());
             } else if let Some((name, sequence)) = message {
+                let group = self.state.groups.get(&name).filter(|_| can_pad);
+                packer.pad_extent(&name, sequence, |absent| group.is_some_and(|group| !group.is_sealable(absent)));
                 packer.add_message(name, sequence, row.value);
             } else if let Some((name, key)) = key_group.zip(SealedKey::from_row(&row)) {
                 packer.add_key(name, *slot, key);
