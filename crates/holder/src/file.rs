@@ -1,6 +1,7 @@
 //! A [`SegmentStore`] on real files: one per copy, named by its ID. One thread reads, and another one writes.
 
 use crate::{CopyId, Operation, OperationId, SegmentStore};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -10,6 +11,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
 const INCOMING_FILE: &str = "incoming";
+/// An empty file whose name is that of a copy with this suffix marks the copy as damaged.
+const DAMAGE_SUFFIX: &str = ".damaged";
 /// The incoming file is synced after this much, so that a sync of the shards' log never waits for a whole segment.
 const MAX_UNSYNCED_BYTES: usize = 2 << 20;
 
@@ -20,7 +23,7 @@ type Worker = (Sender<(OperationId, Operation)>, JoinHandle<()>);
 /// first use. Dropping it waits for the operations that have started.
 pub struct FileSegmentStore {
     directory: PathBuf,
-    initial_copies: Vec<(CopyId, u64)>,
+    initial_copies: Vec<(CopyId, bool)>,
     /// The reading and the writing thread.
     workers: [Option<Worker>; 2],
     completions: (Sender<Completion>, Receiver<Completion>),
@@ -30,18 +33,26 @@ pub struct FileSegmentStore {
 impl FileSegmentStore {
     /// Lists the copies in `directory`. `on_progress` is called on another thread whenever an operation has ended.
     pub fn open(directory: PathBuf, on_progress: Arc<dyn Fn() + Send + Sync>) -> io::Result<Self> {
-        let mut initial_copies = Vec::new();
+        let (mut truncations, mut marked_ids) = (BTreeMap::new(), BTreeSet::new());
         for entry in ignore_absence(directory.read_dir())?.into_iter().flatten() {
-            let entry = entry?;
-            if let Some(id) = entry.file_name().to_str().and_then(CopyId::parse_file_name) {
-                initial_copies.push((id, entry.metadata().map_or(0, |metadata| metadata.len())));
+            let (metadata, name) = entry.map(|entry| (entry.metadata(), entry.file_name()))?;
+            let name = name.to_string_lossy();
+            marked_ids.extend(name.strip_suffix(DAMAGE_SUFFIX).and_then(CopyId::parse_file_name));
+            if let Some(id) = CopyId::parse_file_name(&name) {
+                truncations.insert(id, metadata.map_or(0, |metadata| metadata.len()) < id.segment.get_file_bytes());
             }
         }
-        if !initial_copies.is_empty() {
-            // The previous process may have ended between a rename and its sync.
-            sync_directory(&directory)?;
+        // The previous process may have ended between a rename and its sync.
+        let sync_result = if truncations.is_empty() { Ok(()) } else { sync_directory(&directory) };
+        let stale_ids = marked_ids.iter().filter(|id| !truncations.contains_key(id));
+        let mut stale_names = stale_ids.map(|id| format!("{id}{DAMAGE_SUFFIX}")).chain([INCOMING_FILE.into()]);
+        let remove_file = |name| ignore_absence(fs::remove_file(directory.join(name))).map(drop);
+        // The copies on a read-only volume are still served.
+        if let Err(error) = sync_result.and(stale_names.try_for_each(remove_file)) {
+            tracing::warn!(?directory, %error, "cannot change the files of the sealed segments");
         }
-        ignore_absence(fs::remove_file(directory.join(INCOMING_FILE)))?;
+        let copies = truncations.iter().map(|(id, &is_truncated)| (*id, is_truncated || marked_ids.contains(id)));
+        let initial_copies = copies.collect();
         Ok(Self { directory, initial_copies, workers: Default::default(), completions: channel(), on_progress })
     }
 
@@ -76,7 +87,7 @@ impl Drop for FileSegmentStore {
 }
 
 impl SegmentStore for FileSegmentStore {
-    fn take_initial_copies(&mut self) -> Vec<(CopyId, u64)> {
+    fn take_initial_copies(&mut self) -> Vec<(CopyId, bool)> {
         std::mem::take(&mut self.initial_copies)
     }
 
@@ -115,6 +126,10 @@ impl Files {
         self.directory.join(id.to_string())
     }
 
+    fn get_mark_path(&self, id: CopyId) -> PathBuf {
+        self.directory.join(format!("{id}{DAMAGE_SUFFIX}"))
+    }
+
     fn execute_operation(&mut self, operation: Operation) -> io::Result<Vec<u8>> {
         match operation {
             Operation::Read { copy, offset, byte_count, is_uncached } => {
@@ -139,7 +154,14 @@ impl Files {
                 fs::hard_link(self.get_path(source), self.get_path(target))?;
                 sync_directory(&self.directory)?;
             }
-            Operation::Remove(copy) => _ = ignore_absence(fs::remove_file(self.get_path(copy)))?,
+            Operation::MarkDamaged(copy) => {
+                File::create(self.get_mark_path(copy))?;
+                sync_directory(&self.directory)?;
+            }
+            Operation::Remove(copy) => {
+                ignore_absence(fs::remove_file(self.get_path(copy)))?;
+                ignore_absence(fs::remove_file(self.get_mark_path(copy)))?;
+            }
         }
         Ok(Vec::new())
     }
@@ -219,11 +241,24 @@ mod tests {
         fs::write(directory.join("notes.txt"), "not a copy").unwrap();
 
         let mut store = open_store(&directory);
-        assert_eq!(store.take_initial_copies(), [(second, 4)]);
+        assert_eq!(store.take_initial_copies(), [(second, true)], "the file is shorter than its ID says");
         assert!(!directory.join(INCOMING_FILE).exists());
         let create_read = |copy| Operation::Read { copy, offset: 1, byte_count: 9, is_uncached: true };
         assert_eq!(run_operation(&mut store, create_read(second)).unwrap(), b"bcd");
         assert!(run_operation(&mut store, create_read(first)).is_err());
         assert!(run_operation(&mut store, Operation::Commit(first)).is_err());
+    }
+
+    #[test]
+    fn mark_of_damage_survives_a_restart_and_is_removed_with_its_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let copy = CopyId::parse_file_name("1-2-3-4.9.1-2-3-5.required").unwrap();
+        FileSegmentStore::write_copy(directory.path(), copy, copy.segment.seal_blocks(&[1; 9], &(0..1))).unwrap();
+        for (is_damaged, operation) in [(false, Operation::MarkDamaged(copy)), (true, Operation::Remove(copy))] {
+            let mut store = open_store(directory.path());
+            assert_eq!(store.take_initial_copies(), [(copy, is_damaged)]);
+            run_operation(&mut store, operation).unwrap();
+        }
+        assert_eq!(directory.path().read_dir().unwrap().count(), 0);
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{CopyId, Operation, OperationId, SegmentStore};
 use listcast_storage::FileFault;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -14,6 +14,7 @@ const SECTOR_BYTES: usize = 512;
 pub struct SegmentImage {
     /// Linked copies share their allocation.
     files: BTreeMap<CopyId, Arc<Vec<u8>>>,
+    damaged_ids: BTreeSet<CopyId>,
 }
 
 impl SegmentImage {
@@ -68,9 +69,22 @@ struct DiskState {
     completions: VecDeque<(OperationId, io::Result<Vec<u8>>)>,
     are_reads_failing: bool,
     are_writes_failing: bool,
+    are_reads_hanging: bool,
+    are_syncs_hanging: bool,
 }
 
 impl DiskState {
+    /// Returns the index of the first operation that does not hang. A sync that hangs also blocks the later writes.
+    fn find_ready_operation(&self) -> Option<usize> {
+        let mut are_writes_blocked = false;
+        self.operations.iter().position(|(_, operation)| {
+            let is_sync =
+                matches!(operation, Operation::Commit(_) | Operation::Link { .. } | Operation::MarkDamaged(_));
+            are_writes_blocked |= is_sync && self.are_syncs_hanging;
+            !if matches!(operation, Operation::Read { .. }) { self.are_reads_hanging } else { are_writes_blocked }
+        })
+    }
+
     fn find_file(&self, id: &CopyId) -> io::Result<Arc<Vec<u8>>> {
         self.image.files.get(id).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
@@ -91,6 +105,7 @@ impl DiskState {
             Operation::Remove(copy) => self.unsynced_removals.extend(self.image.files.remove_entry(&copy)),
             Operation::Discard => self.incoming = Vec::new(),
             _ if self.are_writes_failing => return Err(io::Error::other("injected write error")),
+            Operation::MarkDamaged(copy) => _ = self.image.damaged_ids.insert(copy),
             Operation::Write { offset, bytes } => {
                 let range = offset as usize..offset as usize + bytes.len();
                 self.incoming.resize(self.incoming.len().max(range.end), 0);
@@ -123,13 +138,14 @@ impl MemorySegmentStore {
 
     /// Returns whether [`Self::complete_operations`] has work.
     pub fn has_pending_operations(&self) -> bool {
-        !self.lock_state().operations.is_empty()
+        self.lock_state().find_ready_operation().is_some()
     }
 
     /// Executes the operations that have started. Returns each copy that they added or removed, and whether it was added.
     pub fn complete_operations(&self) -> Vec<(CopyId, bool)> {
         let (mut state, mut changes) = (self.lock_state(), Vec::new());
-        while let Some((id, operation)) = state.operations.pop_front() {
+        while let Some((id, operation)) = state.find_ready_operation().and_then(|index| state.operations.remove(index))
+        {
             let change = match operation {
                 Operation::Commit(copy) | Operation::Link { target: copy, .. } => Some((copy, true)),
                 Operation::Remove(copy) => Some((copy, false)),
@@ -160,6 +176,16 @@ impl MemorySegmentStore {
         self.lock_state().are_reads_failing = are_reads_failing;
     }
 
+    /// Sets whether no read completes.
+    pub fn set_reads_hanging(&self, are_reads_hanging: bool) {
+        self.lock_state().are_reads_hanging = are_reads_hanging;
+    }
+
+    /// Sets whether no sync completes, while the writes before it do.
+    pub fn set_syncs_hanging(&self, are_syncs_hanging: bool) {
+        self.lock_state().are_syncs_hanging = are_syncs_hanging;
+    }
+
     /// Sets whether the operations that add data fail.
     pub fn set_writes_failing(&self, are_writes_failing: bool) {
         self.lock_state().are_writes_failing = are_writes_failing;
@@ -167,8 +193,10 @@ impl MemorySegmentStore {
 }
 
 impl SegmentStore for MemorySegmentStore {
-    fn take_initial_copies(&mut self) -> Vec<(CopyId, u64)> {
-        self.lock_state().image.files.iter().map(|(id, file)| (*id, file.len() as u64)).collect()
+    fn take_initial_copies(&mut self) -> Vec<(CopyId, bool)> {
+        let SegmentImage { files, damaged_ids } = &self.lock_state().image;
+        let is_truncated = |id: &CopyId| (files[id].len() as u64) < id.segment.get_file_bytes();
+        files.keys().map(|id| (*id, is_truncated(id) || damaged_ids.contains(id))).collect()
     }
 
     fn start_operation(&mut self, id: OperationId, operation: Operation) {

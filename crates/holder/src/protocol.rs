@@ -149,7 +149,7 @@ pub struct Order {
 pub enum CopyState {
     /// It is durable, and no damage has been found.
     Intact,
-    /// Some of its blocks may be unreadable. The others are still served.
+    /// Some of its blocks may be unreadable, or the reads of the disk hang or fail. What is readable is still served.
     Damaged,
     /// Its order is waiting or running.
     Pending,

@@ -11,6 +11,8 @@ use std::time::Duration;
 /// The time for the source's disk and the transfer of a chunk, beyond two round trips. A late answer still counts.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(16);
+/// After a timeout, new reads ask their other sources first for this long.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 /// A read fails once each source has declined the next block, or been silent, this many times.
 const ROUND_COUNT: usize = 3;
 
@@ -52,6 +54,8 @@ pub struct RangeReader {
     started_count: u64,
     /// Rises with each timeout and falls with each answer. On a slow link, repeated requests would otherwise fill it.
     timeout_count: u32,
+    /// Until when each of these sources is asked last.
+    avoided_sources: BTreeMap<Address, Time>,
     requests: VecDeque<(Address, Body)>,
     results: VecDeque<FinishedRead>,
 }
@@ -87,7 +91,9 @@ impl RangeReader {
         self.add_read(context, RangeRead { data_range: is_possible.then_some(range), ..read })
     }
 
-    fn add_read(&mut self, context: &Context, read: RangeRead) -> RangeReadId {
+    fn add_read(&mut self, context: &Context, mut read: RangeRead) -> RangeReadId {
+        self.avoided_sources.retain(|_, end_time| context.now < *end_time);
+        read.sources.make_contiguous().sort_by_key(|source| self.avoided_sources.contains_key(source));
         self.started_count += 1;
         self.continue_read(context, self.started_count, read);
         self.started_count
@@ -129,7 +135,9 @@ impl RangeReader {
         sealed: Bytes,
     ) {
         let is_waiting = |read: &RangeRead| {
-            read.missing_blocks.start == first_block && read.segment == segment && read.data_range.is_none()
+            (read.segment, read.missing_blocks.start) == (segment, first_block)
+                && read.data_range.is_none()
+                && read.sources.contains(&from)
         };
         let reads: Vec<_> = self.reads.extract_if(.., |_, read| is_waiting(read)).collect();
         let payloads = std::iter::repeat_n(sealed, reads.len());
@@ -157,6 +165,9 @@ impl RangeReader {
         let reads: Vec<_> = self.reads.extract_if(.., |_, read| is_failed(read)).collect();
         self.timeout_count = (self.timeout_count + u32::from(reads.iter().any(|(_, read)| is_late(read)))).min(4);
         for (id, mut read) in reads {
+            // A read in the background is late whenever other traffic fills the link.
+            self.avoided_sources
+                .extend((!self.is_background).then(|| (read.sources[0], context.now + AVOIDANCE_DURATION)));
             read.record_failure();
             self.continue_read(context, id, read);
         }

@@ -38,14 +38,17 @@ pub enum Operation {
         /// The new copy.
         target: CopyId,
     },
+    /// Durably records that a copy is damaged.
+    MarkDamaged(CopyId),
     /// Deletes a copy. It may be back after a crash.
     Remove(CopyId),
 }
 
 /// The copies of one holder. The driver wakes the state machine whenever an operation has ended.
 pub trait SegmentStore: Send {
-    /// Returns the copies that the previous run has left, each with the size of its file. Called once, at the start.
-    fn take_initial_copies(&mut self) -> Vec<(CopyId, u64)>;
+    /// Returns the copies that the previous run has left, and whether each is truncated or marked as damaged. Called once,
+    /// at the start.
+    fn take_initial_copies(&mut self) -> Vec<(CopyId, bool)>;
 
     /// Starts `operation`.
     fn start_operation(&mut self, id: OperationId, operation: Operation);

@@ -1,5 +1,6 @@
 //! The holder's inputs and outputs, and its table of copies.
 
+mod health;
 mod pulls;
 mod reads;
 mod releases;
@@ -45,6 +46,7 @@ pub struct Holder {
     store: Box<dyn SegmentStore>,
     /// The durable copies. Those of one segment are adjacent.
     copies: BTreeMap<CopyId, Copy>,
+    health: health::Health,
     shedding: space::Shedding,
     pulls: pulls::Pulls,
     reads: reads::Reads,
@@ -58,12 +60,11 @@ pub struct Holder {
 impl Holder {
     /// Takes over the copies in `store`.
     pub fn open(mut store: Box<dyn SegmentStore>) -> Self {
-        let load_copy = |(id, file_bytes): (CopyId, u64)| {
-            (id, Copy { is_damaged: file_bytes < id.segment.get_file_bytes(), releases: Vec::new() })
-        };
+        let load_copy = |(id, is_damaged)| (id, Copy { is_damaged, releases: Vec::new() });
         let mut holder = Self {
             copies: store.take_initial_copies().into_iter().map(load_copy).collect(),
             store,
+            health: Default::default(),
             shedding: Default::default(),
             pulls: Default::default(),
             reads: Default::default(),
@@ -77,9 +78,10 @@ impl Holder {
         holder
     }
 
-    /// Handles a message for [`Role::Holder`] from the admitted process `from`. Only storage peers may send one.
+    /// Handles a message for [`Role::Holder`] from the admitted process `from`. Only storage peers may send one,
+    /// but a former storage peer still supplies the blocks of its copies.
     pub fn handle_message(&mut self, context: &Context, from: Endpoint, message: SegmentMessage) {
-        if !is_storage_peer(context, from) {
+        if !is_storage_peer(context, from) && !matches!(message.body, Body::Blocks { .. }) {
             return;
         }
         let from = Address { endpoint: from, role: message.sender };
@@ -98,8 +100,7 @@ impl Holder {
             }
             (Body::Query(copies), Role::Primary(shard)) => {
                 copies.iter().for_each(|id| self.revoke_releases(id, shard));
-                let states = copies.into_iter().map(|id| (id, self.get_copy_state(&id))).collect();
-                self.send_message(from, Body::Report(states));
+                self.serve_query(from, copies);
             }
             (Body::Release { copies, quarantine }, Role::Primary(shard)) => {
                 copies.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
@@ -121,9 +122,10 @@ impl Holder {
                 self.handle_disk_write(context, id, result);
             }
         }
+        self.run_scrub(context);
+        self.review_health(context);
         self.shed_copies(context, shard_space);
         self.run_pulls(context, shard_space);
-        self.run_scrub(context);
         self.send_due_reports(context);
     }
 
@@ -141,7 +143,10 @@ impl Holder {
     pub fn poll_timeout(&self) -> Option<Time> {
         let periodic_time = (!self.copies.is_empty()).then(|| self.reads.scrub_time.min(self.reports.next_time));
         let shedding_time = periodic_time.filter(|_| self.shedding.is_evacuating).map(|_| self.shedding.next_time);
-        periodic_time.into_iter().chain(shedding_time).chain(self.pulls.poll_timeout()).min()
+        [periodic_time, shedding_time, self.health.poll_timeout(), self.pulls.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the counters.
@@ -152,7 +157,7 @@ impl Holder {
     /// Returns what this holder would report of `id`.
     pub fn get_copy_state(&self, id: &CopyId) -> CopyState {
         match self.copies.get(id) {
-            Some(copy) if copy.is_damaged => CopyState::Damaged,
+            Some(copy) if copy.is_damaged || self.health.is_unreadable => CopyState::Damaged,
             Some(_) => CopyState::Intact,
             None if self.pulls.has_order(id) => CopyState::Pending,
             None => CopyState::Absent,

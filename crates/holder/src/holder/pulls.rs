@@ -26,7 +26,7 @@ const MAX_BURST_INTERVAL: Duration = Duration::from_millis(125);
 const MAX_BURST_BLOCK_COUNT: u32 = 4 * CHUNK_BLOCK_COUNT;
 /// The blocks that are requested or being written before a burst.
 const WINDOW_BLOCK_COUNT: usize = 4 * CHUNK_BLOCK_COUNT as usize;
-/// A disk that completes no write for this long fails every order.
+/// A disk that completes no operation of an order for this long fails every order.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct AcceptedOrder {
@@ -77,13 +77,22 @@ struct ChunkRead {
     preceding_block_count: u32,
 }
 
+/// An order whose blocks are all on the disk.
+#[derive(Clone, Copy)]
+struct Commit {
+    /// It makes the copy durable, or then reads its first block.
+    operation: OperationId,
+    is_durable: bool,
+    copy: CopyId,
+    primary: Address,
+}
+
 #[derive(Default)]
 pub(super) struct Pulls {
     pub reader: RangeReader,
     waiting: Vec<AcceptedOrder>,
     running: Option<Pull>,
-    /// The operation that makes a copy durable, and the primary to tell.
-    commit: Option<(OperationId, CopyId, Address)>,
+    commit: Option<Commit>,
     /// The running operations on the incoming file, `commit` included. The next order waits for them.
     writes: BTreeSet<OperationId>,
     /// When `writes` count as stalled.
@@ -114,7 +123,8 @@ impl Pulls {
     }
 
     pub fn has_order(&self, id: &CopyId) -> bool {
-        self.iter_orders().any(|accepted| accepted.order.copy == *id) || self.commit.is_some_and(|next| next.1 == *id)
+        self.iter_orders().any(|accepted| accepted.order.copy == *id)
+            || self.commit.is_some_and(|next| next.copy == *id)
     }
 
     fn is_stalled(&self, now: Time) -> bool {
@@ -131,16 +141,17 @@ impl Pulls {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let expiry_time = self.iter_orders().map(|accepted| accepted.expiry_time).min()?;
+        self.has_work().then_some(())?;
+        let expiry_time = self.iter_orders().map(|accepted| accepted.expiry_time).min();
         let request_time = self.find_requesting_pull().map(|pull| pull.next_request_time);
         let write_deadline = (!self.writes.is_empty()).then_some(self.write_deadline);
-        [Some(expiry_time), request_time, write_deadline, self.reader.poll_timeout()].into_iter().flatten().min()
+        [expiry_time, request_time, write_deadline, self.reader.poll_timeout()].into_iter().flatten().min()
     }
 
     pub fn check_invariants(&self) {
         assert!(self.waiting.len() <= MAX_WAITING_COUNT && self.writes.len() <= WINDOW_BLOCK_COUNT + 1);
         assert!(self.running.is_none() || self.commit.is_none(), "two orders use the incoming file");
-        assert!(self.commit.is_none_or(|(id, ..)| self.writes.contains(&id)));
+        assert!(self.commit.is_none_or(|commit| self.writes.contains(&commit.operation)));
     }
 }
 
@@ -194,6 +205,19 @@ impl Holder {
         }
     }
 
+    fn fail_commit(&mut self, now: Time, reason: &str) {
+        if let Some(Commit { copy, primary, .. }) = self.pulls.commit.take() {
+            self.start_operation(Operation::Remove(copy));
+            self.start_write(now, Operation::Discard);
+            self.refuse_order(copy, primary, reason);
+        }
+    }
+
+    fn start_commit(&mut self, now: Time, operation: Operation, AcceptedOrder { order, primary, .. }: AcceptedOrder) {
+        let operation = self.start_write(now, operation);
+        self.pulls.commit = Some(Commit { operation, is_durable: false, copy: order.copy, primary });
+    }
+
     fn start_write(&mut self, now: Time, operation: Operation) -> OperationId {
         if self.pulls.writes.is_empty() {
             self.pulls.write_deadline = now + WRITE_TIMEOUT;
@@ -205,22 +229,28 @@ impl Holder {
 
     pub(super) fn handle_disk_write(&mut self, context: &Context, id: OperationId, result: io::Result<Vec<u8>>) {
         if let Err(error) = &result {
-            tracing::warn!(%error, "cannot change the files of the sealed segments");
+            tracing::warn!(%error, "cannot change or verify the files of the sealed segments");
         }
         if !self.pulls.writes.remove(&id) {
             return;
         }
         self.pulls.write_deadline = context.now + WRITE_TIMEOUT;
-        match self.pulls.commit.take_if(|commit| commit.0 == id) {
-            Some((_, copy, primary)) if result.is_ok() => {
+        match self.pulls.commit.filter(|commit| commit.operation == id) {
+            Some(_) if result.is_err() => self.fail_commit(context.now, "the commit has failed"),
+            // A disk that accepts writes may still fail every read.
+            Some(commit @ Commit { is_durable: false, copy, .. }) => {
+                let byte_count = copy.segment.count_file_bytes(&(0..1));
+                let read = Operation::Read { copy, offset: 0, byte_count, is_uncached: true };
+                let operation = self.start_write(context.now, read);
+                self.pulls.commit = Some(Commit { operation, is_durable: true, ..commit });
+            }
+            Some(Commit { copy, primary, .. }) => {
+                self.pulls.commit = None;
+                self.health.record_read(true, false);
+                self.review_health(context);
                 self.copies.insert(copy, Copy::default());
                 self.update_sizes();
                 self.report_order(copy, primary);
-            }
-            Some((_, copy, primary)) => {
-                self.start_operation(Operation::Remove(copy));
-                self.start_write(context.now, Operation::Discard);
-                self.refuse_order(copy, primary, "the commit has failed");
             }
             None if result.is_err() => self.fail_pull(context.now, "a write has failed"),
             None => {}
@@ -228,7 +258,7 @@ impl Holder {
     }
 
     pub(super) fn run_pulls(&mut self, context: &Context, shard_space: Space) {
-        let is_stalled = self.pulls.is_stalled(context.now);
+        let is_stalled = self.pulls.is_stalled(context.now) || self.health.is_stalled;
         let has_ended = |accepted: &AcceptedOrder| is_stalled || accepted.expiry_time <= context.now;
         let reason = if is_stalled { "the disk has stalled" } else { "the primary is silent" };
         for accepted in self.pulls.waiting.extract_if(.., |accepted| has_ended(accepted)).collect::<Vec<_>>() {
@@ -236,6 +266,8 @@ impl Holder {
         }
         if self.pulls.running.as_ref().is_some_and(|pull| has_ended(&pull.accepted)) {
             self.fail_pull(context.now, reason);
+        } else if is_stalled {
+            self.fail_commit(context.now, reason);
         }
         while self.pulls.running.is_none()
             && self.pulls.writes.is_empty()
@@ -261,8 +293,7 @@ impl Holder {
     fn start_order(&mut self, context: &Context, shard_space: Space, accepted: AcceptedOrder) {
         let target = accepted.order.copy;
         if let Some((source, false)) = self.find_best_copy(target.segment) {
-            let id = self.start_write(context.now, Operation::Link { source, target });
-            self.pulls.commit = Some((id, target, accepted.primary));
+            self.start_commit(context.now, Operation::Link { source, target }, accepted);
         } else if self.has_room(shard_space, &target, accepted.max_percent) {
             let (next_request_time, reads) = (context.now, BTreeMap::new());
             let burst_block_count = count_allowed_blocks(&accepted.order, FIRST_BURST_INTERVAL).min(CHUNK_BLOCK_COUNT);
@@ -324,8 +355,7 @@ impl Holder {
                 && self.pulls.writes.is_empty()
         };
         if let Some(Pull { accepted, .. }) = self.pulls.running.take_if(is_written) {
-            let id = self.start_write(now, Operation::Commit(accepted.order.copy));
-            self.pulls.commit = Some((id, accepted.order.copy, accepted.primary));
+            self.start_commit(now, Operation::Commit(accepted.order.copy), accepted);
         }
     }
 }

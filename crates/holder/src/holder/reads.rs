@@ -23,6 +23,8 @@ enum Purpose {
     /// The requester and the lane of its answer are `None` for the scrub.
     Blocks(Range<u32>, Option<(Address, Lane)>),
     Data(Range<u32>, Address),
+    /// The first block, which shows that the disk is readable before this query is answered.
+    Probe(Address, Vec<CopyId>),
 }
 
 struct DiskRead {
@@ -50,6 +52,10 @@ impl Reads {
 impl Purpose {
     fn is_scrub(&self) -> bool {
         matches!(self, Self::Blocks(_, None))
+    }
+
+    fn is_uncached(&self) -> bool {
+        self.is_scrub() || matches!(self, Self::Probe(..))
     }
 }
 
@@ -79,6 +85,20 @@ impl Holder {
         }
     }
 
+    /// Answers a query once a read of one of its `copies` has ended, so that a disk that hangs confirms none.
+    pub(super) fn serve_query(&mut self, from: Address, copies: Vec<CopyId>) {
+        let Some(&copy) = copies.iter().find(|id| self.copies.get(id).is_some_and(|copy| !copy.is_damaged)) else {
+            return self.answer_query(from, copies);
+        };
+        if self.find_readable_copy(copy.segment).is_some() {
+            self.start_disk_read(copy, 0..copy.segment.get_file_offset(1), Purpose::Probe(from, copies));
+        }
+    }
+
+    fn answer_query(&mut self, to: Address, copies: Vec<CopyId>) {
+        self.send_message(to, Body::Report(copies.into_iter().map(|id| (id, self.get_copy_state(&id))).collect()));
+    }
+
     /// Reads the first chunk of `blocks`.
     fn start_block_read(&mut self, copy: CopyId, blocks: &Range<u32>, requester: Option<(Address, Lane)>) {
         let blocks = copy.segment.get_first_chunk(blocks);
@@ -88,7 +108,7 @@ impl Holder {
 
     fn start_disk_read(&mut self, copy: CopyId, offsets: Range<u64>, purpose: Purpose) {
         let (offset, byte_count) = (offsets.start, (offsets.end - offsets.start) as usize);
-        let id = self.start_operation(Operation::Read { copy, offset, byte_count, is_uncached: purpose.is_scrub() });
+        let id = self.start_operation(Operation::Read { copy, offset, byte_count, is_uncached: purpose.is_uncached() });
         self.reads.running_bytes += byte_count;
         self.reads.running.insert(id, DiskRead { copy, byte_count, purpose });
     }
@@ -105,7 +125,7 @@ impl Holder {
         while remaining_count > 0 {
             let Some((copy, block)) = self.find_scrub_position(context) else {
                 let pause = self.reads.scrub_backoff.next_delay(SCRUB_INTERVAL, MAX_SCRUB_PAUSE.get());
-                self.reads.scrub_time = context.now + pause;
+                self.reads.scrub_time = context.now + if self.health.has_failures() { SCRUB_INTERVAL } else { pause };
                 return self.reads.scrub_cursor = self.copies.keys().next().map(|id| (*id, 0));
             };
             let blocks = copy.segment.get_first_chunk(&(block..block + remaining_count));
@@ -118,7 +138,11 @@ impl Holder {
     /// Returns the copy and the block that the scrub reads next, or `None` at the end of a pass.
     fn find_scrub_position(&self, context: &Context) -> Option<(CopyId, u32)> {
         let next_copy = match self.reads.scrub_cursor {
-            Some((id, block)) if block < id.segment.get_blocks().end && self.copies.contains_key(&id) => {
+            // The first blocks of a damaged copy only show whether the disk is readable.
+            Some((id, block))
+                if block < id.segment.get_blocks().end
+                    && self.copies.get(&id).is_some_and(|copy| block == 0 || !copy.is_damaged) =>
+            {
                 return Some((id, block));
             }
             Some((id, _)) => self.copies.range((Bound::Excluded(id), Bound::Unbounded)).next().map(|(id, _)| id),
@@ -137,10 +161,25 @@ impl Holder {
     ) -> Option<io::Result<Vec<u8>>> {
         let Some(DiskRead { copy, byte_count, purpose }) = self.reads.running.remove(&id) else { return Some(result) };
         self.reads.running_bytes -= byte_count;
+        let is_first_failure = result.is_err() && self.copies.get(&copy).is_some_and(|copy| !copy.is_damaged);
+        self.health.record_read(result.is_ok(), is_first_failure);
+        if is_first_failure {
+            // The scrub shows whether the other copies are affected too.
+            self.reads.scrub_time = self.reads.scrub_time.min(context.now + SCRUB_INTERVAL);
+            self.record_damage(context, copy);
+        }
         let mut sealed =
             result.inspect_err(|error| tracing::debug!(%copy, %error, "cannot read a copy")).unwrap_or_default();
         let (blocks, requester) = match purpose {
             Purpose::Blocks(blocks, requester) => (blocks, requester),
+            Purpose::Probe(requester, copies) => {
+                if is_first_failure {
+                    self.health.record_failed_probe();
+                }
+                self.review_health(context);
+                self.answer_query(requester, copies);
+                return None;
+            }
             // If the data is wrong, its reader asks for the blocks next, which shows the damage.
             Purpose::Data(range, requester) => {
                 SegmentId::remove_block_trailers(&range, &mut sealed);
@@ -162,6 +201,7 @@ impl Holder {
     }
 
     /// A damaged copy stays until it has been replaced, so an error that says nothing about the data costs only a pull.
+    /// A restart forgets only the errors of a disk that is unreadable as a whole.
     fn record_damage(&mut self, context: &Context, id: CopyId) {
         if self.copies.get(&id).is_none_or(|copy| copy.is_damaged) {
             return;
@@ -172,6 +212,9 @@ impl Holder {
         let ids: Vec<_> = self.iter_segment_copies(id.segment).map(|(id, _)| *id).collect();
         for id in &ids {
             self.copies.entry(*id).and_modify(|copy| copy.is_damaged = true);
+            if !self.health.is_unreadable {
+                self.start_operation(Operation::MarkDamaged(*id));
+            }
         }
         self.send_reports(context, ids);
     }

@@ -5,7 +5,7 @@ mod harness;
 use harness::{DATA_BYTES, Harness, PRIMARY, RELAY, SECOND, create_copy_id, get_shard};
 use listcast_directory::ShardId;
 use listcast_holder::CopyState::{Absent, Damaged, Intact, Pending};
-use listcast_holder::{Body, CopyId, ORDER_LIFETIME, SegmentId};
+use listcast_holder::{Body, CopyId, MemorySegmentStore, ORDER_LIFETIME, SegmentId};
 use listcast_storage::FileFault;
 use std::time::Duration;
 
@@ -245,6 +245,50 @@ fn failing_or_stalled_disk_fails_the_order_and_not_the_next_one() {
     harness.machines[0].is_disk_stalled = false;
     assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), Intact);
     assert!(harness.has_data(0, copy));
+}
+
+#[test]
+fn hung_sync_fails_its_order_and_leaves_no_copy() {
+    let (mut harness, [stored, linked]) = (Harness::new(), [1, 2].map(|counter| create_copy_id(0, counter)));
+    harness.place_copy(0, stored, &[PRIMARY]);
+    for copy in [create_copy_id(1, 1), linked] {
+        harness.machines[0].store.set_syncs_hanging(true);
+        assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), Absent);
+        harness.machines[0].store.set_syncs_hanging(false);
+        harness.advance_time(SECOND);
+        assert!(harness.has_data(0, stored) && !harness.has_data(0, copy));
+    }
+}
+
+#[test]
+fn disk_whose_reads_hang_or_fail_confirms_no_copy_and_takes_none() {
+    for set_fault in [MemorySegmentStore::set_reads_hanging, MemorySegmentStore::set_reads_failing] {
+        let (mut harness, copies) = (Harness::new(), [0, 1].map(|counter| create_copy_id(counter, 1)));
+        copies.iter().for_each(|&copy| assert_eq!(harness.place_copy(0, copy, &[PRIMARY]), Intact));
+        // The scrub now pauses for minutes.
+        harness.advance_time(300 * SECOND);
+        set_fault(&harness.machines[0].store, true);
+        harness.received.clear();
+        harness.send_message((PRIMARY, ShardId::ROOT), 0, Body::Query(copies.into()));
+        assert!(copies.iter().all(|&copy| harness.find_reported_state(0, copy) != Some(Intact)));
+        harness.advance_time(4 * SECOND);
+        assert_eq!(copies.map(|copy| harness.find_reported_state(0, copy)), [Some(Damaged); 2]);
+        assert_eq!(harness.place_copy(0, create_copy_id(2, 1), &[PRIMARY]), Absent);
+        set_fault(&harness.machines[0].store, false);
+        assert_eq!(harness.place_copy(0, create_copy_id(2, 2), &[PRIMARY]), Intact);
+        harness.restart_holder(0, false);
+        assert_eq!(harness.machines[0].holder.get_copy_state(&copies[1]), Intact);
+    }
+}
+
+#[test]
+fn restart_keeps_the_damage_that_the_scrub_has_found() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.place_copy(0, copy, &[PRIMARY]);
+    harness.machines[0].store.inject_fault(FileFault::LostWrite, select_sector(1200));
+    harness.advance_time(5 * SECOND);
+    harness.restart_holder(0, true);
+    assert_eq!(harness.machines[0].holder.get_copy_state(&copy), Damaged);
 }
 
 #[test]
