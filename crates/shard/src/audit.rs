@@ -50,7 +50,9 @@ pub fn audit_segments(
             .and_then(|data| extents::decode_extent_list(data.get(segment.list_offset as usize..)?));
         for extent in list.iter().flatten().filter(|extent| extent.keys.is_none()) {
             let group = state.groups.get(&extent.group);
-            if let Some(sequence) = extent.iter_sequences().find(|&next| group.is_some_and(|group| group.find_deleted(next).is_some())) {
+            if let Some(sequence) =
+                extent.iter_sequences().find(|&next| group.is_some_and(|group| group.find_deleted(next).is_some()))
+            {
                 return Err(format!(
                     "segment {index} has the deleted message {sequence} of {:?}, and no mark",
                     extent.group

@@ -57,7 +57,8 @@ impl ShardState {
                 let (name, first) = (&old.group, old.first);
                 let candidates = message_extents.range((name, first)..=(name, rows::get_last_readable(first)));
                 let present = candidates.flat_map(|(_, extent)| extent.iter_sequences());
-                let mut absent = old.iter_sequences().merge_join_by(present, Ord::cmp).filter_map(|next| next.just_left());
+                let mut absent =
+                    old.iter_sequences().merge_join_by(present, Ord::cmp).filter_map(|next| next.just_left());
                 let group = self.groups.get(name);
                 let lost = absent.find(|&sequence| group.is_some_and(|group| group.is_sealable(sequence)));
                 lost.map_or(Ok(()), |sequence| Err(format!("the retained message {sequence} of {name:?} is absent")))
