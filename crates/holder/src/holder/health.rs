@@ -7,7 +7,7 @@ use listcast_wire::Time;
 use std::time::Duration;
 
 /// A disk is stalled once it has completed none of its running reads for this long.
-const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A disk is failing once the reads of this many copies have failed, and none has succeeded since.
 const MAX_FAILED_COPY_COUNT: usize = 3;
 

@@ -271,7 +271,7 @@ fn disk_whose_reads_hang_or_fail_confirms_no_copy_and_takes_none() {
         harness.received.clear();
         harness.send_message((PRIMARY, ShardId::ROOT), 0, Body::Query(copies.into()));
         assert!(copies.iter().all(|&copy| harness.find_reported_state(0, copy) != Some(Intact)));
-        harness.advance_time(4 * SECOND);
+        harness.advance_time(6 * SECOND);
         assert_eq!(copies.map(|copy| harness.find_reported_state(0, copy)), [Some(Damaged); 2]);
         assert_eq!(harness.place_copy(0, create_copy_id(2, 1), &[PRIMARY]), Absent);
         set_fault(&harness.machines[0].store, false);
