@@ -6,6 +6,7 @@ use super::Server;
 use super::calls::Listing;
 use super::scans::Scan;
 use crate::state::archive::Locator;
+use crate::state::devices::DeviceEntry;
 use crate::state::entry::{CallEntry, ClockMillis, Effect, Entry};
 use crate::state::group::{Group, Lifecycle, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::HashPrefix;
@@ -128,24 +129,37 @@ impl Server<'_> {
         }
     }
 
-    /// Returns the groups whose predecessor's messages `entry` may release outside a review.
-    pub(super) fn list_successors(&self, entry: &Entry) -> Vec<GroupName> {
-        let is_successor =
-            |name: &&GroupName| self.state.groups.get(name).is_some_and(|next| next.get_predecessor().is_some());
-        let list_names = |names: &mut dyn Iterator<Item = &GroupName>| names.filter(is_successor).cloned().collect();
+    /// Returns the groups with a predecessor or a history whose messages may cease to be owed by `entry`, outside a review.
+    /// The flag says whether the group has a predecessor.
+    pub(super) fn list_released_groups(&self, entry: &Entry) -> Vec<(GroupName, bool)> {
+        let add_flag = |name: &GroupName| {
+            let group = self.state.groups.get(name)?;
+            let is_successor = group.get_predecessor().is_some();
+            (is_successor || group.get_history_start().is_some()).then(|| (name.clone(), is_successor))
+        };
         match entry {
-            Entry::Progress(groups) => list_names(&mut groups.iter().map(|progress| &progress.group)),
-            Entry::RemovePeers { groups, .. } => list_names(&mut groups.iter().map(|(name, _)| name)),
+            Entry::Progress(groups) => groups.iter().filter_map(|progress| add_flag(&progress.group)).collect(),
+            Entry::RemovePeers { groups, .. } => groups.iter().filter_map(|(name, _)| add_flag(name)).collect(),
             Entry::Call(CallEntry { group, effect: Some(Effect::Ack { .. }), .. })
-            | Entry::ReleaseHistory { group, .. } => list_names(&mut [group].into_iter()),
+            | Entry::ReleaseHistory { group, .. } => Vec::from_iter(add_flag(group)),
+            Entry::Device(entry) => match &**entry {
+                DeviceEntry::Acks(name, _) | DeviceEntry::Join(name, _) | DeviceEntry::Leave(name, _) => {
+                    Vec::from_iter(add_flag(name))
+                }
+                _ => Vec::new(),
+            },
             _ => Vec::new(),
         }
     }
 
-    /// Reviews a group of [`Self::list_successors`] soon if its predecessor's period has ceased to apply.
-    pub(super) fn review_successor(&mut self, name: &GroupName) {
-        if self.state.groups.get(name).is_some_and(|group| group.get_predecessor().is_none()) {
+    /// Reviews a group of [`Self::list_released_groups`] before its new history ends. That is soon if its predecessor's period
+    /// has ceased to apply, or if it exceeds `max_bytes`.
+    pub(super) fn review_released_group(&mut self, name: &GroupName, was_successor: bool) {
+        let Some(group) = self.state.groups.get(name) else { return };
+        if (was_successor && group.get_predecessor().is_none()) || group.compute_excess_bytes() > 0 {
             self.schedule_review(name, SHORT_DELAY_MILLIS, self.get_shortest_period(name));
+        } else if group.get_history_start().is_some() {
+            self.schedule_expiry(name);
         }
     }
 
@@ -231,6 +245,7 @@ impl Server<'_> {
         }
         self.expire_messages(name);
         let is_archiving_unfinished = self.archive_recipients(name);
+        self.evict_history(name);
         let (Some(group), header) = (self.state.groups.get(name), &self.state.header) else { return recipient_count };
         let (period_millis, cluster_millis) = (group.get_shortest_period(header), header.retention_millis);
         let expiry_clocks = group.iter_recipients().filter_map(|recipient| group.get_expiry_clock(recipient, header));

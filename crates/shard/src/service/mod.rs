@@ -112,6 +112,7 @@ impl Server<'_> {
         if self.state.header.span_boundaries.is_empty() {
             self.append_untimed_entry(Entry::AddSpanBoundary(0, 0));
         }
+        self.adopt_active_rules();
         self.start_scan(Scan::WatchGroups);
         self.start_clock();
         self.schedule_all_reviews();
@@ -124,7 +125,15 @@ impl Server<'_> {
         self.schedule_decommissions();
     }
 
+    /// Makes the later entries follow the rules of the active protocol version.
+    fn adopt_active_rules(&mut self) {
+        if !self.state.header.has_version_6_rules() && self.context.directory.is_version_6_active() {
+            self.append_untimed_entry(Entry::AdoptVersion6Rules);
+        }
+    }
+
     pub fn handle_directory_update(&mut self, update: &DirectoryUpdate) {
+        self.adopt_active_rules();
         self.state.follow_namespaces(self.context.directory);
         self.follow_homes();
         self.notify_arrivals(update);

@@ -4,10 +4,10 @@
 //! the other parts. Only a new primary's sends wait for that exchange. See `journal/teams.md`.
 
 use super::Server;
-use crate::state::group::{Group, get_retained_size};
+use crate::state::group::get_retained_size;
 use listcast_directory::{NamespaceId, NamespaceUsage, ShardReport};
 use listcast_group::{GroupName, Refusal, RefusalReason, SendRef};
-use listcast_wire::Time;
+use listcast_wire::{PeerId, Time};
 use std::collections::BTreeMap;
 
 /// A large change or a refusal shortens the interval between two reports by this factor.
@@ -25,19 +25,6 @@ pub(super) struct Namespaces {
     pub deadline: Option<Time>,
 }
 
-/// Returns by how much `send` makes `group` grow. A removal of a key counts as nothing, since it frees space.
-fn compute_growth(group: &Group, send: SendRef) -> u64 {
-    let replaced = group.get_compaction().zip(send.key).and_then(|(compaction, key)| compaction.find_latest(key));
-    match replaced {
-        Some(_) if send.payload.is_empty() => 0,
-        // The replaced message stays if an ended membership is owed it.
-        Some((sequence, replaced_bytes)) if !group.is_owed_after_leave(sequence) => {
-            get_retained_size(send.key, send.payload).saturating_sub(replaced_bytes)
-        }
-        _ => get_retained_size(send.key, send.payload),
-    }
-}
-
 impl Server<'_> {
     /// Returns whether a send to `name` must be repeated, because this primary has yet to learn the other shards' parts.
     #[inline]
@@ -52,9 +39,16 @@ impl Server<'_> {
         is_awaiting
     }
 
-    /// Refuses `send` to the live group `name` if it would exceed the quota of the group's namespace.
+    /// Refuses `send` to the live group `name` if it would exceed the quota of the group's namespace, after the group's
+    /// `max_bytes` has dropped `released_bytes` of its history.
     #[inline]
-    pub(super) fn require_namespace_space(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
+    pub(super) fn require_namespace_space(
+        &mut self,
+        name: &GroupName,
+        sender: PeerId,
+        send: SendRef,
+        released_bytes: u64,
+    ) -> Result<(), Refusal> {
         let namespace = self.context.directory.tenancy().find_namespace(name.as_str());
         let Some((id, max_bytes)) = namespace.and_then(|namespace| Some((namespace.id, namespace.max_bytes?))) else {
             return Ok(());
@@ -62,10 +56,10 @@ impl Server<'_> {
         self.state.follow_namespaces(self.context.directory);
         let other_bytes =
             self.service.namespaces.other_byte_counts.as_ref().and_then(|counts| counts.get(&id)).copied().unwrap_or(0);
-        let free_bytes =
-            max_bytes.saturating_sub(other_bytes).saturating_sub(self.state.namespace_sizes.get_byte_count(id));
+        let own_bytes = self.state.namespace_sizes.get_byte_count(id).saturating_sub(released_bytes);
+        let free_bytes = max_bytes.saturating_sub(other_bytes).saturating_sub(own_bytes);
         if get_retained_size(send.key, send.payload) <= free_bytes
-            || compute_growth(&self.state.groups[name], send) <= free_bytes
+            || self.state.groups[name].compute_growth(sender, send) <= free_bytes
         {
             return Ok(());
         }

@@ -75,7 +75,7 @@ impl Server<'_> {
         {
             return [entry, second_half].into_iter().for_each(|half| self.append_untimed_entry(half));
         }
-        let (delay, successors) = (self.get_lazy_delay(), self.list_successors(&entry));
+        let (delay, released_groups) = (self.get_lazy_delay(), self.list_released_groups(&entry));
         let storage = &mut *self.environment.storage;
         let index = self.log.append_entry(storage, &bytes, self.context.now + delay);
         if let Entry::Call(CallEntry {
@@ -96,7 +96,7 @@ impl Server<'_> {
         self.service.member_queries.record_entry(index, &entry);
         self.state.apply_entry(storage, index, entry);
         self.environment.statistics.entry_count += 1;
-        successors.iter().for_each(|name| self.review_successor(name));
+        released_groups.iter().for_each(|(name, was_successor)| self.review_released_group(name, *was_successor));
     }
 
     /// Returns the longest time for which an entry is kept back.

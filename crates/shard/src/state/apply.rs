@@ -35,7 +35,7 @@ impl ShardState {
                 for GroupProgress { group: name, recipients } in groups {
                     self.update_group((storage, index), &name, |group, header| {
                         recipients.into_iter().for_each(|(peer, position)| apply_ack(group, peer, position, header));
-                        group.trim_messages();
+                        group.trim_messages(header);
                     });
                 }
             }
@@ -56,7 +56,7 @@ impl ShardState {
                 }
             }
             Entry::ReleaseHistory { group: name, through } => {
-                self.update_group((storage, index), &name, |group, _| group.release_history(through));
+                self.update_group((storage, index), &name, |group, header| group.release_history(through, header));
             }
             Entry::Archive { group: name, peers } => {
                 let recipients = peers.into_iter().filter_map(|peer| self.groups.get(&name)?.find_recipient(peer));
@@ -75,13 +75,13 @@ impl ShardState {
             Entry::RemovePeers { version, groups } => {
                 self.header.decommission_version = self.header.decommission_version.max(version);
                 for (name, peers) in groups {
-                    self.update_group((storage, index), &name, |group, _| {
+                    self.update_group((storage, index), &name, |group, header| {
                         for peer in peers {
                             group.admins.set_role(peer, false);
-                            group.remove_recipient(peer);
+                            group.drop_recipient(peer, header);
                             group.end_key_leases(peer);
                         }
-                        group.trim_messages();
+                        group.trim_messages(header);
                     });
                 }
             }
@@ -123,6 +123,7 @@ impl ShardState {
             }
             Entry::PurgeKeys(name) => self.update_group((storage, index), &name, |group, _| group.purge_keys()),
             Entry::DropGroup(name) => self.update_group((storage, index), &name, |group, _| group.clear()),
+            Entry::AdoptVersion6Rules => _ = self.header.version_6_index.get_or_insert(index),
         }
     }
 
@@ -148,7 +149,7 @@ impl ShardState {
             self.update_group((storage, index), &name, |group, header| {
                 group.backlog.push_skipped((group.last_sequence + 1, floor), header.clock);
                 group.last_sequence = floor;
-                group.trim_messages();
+                group.trim_messages(header);
             });
         }
     }
@@ -162,6 +163,7 @@ impl ShardState {
     ) {
         let Some(group) = self.groups.get_mut(name) else { return };
         let old_sizes = group.get_sizes();
+        group.convert_history(&self.header);
         change(group, &self.header);
         group.drain_trimmed(|stored| self.trimmed_messages.push_back((index, name.clone(), stored)));
         let new_sizes = group.get_sizes();
@@ -238,7 +240,9 @@ impl ShardState {
             }
             _ => {}
         }
-        if let Effect::Send { payload, key: None, .. } = &effect {
+        if let Effect::Send { payload, key, .. } = &effect
+            && (key.is_none() || self.groups.get(&name).is_some_and(|group| !group.has_compact_keys(&self.header)))
+        {
             self.header.sealing.record_send(payload);
         }
         let changes_settings = matches!(effect, Effect::Configure(_));
@@ -279,7 +283,7 @@ impl ShardState {
             };
             former_values = archive_peers(&former_members, None);
             page_values.extend(pages.into_iter().map(|(peers, number)| (number, archive_peers(peers, Some(number)))));
-            group.trim_messages();
+            group.trim_messages(header);
         });
         if self.header.is_upgraded() {
             self.header.archived_name_length.add_rows(
@@ -315,9 +319,9 @@ impl ShardState {
             let owners = owners.filter(|(name, group)| locator.matches_group(name.get_hash(), group.get_page_count()));
             // A count that is too low would hide the other pages of a group with a similar hash.
             if let Some(name) = owners.exactly_one().ok().map(|(name, _)| name.clone()) {
-                self.update_group((storage, index), &name, |group, _| {
+                self.update_group((storage, index), &name, |group, header| {
                     group.record_archive_exit(true, 0);
-                    group.trim_messages();
+                    group.trim_messages(header);
                 });
             }
         }
@@ -372,7 +376,7 @@ fn apply_effect(
                     recipient.acknowledged.advance(&recipient.intervals, sequence, event_id),
                     header,
                 );
-                group.trim_if_due();
+                group.trim_if_due(header);
             }
         }
         Effect::Create { members, options } if !is_live && sequence > group.last_sequence => {
@@ -382,7 +386,7 @@ fn apply_effect(
             group.create(members, &options, index, header);
         }
         Effect::Delete if is_live => {
-            group.delete(index);
+            group.delete(index, header);
             let settled = group.iter_former_members().filter(|former| former.intervals.is_empty());
             settled
                 .map(|former| former.peer)
@@ -394,7 +398,7 @@ fn apply_effect(
         Effect::Leave(peer) => group.remove_member(peer, index),
         Effect::SetAdmin { peer, is_admin } => group.admins.set_role(peer, is_admin),
         Effect::ReplaceAdmins(peers) => group.admins = peers.into_iter().collect(),
-        Effect::Configure(settings) => group.set_settings(settings),
+        Effect::Configure(settings) => group.set_settings(settings, header),
         Effect::Purge { kept_through } => group.purge_messages(kept_through, index, header),
         Effect::Send { .. }
         | Effect::SendWithReusedKey { .. }

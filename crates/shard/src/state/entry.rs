@@ -120,6 +120,8 @@ pub(crate) enum Entry {
     /// Removes a group without archived recipients, and all that it owes. Its prefix has moved, so it had ended before an
     /// accepted loss.
     DropGroup(GroupName),
+    /// Ends the rules of protocol version 5. See [`Header::has_version_6_rules`](super::Header::has_version_6_rules).
+    AdoptVersion6Rules,
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.

@@ -33,6 +33,8 @@ const ENTRY_COUNT: u64 = 300;
 const CHECKPOINT_INTERVAL: u64 = 60;
 /// The entries before it follow the rules of format version 2.
 const UPGRADE_INDEX: u64 = 30;
+/// The entries before it follow the rules of protocol version 5.
+const VERSION_6_INDEX: u64 = 130;
 const SEALED_MESSAGES: [(u64, Bytes); 2] = [(1, Bytes::from_static(b"first")), (2, Bytes::from_static(b"second"))];
 const PEERS: [PeerId; 4] = [PeerId([1; 16]), PeerId([2; 16]), PeerId([3; 16]), PeerId([4; 16])];
 
@@ -91,6 +93,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
         (rows::KeyedSend { sequence: last_sequence, digest: Some(random), is_renewed: variety % 2 == 0 }, index / 2);
     let effect = match action % 64 {
         _ if index == UPGRADE_INDEX => return Entry::Upgrade,
+        _ if index == VERSION_6_INDEX => return Entry::AdoptVersion6Rules,
         _ if index == ENTRY_COUNT - 1 => return Entry::DropGroup(group),
         0..=5 => return Entry::Tick { clock: 50 * index, retention_millis: 400 },
         6..=8 => return Entry::Expire { group, stalled_peers: peers.clone(), outdated_peers: peers },

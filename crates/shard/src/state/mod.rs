@@ -90,6 +90,9 @@ pub(crate) struct Header {
     /// The last deleted messages. A replica that loads the state erases their rows, even if they are no longer retained.
     #[cbor(n(14), with = "as_positional", default)]
     recent_deletions: VecDeque<(GroupName, Sequence)>,
+    /// The index of [`Entry::AdoptVersion6Rules`](entry::Entry::AdoptVersion6Rules).
+    #[n(15)]
+    version_6_index: Option<u64>,
 }
 
 impl Header {
@@ -97,6 +100,11 @@ impl Header {
     /// by the rules of that version, so the result must be the same.
     pub fn is_upgraded(&self) -> bool {
         self.upgrade_index.is_some()
+    }
+
+    /// Returns false while entries are applied that a replica of release 0.5.0 may apply too, and which keep its effects.
+    pub fn has_version_6_rules(&self) -> bool {
+        self.version_6_index.is_some()
     }
 
     /// Returns an upper bound of the incarnations whose sessions were forgotten together with the record of `peer`.

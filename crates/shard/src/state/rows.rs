@@ -241,7 +241,7 @@ impl ShardState {
     pub fn is_row_live(&self, key: &[u8], index: u64) -> bool {
         let is_needed = |(name, sequence)| {
             self.groups.get(&name).is_some_and(|group| match group.is_sealable(sequence) {
-                true => !self.header.sealing.is_dropped(key, index),
+                true => !self.header.sealing.is_dropped(key, index) || group.is_spanned_value(sequence),
                 false => group.is_retained(sequence) && group.find_deleted(sequence).is_none(),
             })
         };

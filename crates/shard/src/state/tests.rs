@@ -344,7 +344,7 @@ if let Some(bytes) = target {
             }
             for (_, group) in state.groups.iter_mut() {
                 _ = group.get_release_clock(&state.header);
-                _ = group.iter_releasable_history().count() + group.iter_retained(0, Sequence::MAX).count();
+                _ = group.iter_releasable_history(None).count() + group.iter_retained(0, Sequence::MAX).count();
                 for recipient in group.iter_recipients() {
                     _ = (group.get_expiry_clock(recipient, &state.header), group.can_archive(recipient, &state.header));
                 }

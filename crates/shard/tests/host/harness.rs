@@ -2,7 +2,8 @@
 
 use listcast_directory::testing::create_admission;
 use listcast_directory::{
-    Assignment, Change, ClusterSettings, Context, Directory, ShardDirective, ShardId, ShardReport,
+    Assignment, Change, ClusterSettings, Context, Directory, ProtocolVersion, Release, ShardDirective, ShardId,
+    ShardReport,
 };
 use listcast_group::delivery::{Broadcast, Fetch, GroupStatus, Report};
 use listcast_group::protocol::{Call, ToMember, ToShard};
@@ -47,13 +48,18 @@ impl Harness {
 
     /// Like [`Self::new`], with the other fields of `settings` too.
     pub fn with_settings(settings: ClusterSettings) -> Self {
+        Self::with_version(settings, Release::CURRENT.protocols.max)
+    }
+
+    /// Like [`Self::with_settings`], with the active protocol `version`.
+    pub fn with_version(settings: ClusterSettings, version: ProtocolVersion) -> Self {
         let settings = ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..settings };
         let storage = MemoryStorage::new();
         let mut harness = Self {
             disk: storage.get_disk(),
             host: ShardHost::open(Box::new(storage)).unwrap(),
             is_disk_stalled: false,
-            directory: Directory::new([1; 16], settings),
+            directory: Directory::new([1; 16], settings).with_active_version(version),
             assignment: Assignment::new(ShardId::ROOT),
             now: Time(0),
             call_count: 0,

@@ -2,8 +2,9 @@
 
 use crate::harness::{CALLER, Harness, create_report};
 use listcast_directory::testing::create_admission;
-use listcast_directory::{Change, DirectoryUpdate};
+use listcast_directory::{Change, DirectoryUpdate, Namespace, TenancyChange};
 use listcast_group::delivery::{Fetch, GroupStatus};
+use listcast_group::device::{DeviceAction, DeviceCall};
 use listcast_group::protocol::{Call, ToMember, ToShard};
 use listcast_group::{
     CreateOptions, ErrorCode, GroupInfo, GroupSettings, Operation, Position, Response, SendOptions, Sequence,
@@ -32,7 +33,22 @@ pub fn create_ack(sequence: Sequence) -> Operation {
     Operation::Ack { sequence, event_id: u64::MAX }
 }
 
+pub const DEVICE: PeerId = PeerId::from_device_hash([7; 11]);
+
+pub fn create_device_call(action: DeviceAction) -> Operation {
+    Operation::Device(DeviceCall { device: DEVICE, epoch: 1, action }.into())
+}
+
 impl Harness {
+    /// Gives the names that start with `team/` a quota of `max_bytes`.
+    pub fn set_team_quota(&mut self, max_bytes: u64) {
+        let namespace =
+            Namespace { prefix: "team/".parse().unwrap(), max_bytes: Some(max_bytes), ..Default::default() };
+        self.announce_change(Change::Tenancy(TenancyChange::SetNamespace(namespace).into()));
+        // Sends wait for the usage of the other shards, which no controller reports here.
+        self.advance_time(30 * SECOND);
+    }
+
     pub fn create_call(&mut self, name: &str, operation: Operation) -> Call {
         self.call_count += 1;
         let (counter, group) = (self.call_count, name.parse().unwrap());
@@ -93,6 +109,18 @@ impl Harness {
             Ok(Response::Group(info)) => *info,
             result => panic!("describing {name}: {result:?}"),
         }
+    }
+
+    /// Returns the sequences of all messages that an admin of `name` can read.
+    pub fn list_retained(&mut self, name: &str) -> Vec<Sequence> {
+        let (mut sequences, mut next_after) = (Vec::new(), Some(0));
+        while let Some(after) = next_after {
+            let result = self.call_group(name, Operation::ReadMessages { after, limit: 1000 });
+            let Ok(Response::Messages(page)) = result else { panic!("reading {name} after {after}: {result:?}") };
+            sequences.extend(page.messages.iter().map(|message| message.sequence));
+            next_after = page.next_after;
+        }
+        sequences
     }
 
     /// Returns the status of peer `number` and the sequences that it is given, repeating the fetch as a member does.

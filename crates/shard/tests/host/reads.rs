@@ -39,7 +39,7 @@ fn new_member_reads_the_history_but_not_the_backlog_of_another() {
         harness.send_text("chat", "701");
         assert_eq!(read_all_messages(&mut harness, 2, "chat"), Vec::from_iter(first_readable..=701));
         [CALLER, 2].into_iter().for_each(|number| _ = harness.call_as_peer(number, "chat", create_ack(701)).unwrap());
-        for expected_count in [701, 1, 0] {
+        for expected_count in [701, 701, 0] {
             assert_eq!(
                 read_all_messages(&mut harness, 2, "chat").len(),
                 if history_ms > 0 { expected_count } else { 0 }

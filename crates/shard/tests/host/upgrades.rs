@@ -7,16 +7,16 @@ use listcast_group::protocol::ToMember;
 use listcast_group::{ErrorCode, GroupSettings, Operation, Outcome, Response, SendOptions};
 use listcast_shard::ShardOutput;
 
-/// The two entries with which a release upgrades a shard, and two of the same lengths that change nothing.
-const UPGRADE_ENTRIES: [u8; 6] = [1, 11, 3, 18, 0, 0];
-const NEUTRAL_ENTRIES: [u8; 6] = [1, 9, 3, 7, 0, 0];
+/// The three entries with which a release upgrades a shard, and three of the same lengths that change nothing.
+const UPGRADE_ENTRIES: [u8; 8] = [1, 11, 3, 18, 0, 0, 1, 28];
+const NEUTRAL_ENTRIES: [u8; 8] = [1, 9, 3, 7, 0, 0, 1, 9];
 
 /// Restarts the host on a log without its upgrade entries, so the upgrade follows all present entries.
 fn repeat_upgrade(harness: &mut Harness) {
     rewrite_disk(harness, |_, records| {
-        let find_entry = |record: &[u8]| record.windows(6).position(|bytes| bytes == UPGRADE_ENTRIES);
+        let find_entry = |record: &[u8]| record.windows(8).position(|bytes| bytes == UPGRADE_ENTRIES);
         let (offset, record) = records.iter_mut().find_map(|record| Some((find_entry(record)?, record))).unwrap();
-        record[offset..][..6].copy_from_slice(&NEUTRAL_ENTRIES);
+        record[offset..][..8].copy_from_slice(&NEUTRAL_ENTRIES);
     });
 }
 

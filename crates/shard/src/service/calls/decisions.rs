@@ -145,10 +145,11 @@ impl Server<'_> {
         if earlier_sends.len() >= MAX_SENDS_PER_KEY {
             return Err(Refusal { reason: TooManyKeyReuses, value: MAX_SENDS_PER_KEY as u64 });
         }
-        if !self.has_ample_room(group, send) {
-            self.make_room(&call.group, send)?;
-        }
-        self.require_namespace_space(&call.group, send)?;
+        let released_bytes = match self.has_ample_room(group, send) {
+            true => 0,
+            false => self.require_group_space(&call.group, caller, send)?,
+        };
+        self.require_namespace_space(&call.group, caller, send, released_bytes)?;
         let (key, idempotency_key) = (send.key.map(String::from), send.idempotency_key.map(String::from));
         let payload = send.payload.clone();
         let effect = match key {

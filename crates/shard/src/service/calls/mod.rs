@@ -237,7 +237,7 @@ impl Server<'_> {
             }
             _ if is_effective => {
                 if let Operation::Update(_) = call.operation {
-                    self.evict_above_max_bytes(name);
+                    self.evict_history(name);
                 }
                 self.review_changed_group(name, &call.operation);
             }
@@ -262,7 +262,7 @@ impl Server<'_> {
     ) -> Option<FanOut> {
         self.environment.statistics.send_count += 1;
         self.schedule_expiry(name);
-        self.trim_above_max_bytes(name);
+        self.evict_history(name);
         self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
         let fan_out = self.begin_fan_out(name, sequence, saved_at_ms)?;
         self.charge_fan_out(name, (sequence, send.payload.len()), fan_out.destinations.indexes().len());

@@ -5,27 +5,28 @@
 
 use super::require;
 use crate::service::Server;
+use crate::state::Header;
 use crate::state::entry::Entry;
 use crate::state::group::{Group, KEY_ROW_BYTES, get_retained_size};
 use listcast_group::RefusalReason::{DiskFull, DiskShareReached, MaxBytesReached, TooManyCompactMessages, TooManyKeys};
-use listcast_group::{GroupName, MAX_COMPACT_MESSAGES, Refusal, SendRef, Sequence};
+use listcast_group::headers::strip_headers;
+use listcast_group::{GroupName, MAX_COMPACT_MESSAGES, Refusal, SendRef};
 use listcast_storage::Space;
 use listcast_wire::PeerId;
 
 /// One group can take four fifths of the disk, and `n` groups leave `1 / (4n + 1)` of it free.
 const FREE_SPACE_MULTIPLE: u64 = 4;
+/// An eviction scans the recipients, so it drops up to `max_bytes` divided by this in advance.
+const EVICTION_SLACK_DIVISOR: u64 = 64;
 /// Folding deleted names makes new names start above sequence 1, which is not worth fewer bytes than this.
 const MIN_FOLDED_BYTES: u64 = 16 << 10;
 /// Former members move to and from their rows only with this much free space, or an eighth of a smaller disk.
 const ARCHIVE_MARGIN_BYTES: u64 = 256 << 20;
 
-fn has_max_message_count(group: &Group) -> bool {
-    group.get_compaction().is_some_and(|compaction| compaction.get_message_count() >= MAX_COMPACT_MESSAGES)
-}
-
-/// Returns what counts toward `max_bytes`.
-fn get_own_bytes(group: &Group) -> u64 {
-    group.get_sizes().retained_bytes.saturating_sub(group.get_predecessor().map_or(0, |next| next.retained_bytes))
+/// Returns by how many messages the compaction of `group` exceeds its limit after `added_count` more.
+fn count_excess_messages(group: &Group, added_count: usize, header: &Header) -> usize {
+    let compaction = group.get_compaction().filter(|_| group.has_compact_keys(header));
+    compaction.map_or(0, |next| (next.get_message_count() + added_count).saturating_sub(MAX_COMPACT_MESSAGES))
 }
 
 /// Returns by how much a send that adds these bytes of messages and of idempotency keys would exceed the group's
@@ -36,7 +37,7 @@ fn compute_excess(group: &Group, share: u64, (message_bytes, key_bytes): (u64, u
         _ => used_bytes.saturating_sub(limit.saturating_sub(added_bytes)),
     };
     [
-        get_excess(get_own_bytes(group), group.get_settings().max_bytes.unwrap_or(u64::MAX), message_bytes),
+        get_excess(group.get_own_bytes(), group.get_settings().max_bytes.unwrap_or(u64::MAX), message_bytes),
         get_excess(group.get_sizes().get_stored_bytes(), share, message_bytes + key_bytes),
     ]
 }
@@ -62,7 +63,7 @@ impl Server<'_> {
         self.get_free_bytes().saturating_mul(FREE_SPACE_MULTIPLE).saturating_add(sealed_bytes)
     }
 
-    /// Returns true only if [`Self::make_room`] would accept `send` and do nothing.
+    /// Returns true only if [`Self::require_group_space`] would return 0.
     pub(super) fn has_ample_room(&self, group: &Group, send: SendRef) -> bool {
         let space = self.get_space();
         let sizes = group.get_sizes();
@@ -72,55 +73,43 @@ impl Server<'_> {
             && send.key.is_none()
     }
 
-    /// Refuses `send` if the live group `name` has no space for it. Only the group's own limits drop its oldest history.
-    pub(super) fn make_room(&mut self, name: &GroupName, send: SendRef) -> Result<(), Refusal> {
+    /// Refuses `send` if the live group `name` has no space for it. Otherwise returns the size of the history that
+    /// [`Self::evict_history`] will drop for it. Only the group's own limits drop its oldest history.
+    pub(super) fn require_group_space(
+        &mut self,
+        name: &GroupName,
+        sender: PeerId,
+        send: SendRef,
+    ) -> Result<u64, Refusal> {
         require(self.get_free_bytes() > 0, DiskFull)?;
         let group = &self.state.groups[name];
-        let share = self.get_share(group);
-        let (mut added_bytes, mut replaced_sequence) = (get_retained_size(send.key, send.payload), None);
-        let key_bytes = if send.idempotency_key.is_some() { KEY_ROW_BYTES } else { 0 };
-        if let Some((compaction, key)) = group.get_compaction().zip(send.key) {
-            require(send.payload.is_empty() || compaction.has_room_for_value(key), TooManyKeys)?;
-            // The replaced message stays if an ended membership is owed it, which is only worth a scan near a limit.
-            let is_near_limit =
-                has_max_message_count(group) || compute_excess(group, share, (added_bytes, key_bytes)) != [0; 2];
-            let is_freed = |&(sequence, _): &(Sequence, u64)| {
-                is_near_limit
-                    && group.is_compact
-                    && !(compaction.precedes_leave(sequence) && group.is_owed_after_leave(sequence))
-            };
-            if let Some((sequence, replaced_bytes)) = compaction.find_latest(key).filter(is_freed) {
-                (added_bytes, replaced_sequence) = (added_bytes.saturating_sub(replaced_bytes), Some(sequence));
-            } else if has_max_message_count(group) {
-                self.release_history(name, group.get_sizes().retained_bytes / 8);
-                require(!has_max_message_count(&self.state.groups[name]), TooManyCompactMessages)?;
-            }
+        let keyed = group.get_compaction().zip(send.key);
+        let is_removal = strip_headers(sender, send.payload).is_empty();
+        require(is_removal || keyed.is_none_or(|(compaction, key)| compaction.has_room_for_value(key)), TooManyKeys)?;
+        let (share, key_bytes) = (self.get_share(group), send.idempotency_key.map_or(0, |_| KEY_ROW_BYTES));
+        // The exact growth needs scans of the recipients, which are only worth it near a limit.
+        if compute_excess(group, share, (get_retained_size(send.key, send.payload), key_bytes)) == [0; 2]
+            && count_excess_messages(group, 1, &self.state.header) == 0
+        {
+            return Ok(0);
         }
-        let get_excess = |server: &Self| compute_excess(&server.state.groups[name], share, (added_bytes, key_bytes));
-        if get_excess(self) == [0; 2] {
-            return Ok(());
-        }
-        if self.state.groups[name].needs_trim() {
-            self.release_history(name, 0);
-        }
-        // A send that the disk would refuse anyway must not cost the group its history.
-        let [own_excess, share_excess] = get_excess(self);
-        if own_excess > 0 && share_excess <= own_excess {
-            self.release_history(name, own_excess);
-        }
+        self.trim_group(name);
         let group = &self.state.groups[name];
-        if replaced_sequence.is_some_and(|sequence| !group.is_retained(sequence)) {
-            // The replaced message was a removal that has just been dropped, so the send frees nothing more.
-            return self.make_room(name, send);
+        let replaced = group.get_compaction().zip(send.key).and_then(|(next, key)| next.find_latest_sequence(key));
+        if send.key.is_some_and(|key| group.compute_replaced_bytes(key) == 0)
+            && let excess_count @ 1.. = count_excess_messages(group, 1, &self.state.header)
+        {
+            require(group.iter_releasable_history(replaced).nth(excess_count - 1).is_some(), TooManyCompactMessages)?;
         }
-        match (get_excess(self), group.get_settings().max_bytes) {
-            ([0, 0], _) => Ok(()),
-            ([_, 0], Some(value)) => Err(Refusal { reason: MaxBytesReached, value }),
-            _ => {
-                self.log.record_refused_share();
-                Err(Refusal { reason: DiskShareReached, value: group.get_sizes().get_stored_bytes() })
-            }
+        let [own_excess, share_excess] = compute_excess(group, share, (group.compute_growth(sender, send), key_bytes));
+        let released_bytes = if own_excess > 0 { group.plan_release(own_excess, 0, replaced).byte_count } else { 0 };
+        if share_excess > released_bytes {
+            let value = group.get_sizes().get_stored_bytes();
+            self.log.record_refused_share();
+            return Err(Refusal { reason: DiskShareReached, value });
         }
+        let exceeded_limit = group.get_settings().max_bytes.filter(|_| own_excess > released_bytes);
+        exceeded_limit.map_or(Ok(released_bytes), |value| Err(Refusal { reason: MaxBytesReached, value }))
     }
 
     /// Refuses `added_count` members if those of `name` would exceed a share of their own. The former members of its
@@ -152,34 +141,32 @@ impl Server<'_> {
         self.request_notice_folding(true);
     }
 
-    /// Drops the message that a send has replaced, if [`Self::make_room`] may have counted on that.
-    pub(super) fn trim_above_max_bytes(&mut self, name: &GroupName) {
-        let is_above = |group: &Group| group.get_settings().max_bytes.is_some_and(|max| get_own_bytes(group) > max);
-        if self.state.groups.get(name).is_some_and(|group| group.needs_trim() && is_above(group)) {
-            self.release_history(name, 0);
+    /// Drops the messages that a large group has put off dropping. They are neither owed nor in its history.
+    fn trim_group(&mut self, name: &GroupName) {
+        if self.state.groups[name].needs_trim() {
+            self.append_lazy_entry(Entry::ReleaseHistory { group: name.clone(), through: 0 });
         }
     }
 
-    /// Drops the oldest history that exceeds a lowered `max_bytes`. A full disk accepts no send that would do so.
-    pub(super) fn evict_above_max_bytes(&mut self, name: &GroupName) {
-        self.trim_above_max_bytes(name);
-        let group = &self.state.groups[name];
-        let excess_bytes = get_own_bytes(group).saturating_sub(group.get_settings().max_bytes.unwrap_or(u64::MAX));
-        if excess_bytes > 0 {
-            self.release_history(name, excess_bytes);
-        }
-    }
-
-    /// Frees at least `byte_count` bytes of the history that nobody is owed, or all of it.
-    fn release_history(&mut self, name: &GroupName, mut byte_count: u64) {
-        let (group, mut through) = (&self.state.groups[name], 0);
-        for (last_sequence, span_bytes) in group.iter_releasable_history() {
-            if byte_count == 0 {
-                break;
+    /// Drops the oldest history of `name` as far as the group exceeds its own limits. The newest message stays, because an
+    /// empty group takes one of any size.
+    pub(in crate::service) fn evict_history(&mut self, name: &GroupName) {
+        while let Some(group) = self.state.groups.get(name) {
+            let excess_bytes = match count_excess_messages(group, 0, &self.state.header) {
+                0 => group.compute_excess_bytes(),
+                _ => group.get_sizes().retained_bytes / 8,
+            };
+            if excess_bytes == 0 {
+                return;
+            } else if group.needs_trim() {
+                self.trim_group(name);
+                continue;
             }
-            (through, byte_count) = (last_sequence, byte_count.saturating_sub(span_bytes));
-        }
-        if through > 0 || group.needs_trim() {
+            let slack_bytes = group.get_settings().max_bytes.unwrap_or(0) / EVICTION_SLACK_DIVISOR;
+            let through = group.plan_release(excess_bytes, slack_bytes, None).through.min(group.last_sequence - 1);
+            if group.get_history_start().is_none_or(|after| through <= after) {
+                return;
+            }
             self.append_lazy_entry(Entry::ReleaseHistory { group: name.clone(), through });
         }
     }

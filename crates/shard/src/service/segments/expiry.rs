@@ -94,7 +94,7 @@ impl Server<'_> {
     pub(super) fn iter_retained_ranges(&self, extent: &Extent) -> impl Iterator<Item = (Sequence, Sequence)> {
         let (after, last) = (extent.first.saturating_sub(1), extent.get_last_sequence());
         let group = self.state.groups.get(&extent.group).filter(|_| extent.keys.is_none());
-        group.into_iter().flat_map(move |group| group.iter_retained(after, last))
+        group.into_iter().flat_map(move |group| group.iter_spanned(after, last))
     }
 
     /// Returns the number of messages of `extent` that this shard retains, and the last of them.

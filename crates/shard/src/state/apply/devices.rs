@@ -49,12 +49,10 @@ impl ShardState {
                 });
             }
             DeviceEntry::Join(name, device) => {
-                self.update_group((storage, index), &name, |group, header| {
-                    group.add_device(device, index, header.clock)
-                });
+                self.update_group((storage, index), &name, |group, header| group.add_device(device, index, header));
             }
             DeviceEntry::Leave(name, device) => {
-                self.update_group((storage, index), &name, |group, _| group.remove_device(device));
+                self.update_group((storage, index), &name, |group, header| group.remove_device(device, header));
                 self.delete_unused_group((storage, index), &name);
             }
             DeviceEntry::Acks(name, acks) if self.shard.contains_hash(name.get_hash()) => {
@@ -66,7 +64,7 @@ impl ShardState {
                             apply_ack(group, device, position, header);
                         }
                     }
-                    group.trim_if_due();
+                    group.trim_if_due(header);
                 });
             }
             DeviceEntry::RaiseFence(..)

@@ -47,7 +47,7 @@ impl From<StoredSpan> for Span {
 }
 
 impl Span {
-    fn count_messages(&self) -> u64 {
+    pub(super) fn count_messages(&self) -> u64 {
         if self.byte_count == 0 { 0 } else { self.last - self.first + 1 }
     }
 
@@ -103,6 +103,11 @@ impl Backlog {
         }
     }
 
+    /// Returns the span that includes `sequence`.
+    pub fn find_span(&self, sequence: Sequence) -> Option<&Span> {
+        self.get_spans_after(sequence.saturating_sub(1)).first().filter(|span| span.first <= sequence)
+    }
+
     /// Appends a message that shares no span with the earlier ones, so no interpolation mixes their sizes.
     pub(super) fn push_first_message(&mut self, sequence: Sequence, byte_count: u64, clock: ClockMillis) {
         let span = Span { first: sequence, last: sequence, clock, byte_count, is_skipped: false };
@@ -154,6 +159,12 @@ impl Backlog {
     pub(super) fn iter_parts(&self, range: SequenceRange) -> impl Iterator<Item = Span> {
         let spans = self.get_spans_after(range.0 - 1).iter().take_while(move |span| span.first <= range.1);
         spans.map(move |span| span.intersect_range(range))
+    }
+
+    /// Returns the ranges of [`Self::iter_parts`].
+    pub(super) fn iter_part_ranges(&self, (first, last): SequenceRange) -> impl Iterator<Item = SequenceRange> {
+        let spans = self.get_spans_after(first - 1).iter().take_while(move |span| span.first <= last);
+        spans.map(move |span| (span.first.max(first), span.last.min(last)))
     }
 
     /// Returns a clock at or after which the first retained message after `after` was saved.

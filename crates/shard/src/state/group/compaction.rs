@@ -18,7 +18,7 @@ pub(crate) struct Compaction {
     /// The latest message of each key that has a value and, up to [`MAX_GROUP_KEYS`] in all, of the keys whose removal
     /// is still owed. No later message replaces one of the other removals.
     latest: BTreeMap<String, Sequence>,
-    /// The size of every message that exists.
+    /// The size of every message that exists, and that no span of the backlog counts.
     pub(super) sizes: BTreeMap<Sequence, u32>,
     /// Those that exist only while they are owed: removals, with their key in `latest` or else an empty one, and
     /// replaced messages.
@@ -49,8 +49,15 @@ impl From<StoredCompaction> for Compaction {
 impl Compaction {
     /// Returns whether `key` has a value, or may get one.
     pub fn has_room_for_value(&self, key: &str) -> bool {
-        self.latest.len().saturating_sub(self.latest_removals.len()) < MAX_GROUP_KEYS
-            || self.latest.get(key).is_some_and(|sequence| !self.latest_removals.contains(sequence))
+        self.latest.len().saturating_sub(self.latest_removals.len()) < MAX_GROUP_KEYS || self.has_value(key)
+    }
+
+    pub fn has_value(&self, key: &str) -> bool {
+        self.latest.get(key).is_some_and(|sequence| !self.latest_removals.contains(sequence))
+    }
+
+    pub fn find_latest_sequence(&self, key: &str) -> Option<Sequence> {
+        self.latest.get(key).copied()
     }
 
     /// Estimates the encoded size of the keys, the sequences and the sizes.
@@ -67,7 +74,7 @@ impl Compaction {
         self.sizes.len()
     }
 
-    /// Returns the sequence and the size of the latest message of `key`.
+    /// Returns the sequence and the size of the latest message of `key`, unless a span counts that.
     pub fn find_latest(&self, key: &str) -> Option<(Sequence, u64)> {
         self.sizes.get_key_value(self.latest.get(key)?).map(|(&sequence, &size)| (sequence, size.into()))
     }
@@ -82,10 +89,9 @@ impl Compaction {
         self.transient.get(&sequence).is_none_or(|removed_key| removed_key.is_some() && sequence > history_start)
     }
 
-    /// Returns the sequences and the sizes of the removals in `range`.
-    pub(super) fn iter_removals(&self, (first, last): SequenceRange) -> impl Iterator<Item = (Sequence, u64)> {
-        let removals = self.transient.range(first..=last).filter(|(_, removed_key)| removed_key.is_some());
-        removals.filter_map(|(sequence, _)| Some((*sequence, (*self.sizes.get(sequence)?).into())))
+    /// Returns the removals and the replaced messages in `range`.
+    pub(super) fn iter_transient(&self, (first, last): SequenceRange) -> impl Iterator<Item = Sequence> {
+        self.transient.range(first..=last).map(|(&sequence, _)| sequence)
     }
 
     /// Returns the sequences of the values whose key is greater than `after`, in key order.
@@ -99,9 +105,32 @@ impl Compaction {
         self.latest.iter().find(|(_, latest)| **latest == sequence).map(|(key, _)| key.as_str())
     }
 
-    pub(super) fn add_message(&mut self, key: &str, sequence: Sequence, size: u32, is_removal: bool) {
+    pub(super) fn insert_size(&mut self, sequence: Sequence, size: u32) {
         self.sizes.insert(sequence, size);
         self.byte_count = self.byte_count.saturating_add(size.into());
+    }
+
+    /// Adds a key that has no latest message.
+    pub(super) fn insert_key(&mut self, key: &str, sequence: Sequence) {
+        self.latest.insert(key.into(), sequence);
+        self.key_bytes += key.len();
+    }
+
+    /// Removes `key`, and returns its latest message. If `is_kept` accepts that, it stays as a replaced one.
+    pub(super) fn remove_key(&mut self, key: &str, is_kept: impl FnOnce(Sequence) -> bool) -> Option<Sequence> {
+        let sequence = self.latest.remove(key)?;
+        self.latest_removals.remove(&sequence);
+        self.key_bytes -= key.len() + self.transient.remove(&sequence).flatten().map_or(0, |key| key.len());
+        if self.sizes.contains_key(&sequence) && is_kept(sequence) {
+            self.transient.insert(sequence, None);
+        } else {
+            self.drop_message(sequence);
+        }
+        Some(sequence)
+    }
+
+    pub(super) fn add_message(&mut self, key: &str, sequence: Sequence, size: u32, is_removal: bool) {
+        self.insert_size(sequence, size);
         self.transient.extend(is_removal.then(|| (sequence, Some(key.into()))));
         self.latest_removals.extend(is_removal.then_some(sequence));
         let replaced = self.latest.get_mut(key).map(|latest| std::mem::replace(latest, sequence));
@@ -130,7 +159,9 @@ impl Compaction {
 
     /// Drops the values of a deleted group, as soon as they are not owed.
     pub(super) fn clear_values(&mut self) {
-        self.transient.extend(std::mem::take(&mut self.latest).into_values().map(|sequence| (sequence, None)));
+        let values =
+            std::mem::take(&mut self.latest).into_values().filter(|sequence| self.sizes.contains_key(sequence));
+        self.transient.extend(values.map(|sequence| (sequence, None)));
         self.latest_removals.clear();
         self.key_bytes = count_key_bytes(&self.latest, &self.transient);
     }

@@ -2,27 +2,26 @@
 
 use super::{Group, Lifecycle};
 use crate::state::Header;
-use crate::state::entry::ClockMillis;
 use listcast_group::device::AUTOMATIC_ADMIN;
 use listcast_group::{Position, Sequence};
 use listcast_wire::PeerId;
 
 impl Group {
     /// Starts a membership of `device` in place of any earlier one.
-    pub(in crate::state) fn add_device(&mut self, device: PeerId, index: u64, clock: ClockMillis) {
+    pub(in crate::state) fn add_device(&mut self, device: PeerId, index: u64, header: &Header) {
         if self.lifecycle == Lifecycle::Live {
-            self.remove_device(device);
-            self.add_member(device, index, clock);
+            self.remove_device(device, header);
+            self.add_member(device, index, header.clock);
             let join = Position { sequence: self.last_sequence, event_id: index };
             self.find_recipient_mut(device).into_iter().for_each(|member| member.acknowledged = join);
         }
     }
 
     /// Drops the membership of `device` with all that it is owed.
-    pub(in crate::state) fn remove_device(&mut self, device: PeerId) {
-        if self.remove_recipient(device).is_some() {
+    pub(in crate::state) fn remove_device(&mut self, device: PeerId, header: &Header) {
+        if self.drop_recipient(device, header) {
             self.untrimmed_count = self.untrimmed_count.saturating_add(1);
-            self.trim_if_due();
+            self.trim_if_due(header);
         }
     }
 
@@ -31,11 +30,6 @@ impl Group {
         let (recipient, sequence) = (self.find_recipient(device)?, self.resolve_sequence(sequence, header));
         let position = recipient.acknowledged.advance(&recipient.intervals, sequence, 0);
         (position > recipient.acknowledged && sequence <= self.last_sequence).then_some(position)
-    }
-
-    /// Returns whether devices have sent retained values to a group that is not compact. It skips no replaced message.
-    pub fn has_retained_values(&self) -> bool {
-        !self.is_compact && self.get_compaction().is_some_and(|compaction| compaction.has_keys())
     }
 
     /// Returns whether a device has created the group, and it has neither a member nor a value.

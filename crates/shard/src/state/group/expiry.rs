@@ -1,6 +1,7 @@
 //! The rules by which a group's messages and ended memberships expire, and by which recipients are archived.
 
 use super::backlog::SequenceRange;
+use super::compaction::Compaction;
 use super::range_counts::RangeCounts;
 use super::{DEFAULT_EXTRAS, Extras, Group, Lifecycle, Recipient};
 use crate::state::Header;
@@ -125,7 +126,7 @@ impl Group {
         add_slack(self.get_retention_millis(header))
     }
 
-    fn get_history_delay(&self) -> u64 {
+    pub(super) fn get_history_delay(&self) -> u64 {
         add_slack(self.get_settings().history_ms.min(MAX_COUNTER))
     }
 
@@ -202,11 +203,10 @@ impl Group {
     /// Returns the clock after which the history, the held messages or the completed memberships shrink.
     pub fn get_release_clock(&self, header: &Header) -> Option<ClockMillis> {
         let (extras, expiry_delay) = (self.extras.as_ref()?, self.get_expiry_delay(header));
-        let history_clock = self.get_history_start().and_then(|after| self.backlog.get_clock_after(after));
         let hold = extras.hold.as_ref();
         let recent_clock = extras.recent_after.and_then(|after| self.backlog.get_clock_after(after));
         let clocks = [
-            history_clock.map(|clock| clock + self.get_history_delay()),
+            self.find_history_clock().map(|clock| clock.saturating_add(self.get_history_delay())),
             hold.and_then(|hold| self.backlog.get_clock_after(hold.after)).map(|clock| clock + expiry_delay),
             hold.and_then(|hold| hold.progress_clock).map(|clock| self.get_dormancy_clock(clock, header)),
             recent_clock.map(|clock| clock + 2 * get_return_millis(self.get_retention_millis(header))),
@@ -284,10 +284,11 @@ impl Group {
         }
         self.release_recent_messages(header);
         self.forget_outdated_purges(header);
-        if self.get_history_start().is_some() {
-            self.release_history(self.backlog.find_last_before(header.clock.saturating_sub(self.get_history_delay())));
+        if self.get_history_start().is_some() && !header.has_version_6_rules() {
+            let through = self.backlog.find_last_before(header.clock.saturating_sub(self.get_history_delay()));
+            self.release_history(through, header);
         } else {
-            self.trim_messages();
+            self.trim_messages(header);
         }
         self.extras.take_if(|extras| {
             extras.former_members.len() == 0
@@ -309,7 +310,12 @@ impl Group {
     pub fn can_archive(&self, recipient: &Recipient, header: &Header) -> bool {
         let is_crowded = self.get_former_member_count() >= MAX_FORMER_MEMBER_COUNT.get();
         let first_range = recipient.iter_owed_ranges(0, Sequence::MAX).next();
-        if self.get_compaction().is_some() && first_range.is_some_and(|(_, last)| last < Sequence::MAX) {
+        let is_owed_keyed = |compaction: &Compaction| {
+            let mut ranges = recipient.iter_owed_ranges(0, Sequence::MAX);
+            self.is_compact || ranges.any(|(first, last)| compaction.sizes.range(first..=last).next().is_some())
+        };
+        if first_range.is_some_and(|(_, last)| last < Sequence::MAX) && self.get_compaction().is_some_and(is_owed_keyed)
+        {
             // The hold does not retain the replaced values that an ended membership is owed.
             return false;
         }

@@ -27,15 +27,14 @@ impl Group {
 
     /// Returns a function that counts the stored messages that a recipient is owed. A replaced value is not stored.
     pub fn create_lag_counter(&self) -> impl Fn(&Recipient) -> u64 {
-        let compact_sequences: Option<Vec<Sequence>> =
-            self.get_compaction().map(|compaction| compaction.sizes.keys().copied().collect());
+        let keyed =
+            Vec::from_iter(self.get_compaction().iter().flat_map(|compaction| compaction.sizes.keys().copied()));
         move |recipient| {
-            let count_messages = |(first, last)| match &compact_sequences {
-                Some(sequences) => {
-                    (sequences.partition_point(|&next| next <= last) - sequences.partition_point(|&next| next < first))
-                        as u64
-                }
-                None => self.count_sends((first, last)),
+            let count_messages = |(first, last)| {
+                let keyed_count =
+                    keyed.partition_point(|&next| next <= last) - keyed.partition_point(|&next| next < first);
+                keyed_count as u64
+                    + self.backlog.iter_parts((first, last)).map(|part| part.count_messages()).sum::<u64>()
             };
             recipient.iter_owed_ranges(0, self.last_sequence).map(count_messages).sum()
         }

@@ -6,7 +6,8 @@ use crate::state::Header;
 use itertools::Itertools;
 use listcast_group::headers::strip_headers;
 use listcast_group::protocol::Message;
-use listcast_group::{MESSAGE_OVERHEAD_BYTES, Sequence};
+use listcast_group::{MESSAGE_OVERHEAD_BYTES, SendRef, Sequence};
+use listcast_wire::PeerId;
 use smallvec::SmallVec;
 
 /// A trim scans the recipients, so after single acks it runs once per this many recipients for each ack.
@@ -26,11 +27,18 @@ pub(crate) fn get_retained_size(key: Option<&str>, payload: &[u8]) -> u64 {
     (key.map_or(0, str::len) + payload.len()) as u64 + MESSAGE_OVERHEAD_BYTES
 }
 
-fn merge_ranges(sorted_ranges: impl Iterator<Item = SequenceRange>) -> impl Iterator<Item = SequenceRange> {
+pub(super) fn merge_ranges(sorted_ranges: impl Iterator<Item = SequenceRange>) -> impl Iterator<Item = SequenceRange> {
     sorted_ranges.coalesce(|earlier, later| match later.0 <= earlier.1.saturating_add(1) {
         true => Ok((earlier.0, earlier.1.max(later.1))),
         false => Err((earlier, later)),
     })
+}
+
+/// Returns the sequences from 1 on that are outside the disjoint ascending `ranges`.
+pub(super) fn iter_complement(ranges: &[SequenceRange]) -> impl Iterator<Item = SequenceRange> {
+    let bounds = [(0, 0)].into_iter().chain(ranges.iter().copied()).chain([(Sequence::MAX, Sequence::MAX)]);
+    let gaps = bounds.tuple_windows().map(|(earlier, later)| (earlier.1.saturating_add(1), later.0.saturating_sub(1)));
+    gaps.filter(|(first, last)| first <= last)
 }
 
 fn compute_union(mut ranges: SequenceRanges) -> SequenceRanges {
@@ -45,7 +53,10 @@ impl Group {
         self.review_dormancy(stored.log_index, header);
         self.advance_sequence(sequence);
         let mut size = get_retained_size(key.as_deref(), payload);
-        if let Some(key) = key {
+        let is_removal = || strip_headers(sender, payload).is_empty();
+        if let Some(key) = key.as_ref().filter(|_| !self.has_compact_keys(header)) {
+            self.set_retained_value(key, (!is_removal()).then_some((sequence, size as u32)));
+        } else if let Some(key) = key {
             self.clear_key_lease(key);
             let compaction = self.extras.get_or_insert_default().compaction.get_or_insert_default();
             if !self.is_compact && sender.is_device() {
@@ -54,19 +65,14 @@ impl Group {
             }
             let needs_trim = compaction.find_latest(key).is_some_and(|(latest, _)| compaction.precedes_leave(latest));
             self.untrimmed_count = self.untrimmed_count.max((needs_trim && header.is_upgraded()).into());
-            compaction.add_message(
-                key,
-                sequence,
-                std::mem::take(&mut size) as u32,
-                strip_headers(sender, payload).is_empty(),
-            );
+            compaction.add_message(key, sequence, std::mem::take(&mut size) as u32, is_removal());
         }
         let follows_boundary =
             self.backlog.get_clock_after(sequence.saturating_sub(2)) < Some(header.span_boundaries.get_last_clock());
         if follows_boundary || (sequence - 1 == self.get_inherited_sequence() && header.is_upgraded()) {
             self.backlog.push_first_message(sequence, size, header.clock);
         } else {
-            self.backlog.push_message(sequence, size, header.clock, self.get_shortest_period(header) / 16);
+            self.backlog.push_message(sequence, size, header.clock, self.get_max_span_millis(header));
         }
         self.unstored_bytes += stored.message.get_size() as u64;
         if self.unstored.capacity() == 0 {
@@ -74,22 +80,42 @@ impl Group {
         }
         self.unstored.push_back(stored);
         let is_held = || self.iter_held_ranges().any(|(_, last)| last >= sequence);
-        if self.members.len() == 0 && self.get_history_start().is_none() && !is_held() {
-            // No ack will follow.
-            self.untrimmed_count = self.untrimmed_count.saturating_add(1);
-            self.trim_if_due();
+        if self.members.len() > 0 || is_held() {
+            return;
         }
+        // No ack will follow.
+        if self.get_history_start().is_some() {
+            self.record_unowed_message(header);
+        } else {
+            self.untrimmed_count = self.untrimmed_count.saturating_add(1);
+            self.trim_if_due(header);
+        }
+    }
+
+    /// Returns whether a new message with a key is counted by the compaction instead of a span, and is never sealed.
+    pub fn has_compact_keys(&self, header: &Header) -> bool {
+        self.is_compact || !header.has_version_6_rules()
+    }
+
+    /// Returns by how much the clocks within one span may differ.
+    pub(super) fn get_max_span_millis(&self, header: &Header) -> u64 {
+        self.get_shortest_period(header) / 16
+    }
+
+    /// Returns the part of [`Self::iter_retained`] that spans count. Only those messages are sealed.
+    pub fn iter_spanned(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = SequenceRange> {
+        let first = after.saturating_add(1);
+        let spans = self.backlog.get_spans_after(after).iter().filter(|span| span.byte_count > 0);
+        let ranges = merge_ranges(spans.map(move |span| (span.first.max(first), span.last)));
+        ranges.take_while(move |range| range.0 <= through).map(move |(first, last)| (first, last.min(through)))
     }
 
     /// Returns the ranges of the messages after `after` and up to `through` that exist, in memory or in rows.
     pub fn iter_retained(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = SequenceRange> {
         let first = after.saturating_add(1);
-        let spans = self.backlog.get_spans_after(after).iter().filter(|span| span.byte_count > 0);
         let keyed = self.get_compaction().into_iter().flat_map(move |compaction| compaction.sizes.range(first..));
-        let ranges = merge_ranges(spans.map(move |span| (span.first.max(first), span.last)));
-        (ranges.merge(keyed.map(|(&sequence, _)| (sequence, sequence))))
-            .take_while(move |range| range.0 <= through)
-            .map(move |(first, last)| (first, last.min(through)))
+        let keyed = keyed.map(|(&sequence, _)| (sequence, sequence)).take_while(move |range| range.0 <= through);
+        self.iter_spanned(after, through).merge(keyed)
     }
 
     /// Returns the ranges of the messages after `after` that a member may read whose membership starts after
@@ -111,14 +137,34 @@ impl Group {
         }))
     }
 
+    /// Returns what counts toward `max_bytes`.
+    pub fn get_own_bytes(&self) -> u64 {
+        self.get_sizes().retained_bytes.saturating_sub(self.get_predecessor().map_or(0, |next| next.retained_bytes))
+    }
+
+    /// Returns by how much the group exceeds its `max_bytes`.
+    pub fn compute_excess_bytes(&self) -> u64 {
+        self.get_settings().max_bytes.map_or(0, |max_bytes| self.get_own_bytes().saturating_sub(max_bytes))
+    }
+
+    /// Returns what `send` counts toward a quota. The removal of a value counts as nothing, since it frees space. It may scan
+    /// the recipients.
+    pub fn compute_growth(&self, sender: PeerId, send: SendRef) -> u64 {
+        let size = get_retained_size(send.key, send.payload);
+        match self.get_compaction().zip(send.key) {
+            Some((compaction, key)) if compaction.has_value(key) && strip_headers(sender, send.payload).is_empty() => 0,
+            Some((_, key)) => size.saturating_sub(self.compute_replaced_bytes(key)),
+            None => size,
+        }
+    }
+
     /// Returns whether a recipient in memory is owed `sequence` for an ended membership. It scans the recipients.
     pub fn is_owed_after_leave(&self, sequence: Sequence) -> bool {
         contains_sequence(&self.compute_owed_ranges().1, sequence)
     }
 
     pub fn is_retained(&self, sequence: Sequence) -> bool {
-        let span = self.backlog.get_spans_after(sequence.saturating_sub(1)).first();
-        span.is_some_and(|span| span.first <= sequence && span.byte_count > 0)
+        self.backlog.find_span(sequence).is_some_and(|span| span.byte_count > 0)
             || self.get_compaction().is_some_and(|compaction| compaction.sizes.contains_key(&sequence))
     }
 
@@ -141,14 +187,9 @@ impl Group {
         std::mem::take(&mut self.unstored).into_iter()
     }
 
-    /// Returns the sequence after which the history starts, if the group has one.
-    pub fn get_history_start(&self) -> Option<Sequence> {
-        self.extras.as_ref().filter(|extras| extras.settings.history_ms > 0).map(|extras| extras.history_after)
-    }
-
     /// Returns the ranges that the recipients in memory and in the archive are owed, and the part of them that belongs
     /// to ended memberships in memory.
-    fn compute_owed_ranges(&self) -> (SequenceRanges, SequenceRanges) {
+    pub(super) fn compute_owed_ranges(&self) -> (SequenceRanges, SequenceRanges) {
         let (mut first_open, mut ended) = (Sequence::MAX, SequenceRanges::new());
         for range in self.iter_recipients().flat_map(|next| next.iter_owed_ranges(0, Sequence::MAX)) {
             match range {
@@ -162,19 +203,21 @@ impl Group {
     }
 
     /// Drops the messages that nobody is owed and that are outside the history.
-    pub(in crate::state) fn trim_messages(&mut self) {
+    pub(in crate::state) fn trim_messages(&mut self, header: &Header) {
         self.untrimmed_count = 0;
         let (mut retained, owed_after_leave) = self.compute_owed_ranges();
-        if let Some(after) = self.get_history_start() {
-            retained.push((after.saturating_add(1), Sequence::MAX));
-            retained = compute_union(retained);
+        let history = self.update_history(&retained, header);
+        if !history.is_empty() {
+            retained = merge_ranges(retained.into_iter().merge(history)).collect();
         }
         self.backlog.retain_ranges(&retained);
-        let kept_if_replaced = if self.has_retained_values() { &retained } else { &owed_after_leave };
+        self.keep_retained_values(&retained);
+        let skips_replaced = self.has_compact_keys(header) && !self.has_retained_values();
+        let kept_if_replaced = if skips_replaced { &owed_after_leave } else { &retained };
         if let Some(extras) = &mut self.extras {
             extras.compaction.take_if(|compaction| {
                 compaction.retain_ranges(&retained, kept_if_replaced);
-                compaction.sizes.is_empty()
+                compaction.sizes.is_empty() && extras.spanned_values.is_empty()
             });
             extras.held_ranges.take_if(|_| extras.hold.is_none());
             self.update_predecessor();
@@ -193,41 +236,15 @@ impl Group {
         }
     }
 
-    pub(in crate::state) fn trim_if_due(&mut self) {
+    pub(in crate::state) fn trim_if_due(&mut self, header: &Header) {
         if u64::from(self.untrimmed_count) * RECIPIENTS_PER_TRIM >= self.get_sizes().recipient_count {
-            self.trim_messages();
+            self.trim_messages(header);
         }
     }
 
     /// Returns whether a trim may free messages.
     pub fn needs_trim(&self) -> bool {
         self.untrimmed_count > 0
-    }
-
-    /// Returns the parts of the history that nobody is owed, oldest first: the last sequence and the size of each.
-    pub fn iter_releasable_history(&self) -> impl Iterator<Item = (Sequence, u64)> {
-        self.get_history_start().into_iter().flat_map(|after| {
-            let owed = self.compute_owed_ranges().0.into_iter();
-            let bounds = [(0, 0)].into_iter().chain(owed).chain([(Sequence::MAX, Sequence::MAX)]).tuple_windows();
-            let unowed = bounds.map(move |(earlier, later)| (earlier.1.max(after).saturating_add(1), later.0 - 1));
-            unowed.filter(|(first, last)| first <= last).flat_map(|range| {
-                let parts = self.backlog.iter_parts(range).filter(|part| part.byte_count > 0);
-                let removals = self.get_compaction().into_iter().flat_map(move |next| next.iter_removals(range));
-                parts.map(|part| (part.last, part.byte_count)).merge(removals)
-            })
-        })
-    }
-
-    /// Returns the size of [`Self::iter_releasable_history`].
-    pub fn compute_history_bytes(&self) -> u64 {
-        self.iter_releasable_history().map(|(_, byte_count)| byte_count).sum()
-    }
-
-    pub(in crate::state) fn release_history(&mut self, through: Sequence) {
-        if let Some(extras) = &mut self.extras {
-            extras.history_after = extras.history_after.max(through.min(self.last_sequence));
-        }
-        self.trim_messages();
     }
 
     /// Drops the backlog and the history. The values of a compact group stay, because members that are not behind have them.
@@ -253,6 +270,6 @@ impl Group {
                 .for_each(|hold| hold.after = last_sequence);
             extras.purged_through = last_sequence;
         }
-        self.release_history(last_sequence);
+        self.release_history(last_sequence, header);
     }
 }

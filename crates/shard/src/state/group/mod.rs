@@ -7,6 +7,7 @@ mod deletions;
 mod devices;
 mod expiry;
 mod gaps;
+mod history;
 mod idleness;
 mod key_leases;
 mod keys;
@@ -18,6 +19,7 @@ mod purges;
 mod range_counts;
 mod recipient;
 mod recipient_codec;
+mod retained_values;
 mod skips;
 #[cfg(test)]
 mod tests;
@@ -121,6 +123,12 @@ struct Extras {
     key_leases: Option<Box<key_leases::KeyLeases>>,
     #[cbor(n(20), with = "as_positional", default)]
     tombstones: Option<Box<deletions::Tombstones>>,
+    /// The part of the history that nobody was owed at the last trim, in order. Without it, the history counts from the sends.
+    #[cbor(n(21), with = "as_positional", default)]
+    unowed_ranges: Option<Vec<history::UnowedRange>>,
+    /// The size of each current retained value that is in a span of the backlog.
+    #[cbor(n(22), with = "as_positional", default)]
+    spanned_values: BTreeMap<Sequence, u32>,
 }
 
 /// What a group adds to its shard's totals.
@@ -215,6 +223,7 @@ impl Group {
         self.last_sequence < MAX_COUNTER
             && self.backlog.get_spans_after(self.last_sequence).is_empty()
             && self.are_skipped_ranges_valid()
+            && self.is_history_valid()
             && self.iter_recipients().all(Recipient::is_valid)
             && self.iter_members().all(|member| member.get_open_interval().is_some())
             && self.iter_former_members().all(|former| former.get_open_interval().is_none())
@@ -347,7 +356,11 @@ impl Group {
         let old_hold = get_hold(self);
         recipients.for_each(|archived| self.restore_recipient(archived, header));
         self.untrimmed_count = self.untrimmed_count.max(1);
-        if header.is_upgraded() && get_hold(self) == old_hold { self.trim_if_due() } else { self.trim_messages() }
+        if header.is_upgraded() && get_hold(self) == old_hold {
+            self.trim_if_due(header)
+        } else {
+            self.trim_messages(header)
+        }
     }
 
     /// Starts the group, or starts it again while its former members are still owed something.
@@ -356,7 +369,7 @@ impl Group {
         // A replica that replays an entry of format version 2 must agree with one that has it in a checkpoint.
         self.first_sequence = if header.is_upgraded() { self.last_sequence + 1 } else { 0 };
         self.record_predecessor_keys();
-        self.set_settings(options.settings);
+        self.set_settings(options.settings, header);
         peers.sort_unstable();
         peers.dedup();
         let members = peers.into_iter().map(|peer| self.take_joining_recipient(peer, index, header.clock));
@@ -364,25 +377,31 @@ impl Group {
     }
 
     /// Ends every membership. The admins stay, so that they can purge what is still owed.
-    pub(super) fn delete(&mut self, index: u64) {
+    pub(super) fn delete(&mut self, index: u64, header: &Header) {
         (self.lifecycle, self.is_compact) = (Lifecycle::Deleted, false);
         std::mem::take(&mut self.members).into_items().for_each(|member| self.end_membership(member, index));
         if let Some(extras) = &mut self.extras {
             extras.settings.history_ms = 0;
             extras.key_leases = None;
+            extras.spanned_values.clear();
             extras.compaction.iter_mut().for_each(|compaction| compaction.clear_values());
         }
-        self.trim_messages();
+        self.trim_messages(header);
     }
 
-    pub(super) fn set_settings(&mut self, settings: GroupSettings) {
+    pub(super) fn set_settings(&mut self, settings: GroupSettings, header: &Header) {
         if settings != self.get_settings() {
+            let starts_history = self.get_history_start().is_none() && settings.history_ms > 0;
+            if starts_history && header.has_version_6_rules() {
+                self.trim_messages(header);
+                self.start_history(Vec::new());
+            }
             let extras = self.extras.get_or_insert_default();
-            if extras.settings.history_ms == 0 {
+            if extras.settings.history_ms == 0 && !header.has_version_6_rules() {
                 extras.history_after = self.last_sequence;
             }
             extras.settings = settings;
-            self.trim_messages();
+            self.trim_messages(header);
         }
     }
 
@@ -432,12 +451,30 @@ impl Group {
         let completed: Vec<Interval> = recipient.intervals.iter().take_while(is_completed).copied().collect();
         if !completed.is_empty() {
             recipient.drop_intervals(completed.len());
-            let memberships = &mut self.extras.get_or_insert_default().completed_memberships;
-            memberships.extend(completed.iter().filter_map(|next| Some((next.get_overlap(0, last_sequence)?, clock))));
-            memberships.drain(..memberships.len().saturating_sub(MAX_COMPLETED_MEMBERSHIP_COUNT));
+            self.record_completed_memberships(&completed, clock);
         }
         self.clear_idleness(peer);
         self.untrimmed_count = self.untrimmed_count.saturating_add(1);
+    }
+
+    fn record_completed_memberships(&mut self, intervals: &[Interval], clock: ClockMillis) {
+        let memberships = &mut self.extras.get_or_insert_default().completed_memberships;
+        memberships.extend(intervals.iter().filter_map(|next| Some((next.get_overlap(0, self.last_sequence)?, clock))));
+        memberships.drain(..memberships.len().saturating_sub(MAX_COMPLETED_MEMBERSHIP_COUNT));
+    }
+
+    /// Removes the recipient of `peer` with all that it is owed, and keeps what receipts need. Returns whether there was one.
+    /// A trim must follow.
+    pub(super) fn drop_recipient(&mut self, peer: PeerId, header: &Header) -> bool {
+        let Some(Recipient { intervals, acknowledged, .. }) = self.remove_recipient(peer) else { return false };
+        let find_last = |after| intervals.iter().rev().find_map(|next| next.get_overlap(after, self.last_sequence));
+        match find_last(acknowledged.sequence) {
+            _ if !header.has_version_6_rules() => {}
+            Some((_, last_pending)) => self.last_dropped_sequence = self.last_dropped_sequence.max(last_pending),
+            None if find_last(0).is_some() => self.record_completed_memberships(&intervals, header.clock),
+            None => {}
+        }
+        true
     }
 
     /// Returns whether the group is deleted, and only its last sequence is left to remember.

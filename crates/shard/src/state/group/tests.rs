@@ -129,7 +129,7 @@ proptest! {
                     values.insert(key, (is_compact && action != 5).then_some(sequence));
                 }
             }
-            group.trim_messages();
+            group.trim_messages(&Header::default());
             let expected: BTreeSet<Sequence> = owed.values().chain(values.values().flatten()).copied().collect();
             let retained = list_retained(&group);
             // Overlapping ended memberships may keep a replaced value a little longer than either needs.
