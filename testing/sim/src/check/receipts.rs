@@ -67,12 +67,17 @@ fn may_lack_receipts(
             && call.get_start() < end
             && get_first_sequence(call).is_none_or(|first| first > sequence)
     };
+    let is_decommissioned_member = |receiver: &Receiver| {
+        receiver.history.decommissions.get(&receiver.own.peer).is_some_and(|removal| *removal < end)
+            && receiver.own.additions.iter().any(|join| join.get_start() < end)
+    };
     // A skipped sequence names no known message, and the next known one is above a floor that is not below it.
     let next_known = log.messages.range(sequence..).next().map(|(&next, _)| next);
     log.get_last_known_sequence(start) < sequence
         || next_known.is_some_and(|next| floors.iter().any(|floor| (sequence..next).contains(&floor)))
         || calls.iter().any(is_successor)
         || receivers.values().any(|receiver| receiver.find_last_dropped(end.time) >= Some(sequence))
+        || receivers.values().any(is_decommissioned_member)
 }
 
 pub(super) fn check_receipts(
