@@ -141,6 +141,7 @@ def test_restored_cluster_has_all_that_was_acknowledged_before_a_backup_with_kil
     assert "team-" in first.run_command("namespace", "list")
     device = MqttClient(sender, "device")
     assert device.is_session_present
+    device.assert_messages([("$listcast/gap", '{"reason":"restored"}')])
     message, notice = device.receive_message(), device.receive_message()
     assert (message.topic, message.payload) == ("sensors", b"for the device")
     assert json.loads(notice.payload).items() >= {"group": "sensors", "reason": "lost", "first_sequence": 2}.items()

@@ -2,21 +2,27 @@
 //! device, which does what is due in a session that has no owner.
 
 use crate::edge::Shared;
-use crate::outbox::Caller;
+use crate::outbox::{Caller, Timer};
 use crate::publications::Publications;
 use crate::stream::{Change, Stream};
 use crate::subject::check_pattern;
+use crate::window::Window;
 use crate::{ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
 use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_group::device::{
-    DeviceAction, DeviceCall, DeviceSend, Epoch, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, StoredWill, is_transient,
+    DeviceAction, DeviceCall, DeviceSend, Epoch, Filter, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, SessionTerms,
+    StoredWill, is_transient,
 };
 use listcast_group::edge::Attachment;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
-use listcast_wire::PeerId;
+use listcast_wire::{Backoff, PeerId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+
+/// The intervals at which a claim asks again whether the earlier connection has ended.
+const MIN_CLAIM_DELAY: Duration = Duration::from_millis(4);
+const MAX_CLAIM_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Identity {
     pub session: GroupName,
@@ -40,23 +46,6 @@ impl Identity {
     }
 }
 
-/// The deliveries that the device has yet to acknowledge.
-#[derive(Default)]
-pub(crate) struct Window {
-    size: u32,
-    /// The group of each, and the last sequence that its ack covers.
-    deliveries: VecDeque<(GroupName, Sequence)>,
-    last_id: DeliveryId,
-    /// The streams that wait for room, which they get in turn.
-    pub blocked_groups: VecDeque<GroupName>,
-}
-
-impl Window {
-    pub fn has_room(&self) -> bool {
-        self.deliveries.len() < self.size as usize
-    }
-}
-
 /// What a stream needs of its connection and its edge.
 pub(crate) struct Link<'a> {
     pub context: &'a Context<'a>,
@@ -77,9 +66,8 @@ impl Link<'_> {
         let statistics = &mut self.shared.outbox.statistics;
         statistics.delivery_count += u64::from(matches!(delivery, Delivery::Message(..)));
         statistics.gap_count += u64::from(matches!(delivery, Delivery::Gap { .. }));
-        self.window.deliveries.push_back((group.clone(), sequence));
-        self.window.last_id += 1;
-        self.push_event(DeviceEvent::Delivery(self.window.last_id, group.clone(), delivery));
+        let id = self.window.push_delivery(self.context.now, group, sequence);
+        self.push_event(DeviceEvent::Delivery(id, group.clone(), delivery));
     }
 
     pub fn attach(&mut self, name: &GroupName, needs_session: bool) -> u64 {
@@ -112,6 +100,13 @@ enum ConnectionCall {
     Release,
 }
 
+/// A claim that leaves the session to an earlier connection until `deadline`.
+struct PendingClaim {
+    terms: SessionTerms,
+    deadline: Time,
+    backoff: Backoff,
+}
+
 struct Closing {
     discards_will: bool,
     expiry: Option<Duration>,
@@ -122,6 +117,7 @@ pub(crate) struct Connection {
     id: ConnectionId,
     pub identity: Identity,
     phase: Phase,
+    claim: Option<Box<PendingClaim>>,
     /// Whether a device gets the events. That ends with [`DeviceEvent::Closed`].
     has_device: bool,
     closing: Option<Closing>,
@@ -136,6 +132,7 @@ pub(crate) struct Connection {
     unsaved_states: VecDeque<(u64, Bytes)>,
     /// The state in the session's record, until the device has it.
     loaded_state: Bytes,
+    is_restored: bool,
     /// The commands from before [`DeviceEvent::Connected`]. Their checks need the session's filters.
     deferred_commands: Vec<DeviceCommand>,
     /// Boxed, because a node of the map has room for eleven.
@@ -144,34 +141,61 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Starts the claim or the adoption. Without a `window_size`, it has no device.
-    pub fn start(
-        (context, shared): (&Context, &mut Shared),
-        id: ConnectionId,
-        identity: Identity,
-        window_size: Option<u32>,
-        create_action: impl FnOnce(Owner) -> DeviceAction,
-    ) -> Self {
-        let operation = identity.create_operation(create_action(Owner { edge: context.local, connection: id.0 }));
-        // A repeated claim could take the session from the device's next connection.
-        shared.outbox.start_call(Caller::Connection(id), &identity.session, operation, false);
+    /// Returns a connection that has yet to start its claim. With a `window` of size 0, it has no device.
+    pub fn new(id: ConnectionId, identity: Identity, window: Window) -> Self {
         Self {
             id,
             identity,
             phase: Phase::Claiming,
-            has_device: window_size.is_some(),
+            claim: None,
+            has_device: window.size > 0,
             closing: None,
             is_superseded: false,
-            call: Some(ConnectionCall::Claim),
+            call: None,
             attach_id: None,
             verified_index: 0,
             publications: Publications::default(),
             unsaved_states: VecDeque::new(),
             loaded_state: Bytes::new(),
+            is_restored: false,
             deferred_commands: Vec::new(),
             streams: BTreeMap::new(),
-            window: Window { size: window_size.unwrap_or(0), ..Window::default() },
+            window,
         }
+    }
+
+    fn get_owner(&self, context: &Context) -> Owner {
+        Owner { edge: context.local, connection: self.id.0 }
+    }
+
+    pub fn start_adoption(&mut self, context: &Context, shared: &mut Shared) {
+        self.start_call(shared, ConnectionCall::Claim, DeviceAction::Adopt(self.get_owner(context)));
+    }
+
+    pub fn start_claim(&mut self, context: &Context, shared: &mut Shared, terms: SessionTerms, timeout: Duration) {
+        self.claim = Some(PendingClaim { terms, deadline: context.now + timeout, backoff: Backoff::default() }.into());
+        self.send_claim(context, shared);
+    }
+
+    /// Makes the next attempt to claim the session, unless the connection is closing.
+    pub fn send_claim(&mut self, context: &Context, shared: &mut Shared) {
+        let Some(claim) = self.claim.as_ref().filter(|_| self.closing.is_none()) else { return };
+        let create_action = match context.now < claim.deadline && context.directory.is_version_6_active() {
+            true => DeviceAction::ClaimIfReleased,
+            false => DeviceAction::Claim,
+        };
+        self.start_call(shared, ConnectionCall::Claim, create_action(self.get_owner(context), claim.terms.clone()));
+    }
+
+    pub fn request_release(&self, shared: &mut Shared) {
+        if self.is_open() && self.phase == Phase::Established {
+            self.push_event(shared, DeviceEvent::ReleaseRequested);
+        }
+    }
+
+    /// Returns whether the device has acknowledged a delivery, or has waited for the cluster, within `period`.
+    pub fn is_active(&self, now: Time, period: Duration) -> bool {
+        matches!(self.call, Some(ConnectionCall::SaveState(_))) || !self.window.is_stalled(now, period)
     }
 
     pub fn is_open(&self) -> bool {
@@ -237,6 +261,10 @@ impl Connection {
         match command {
             _ if !self.is_open() => {}
             DeviceCommand::Ack(id) => self.handle_ack(context, shared, id),
+            DeviceCommand::StartDeliveries => {
+                self.window.is_paused = false;
+                self.advance_blocked_streams(context, shared);
+            }
             DeviceCommand::Disconnect { discards_will, expiry } => {
                 self.begin_closing(context, shared, discards_will || self.phase != Phase::Established, expiry);
             }
@@ -264,13 +292,26 @@ impl Connection {
                     Err(error) => self.push_event(shared, DeviceEvent::Subscribed(token, Err(error))),
                 }
             }
-            DeviceCommand::Unsubscribe(token, group, _) if self.identity.check_group(&group).is_err() => {
+            DeviceCommand::Unsubscribe(token, group, _) | DeviceCommand::Revoke(token, group, _)
+                if self.identity.check_group(&group).is_err() =>
+            {
                 self.push_event(shared, DeviceEvent::Unsubscribed(token, None));
             }
             DeviceCommand::Unsubscribe(token, group, pattern) => {
                 self.push_change(context, shared, group, token, Change::Unsubscribe(pattern));
             }
+            DeviceCommand::Revoke(token, group, pattern) => {
+                self.push_change(context, shared, group, token, Change::Revoke(pattern));
+            }
+            DeviceCommand::ListFilters(token) => {
+                self.push_event(shared, DeviceEvent::Filters(token, self.list_filters()))
+            }
         }
+    }
+
+    fn list_filters(&self) -> Vec<(GroupName, Filter)> {
+        let streams = self.streams.iter();
+        streams.flat_map(|(group, stream)| stream.iter_requested_filters().map(|next| (group.clone(), next))).collect()
     }
 
     fn count_changes(&self) -> usize {
@@ -278,13 +319,17 @@ impl Connection {
     }
 
     fn check_filter_count(&self, group: &GroupName, pattern: &str) -> Result<(), OperationError> {
-        let filters = self.streams.get(group).map_or(&[][..], |stream| stream.get_filters());
-        let count = self.streams.values().map(|stream| stream.count_possible_filters()).sum::<usize>();
-        if count >= MAX_SUBSCRIPTION_COUNT && filters.iter().all(|filter| filter.pattern != pattern) {
-            let message = format!("a session has at most {MAX_SUBSCRIPTION_COUNT} subscriptions");
-            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
-        }
-        Ok(())
+        let patterns = self.streams.get(group).map(|stream| stream.list_future_patterns()).unwrap_or_default();
+        let count = self.streams.values().map(|stream| stream.list_future_patterns().len()).sum::<usize>();
+        let filters = self.streams.values().flat_map(|stream| stream.get_filters());
+        let kind = match (count, filters.filter(|filter| filter.end.is_some()).count()) {
+            _ if patterns.contains(pattern) => return Ok(()),
+            (MAX_SUBSCRIPTION_COUNT.., _) => "subscriptions",
+            (_, MAX_SUBSCRIPTION_COUNT..) => "ended subscriptions with unacknowledged messages",
+            _ => return Ok(()),
+        };
+        let message = format!("a session has at most {MAX_SUBSCRIPTION_COUNT} {kind}");
+        Err(OperationError::refused(ErrorCode::InvalidRequest, message))
     }
 
     fn push_change(&mut self, context: &Context, shared: &mut Shared, group: GroupName, token: u64, change: Change) {
@@ -296,16 +341,17 @@ impl Connection {
     }
 
     fn handle_ack(&mut self, context: &Context, shared: &mut Shared, id: DeliveryId) {
-        let kept_count = self.window.last_id.saturating_sub(id);
-        while self.window.deliveries.len() as u64 > kept_count
-            && let Some((group, sequence)) = self.window.deliveries.pop_front()
-        {
+        while let Some((group, sequence)) = self.window.pop_delivery(context.now, id) {
             let (mut link, streams) = self.open_link(context, shared);
             let stream = streams.get_mut(&group).expect("a stream outlives its deliveries while the device is there");
             if stream.handle_ack(&mut link, sequence) {
                 self.advance_stream(context, shared, &group);
             }
         }
+        self.advance_blocked_streams(context, shared);
+    }
+
+    fn advance_blocked_streams(&mut self, context: &Context, shared: &mut Shared) {
         while self.window.has_room()
             && let Some(group) = self.window.blocked_groups.pop_front()
         {
@@ -335,7 +381,9 @@ impl Connection {
 
     fn start_call(&mut self, shared: &mut Shared, call: ConnectionCall, action: DeviceAction) {
         let operation = self.identity.create_operation(action);
-        shared.outbox.start_call(Caller::Connection(self.id), &self.identity.session, operation, true);
+        // A repeated claim could take the session from the device's next connection.
+        let is_repeated = !matches!(call, ConnectionCall::Claim);
+        shared.outbox.start_call(Caller::Connection(self.id), &self.identity.session, operation, is_repeated);
         self.call = Some(call);
     }
 
@@ -364,7 +412,7 @@ impl Connection {
             }
             _ if !self.publications.is_idle() => {}
             (None, &Some(Closing { discards_will, expiry, is_released: false })) => {
-                let owner = Owner { edge: context.local, connection: self.id.0 };
+                let owner = self.get_owner(context);
                 let action = DeviceAction::Release { owner, discards_will, expiry_millis: expiry.map(get_millis) };
                 self.start_call(shared, ConnectionCall::Release, action);
             }
@@ -409,9 +457,9 @@ impl Connection {
         &mut self,
         context: &Context,
         shared: &mut Shared,
-        SessionState { groups, due_will, front_end_state }: SessionState,
+        SessionState { groups, due_will, front_end_state, is_restored }: SessionState,
     ) {
-        self.loaded_state = front_end_state;
+        (self.loaded_state, self.is_restored) = (front_end_state, is_restored);
         for (group, filters) in groups {
             self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group).into()).load_filters(filters);
         }
@@ -429,14 +477,8 @@ impl Connection {
 
     fn establish(&mut self, context: &Context, shared: &mut Shared) {
         self.phase = Phase::Established;
-        let subscriptions = self
-            .streams
-            .iter()
-            .flat_map(|(group, stream)| stream.get_filters().iter().map(move |filter| (group.clone(), filter.clone())));
-        let event = DeviceEvent::Connected {
-            subscriptions: subscriptions.collect(),
-            state: std::mem::take(&mut self.loaded_state),
-        };
+        let (subscriptions, state) = (self.list_filters(), std::mem::take(&mut self.loaded_state));
+        let event = DeviceEvent::Connected { subscriptions, state, is_restored: self.is_restored };
         self.push_event(shared, event);
         for command in std::mem::take(&mut self.deferred_commands) {
             self.handle_command(context, shared, command);
@@ -469,8 +511,18 @@ impl Connection {
             return;
         }
         match (self.call.take().expect("only a connection with a call gets a result"), number) {
-            (ConnectionCall::Claim, Ok(epoch)) => (self.identity.epoch, self.phase) = (epoch, Phase::Loading),
-            (ConnectionCall::SaveState(token), Ok(_)) => self.push_event(shared, DeviceEvent::StateSaved(token)),
+            (ConnectionCall::Claim, Ok(0)) if let Some(claim) = &mut self.claim => {
+                let delay = claim.backoff.next_delay(MIN_CLAIM_DELAY, MAX_CLAIM_DELAY);
+                shared.outbox.timers.set(Timer::RepeatClaim(self.id), context.now + delay);
+            }
+            (ConnectionCall::Claim, Ok(epoch)) => {
+                (self.identity.epoch, self.phase, self.claim) = (epoch, Phase::Loading, None);
+            }
+            (ConnectionCall::SaveState(token), Ok(_)) => {
+                // The front end may have held its deliveries back until now.
+                self.window.activity_time = context.now;
+                self.push_event(shared, DeviceEvent::StateSaved(token));
+            }
             (ConnectionCall::Claim | ConnectionCall::SaveState(_), Err(error)) => self.fail(context, shared, error),
             (ConnectionCall::ClearDueWill, _) if self.closing.is_none() => self.establish(context, shared),
             (ConnectionCall::ClearDueWill, _) => {}

@@ -4,18 +4,20 @@ use crate::cache::Content;
 use crate::connection::{Connection, Identity, get_millis};
 use crate::outbox::{Caller, EdgeOutput, Outbox, Timer};
 use crate::routes::Routes;
+use crate::window::Window;
 use crate::{ConnectOptions, ConnectionId, DeviceCommand, DeviceEvent, MAX_WINDOW, Will, get_device_id};
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::{FetchAnswer, MessageBatch};
-use listcast_group::device::{DeviceAck, DeviceAction, MAX_ACK_COUNT, SessionTerms, StoredWill};
-use listcast_group::edge::{EdgeUpdate, ToEdge};
+use listcast_group::device::{DeviceAck, MAX_ACK_COUNT, SessionTerms, StoredWill};
+use listcast_group::edge::{EdgeUpdate, FromEdge, ToEdge};
 use listcast_group::protocol::Message;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// Further connections are refused as `overloaded`. Those that are closing count too.
 const MAX_CONNECTION_COUNT: usize = 1 << 20;
@@ -94,7 +96,7 @@ impl Edge {
 
     /// Starts a connection, which takes commands at once.
     pub fn connect(&mut self, context: &Context, options: ConnectOptions) -> Result<ConnectionId, OperationError> {
-        let ConnectOptions { session, is_clean, expiry, will, window } = options;
+        let ConnectOptions { session, is_clean, expiry, will, window, is_paused, takeover_timeout } = options;
         self.check_readiness(context)?;
         if !(1..=MAX_WINDOW).contains(&window) {
             refuse(ErrorCode::InvalidRequest, format!("the window must be 1 to {MAX_WINDOW}, got {window}"))?;
@@ -114,8 +116,8 @@ impl Edge {
         let expiry_millis = get_millis(expiry.unwrap_or(settings.retention));
         let terms = SessionTerms { is_clean, expiry_millis, will: will.map(encode_will).transpose()? };
         let id = self.create_connection_id()?;
-        let create_action = |owner| DeviceAction::Claim(owner, terms);
-        let connection = Connection::start((context, &mut self.shared), id, identity, Some(window), create_action);
+        let mut connection = Connection::new(id, identity, Window::new(window, is_paused, context.now));
+        connection.start_claim(context, &mut self.shared, terms, takeover_timeout);
         self.connections.insert(id, connection.into());
         self.shared.outbox.statistics.connect_count += 1;
         Ok(id)
@@ -247,11 +249,24 @@ impl Edge {
             ToEdge::Adopt { name, device, epoch } => {
                 if let Ok(id) = self.check_readiness(context).and_then(|()| self.create_connection_id()) {
                     let identity = Identity { session: name, device, epoch };
-                    let adoption =
-                        Connection::start((context, &mut self.shared), id, identity, None, DeviceAction::Adopt);
+                    let mut adoption = Connection::new(id, identity, Window::new(0, false, context.now));
+                    adoption.start_adoption(context, &mut self.shared);
                     self.connections.insert(id, adoption.into());
                     self.shared.outbox.statistics.adoption_count += 1;
                 }
+            }
+            ToEdge::RequestRelease { connection } => {
+                let connection = self.connections.get(&ConnectionId(connection));
+                connection.into_iter().for_each(|connection| connection.request_release(&mut self.shared));
+            }
+            ToEdge::ListActiveDevices { name, period_millis } => {
+                let ids = self.shared.routes.get_route(&name).into_iter().flat_map(|route| &route.connections);
+                let connections = ids.filter_map(|id| self.connections.get(id));
+                let active =
+                    connections.filter(|next| next.is_active(context.now, Duration::from_millis(period_millis)));
+                let (hash, devices) =
+                    (context.directory.get_group_hash(&name), active.map(|next| next.identity.device));
+                self.shared.outbox.send_to_shard(context, hash, FromEdge::ActiveDevices(name, devices.collect()));
             }
         }
         changed_names.iter().for_each(|name| _ = self.advance_route(context, name));
@@ -301,6 +316,9 @@ impl Edge {
                 }
                 Timer::SaveAcks => self.save_acks(),
                 Timer::RepeatCall(token) => outbox.repeat_call(token),
+                Timer::RepeatClaim(id) => {
+                    self.update_connection(context, id, |connection, shared| connection.send_claim(context, shared));
+                }
                 Timer::RepeatAttach(id) => routes.repeat_attach(id),
                 Timer::RepeatFetch(id) => {
                     _ = routes.finish_fetch(outbox, id, false).map(|name| self.advance_route(context, &name))

@@ -44,12 +44,24 @@ pub struct ConnectOptions {
     pub will: Option<Will>,
     /// The largest number of unacknowledged deliveries, 1 to [`MAX_WINDOW`].
     pub window: u32,
+    /// Whether the deliveries wait for [`DeviceCommand::StartDeliveries`].
+    pub is_paused: bool,
+    /// How long an earlier connection may take to end by itself, after its [`DeviceEvent::ReleaseRequested`].
+    pub takeover_timeout: Duration,
 }
 
 impl ConnectOptions {
     /// Returns the options that resume `session`, with a window of 32 and no will.
     pub fn new(session: GroupName) -> Self {
-        Self { session, is_clean: false, expiry: None, will: None, window: 32 }
+        Self {
+            session,
+            is_clean: false,
+            expiry: None,
+            will: None,
+            window: 32,
+            is_paused: false,
+            takeover_timeout: Duration::ZERO,
+        }
     }
 }
 
@@ -116,6 +128,8 @@ pub struct Subscribe {
     pub options: u64,
     /// Whether the matching retained values follow [`DeviceEvent::Subscribed`].
     pub needs_values: bool,
+    /// Whether that also holds if the session has the filter already.
+    pub repeats_values: bool,
     /// Whether the group is created if it is absent.
     pub creates_group: bool,
 }
@@ -123,7 +137,14 @@ pub struct Subscribe {
 impl Subscribe {
     /// Returns a request that creates an absent group, and asks for its values.
     pub fn new(group: GroupName, pattern: impl Into<String>) -> Self {
-        Self { group, pattern: pattern.into(), options: 0, needs_values: true, creates_group: true }
+        Self {
+            group,
+            pattern: pattern.into(),
+            options: 0,
+            needs_values: true,
+            repeats_values: true,
+            creates_group: true,
+        }
     }
 }
 
@@ -133,8 +154,13 @@ impl Subscribe {
 pub enum DeviceCommand {
     /// Answered by [`DeviceEvent::Subscribed`].
     Subscribe(u64, Subscribe),
-    /// Removes the filter with this group and pattern. Answered by [`DeviceEvent::Unsubscribed`].
+    /// Ends the filter with this group and pattern. Answered by [`DeviceEvent::Unsubscribed`].
     Unsubscribe(u64, GroupName, String),
+    /// Drops the group's filters with this pattern, or all of them, with what they are owed. Answered by
+    /// [`DeviceEvent::Unsubscribed`] without a sequence.
+    Revoke(u64, GroupName, Option<String>),
+    /// Answered by [`DeviceEvent::Filters`].
+    ListFilters(u64),
     /// Answered by [`DeviceEvent::Published`]. It must follow [`DeviceEvent::Connected`], because the claim of a connection
     /// that the device has given up before then may follow that of its next one.
     Publish(u64, Publication),
@@ -142,6 +168,8 @@ pub enum DeviceCommand {
     SaveState(u64, Bytes),
     /// Acknowledges the deliveries up to this one.
     Ack(DeliveryId),
+    /// Ends [`ConnectOptions::is_paused`].
+    StartDeliveries,
     /// Ends the connection after its publications.
     Disconnect {
         /// False if the connection was lost, or the device asks for its will.
@@ -149,6 +177,13 @@ pub enum DeviceCommand {
         /// Replaces [`ConnectOptions::expiry`].
         expiry: Option<Duration>,
     },
+}
+
+impl DeviceCommand {
+    /// Returns whether it counts toward [`MAX_PENDING_COMMANDS`] until its answer.
+    pub fn has_answer(&self) -> bool {
+        !matches!(self, Self::Ack(_) | Self::StartDeliveries | Self::Disconnect { .. })
+    }
 }
 
 /// A message of a peer or a device. All connections of an edge share it.
@@ -196,7 +231,8 @@ pub enum Delivery {
         /// The cause.
         reason: GapReason,
     },
-    /// An admin has removed the device or deleted the group. Its ack removes the group's filters.
+    /// An admin has removed the device or deleted the group, and so the group's filters have ended. It follows the acks
+    /// of the group's earlier deliveries. A later connection repeats it until its ack, which ends no filter added since.
     Removed {
         /// The last message of the membership. It is `None` if the shard has forgotten that, with what was owed.
         last_sequence: Option<Sequence>,
@@ -208,18 +244,25 @@ pub enum Delivery {
 pub enum DeviceEvent {
     /// The connection owns its session. It is the first event, unless the connection fails.
     Connected {
-        /// The filters that the session has kept. A new or an expired session has none.
+        /// The filters that the session has kept, also those with an [`Filter::end`]. A new or an expired session has none.
         subscriptions: Vec<(GroupName, Filter)>,
         /// The bytes of the session's last [`DeviceCommand::SaveState`]. A new or an expired session has none.
         state: Bytes,
+        /// Whether a restore or a forced recovery may have undone changes of the filters and the state. It holds for each
+        /// connection until the next [`DeviceCommand::SaveState`].
+        is_restored: bool,
     },
     /// The filter is saved, and gets every matching message from this sequence on.
     Subscribed(u64, Result<Sequence, OperationError>),
-    /// The filter is removed, after all deliveries up to this sequence. It is `None` if there was no such filter.
+    /// The filter has ended. Its deliveries up to this sequence may still follow. It is `None` if there was no such filter.
     Unsubscribed(u64, Option<Sequence>),
     /// The message is saved with this sequence. After `unavailable`, `overloaded` or an unknown outcome, the connection
     /// closes, and its later publications to that group have no effect unless this one has.
     Published(u64, Result<Sequence, OperationError>),
+    /// The session's filters, and those of its unanswered subscribes.
+    Filters(u64, Vec<(GroupName, Filter)>),
+    /// Another connection waits for the session, for its [`ConnectOptions::takeover_timeout`]. It may be repeated.
+    ReleaseRequested,
     /// The state is saved.
     StateSaved(u64),
     /// An item of a group.
@@ -227,4 +270,11 @@ pub enum DeviceEvent {
     /// The last event. It is `Ok` after [`DeviceCommand::Disconnect`], once the acks are saved. The outcome of each
     /// unanswered command is unknown.
     Closed(Result<(), OperationError>),
+}
+
+impl DeviceEvent {
+    /// Returns whether it has the token of a command.
+    pub fn is_answer(&self) -> bool {
+        !matches!(self, Self::Connected { .. } | Self::Delivery(..) | Self::ReleaseRequested | Self::Closed(_))
+    }
 }

@@ -5,6 +5,7 @@
 //! Invariants:
 //! - A session's record lists every group in which its device may be a member, and a group without a filter is left.
 //! - A cursor passes a message only if the device has acknowledged it, or no filter of the present epoch matches it.
+//! - A filter stays in the record until the device has acknowledged what it is owed. No answer waits for such an ack.
 //! - A message is delivered only under a status that is no older than the last removal before that message.
 //! - A connection ends if the outcome of a publication is open, and no later one to that group is saved before it.
 //! - A connection's deliveries are bounded by its window. Beyond it, the device is served later from its cursor.
@@ -19,6 +20,7 @@ mod publications;
 mod routes;
 mod stream;
 mod subject;
+mod window;
 
 pub use edge::{Edge, EdgeStatistics};
 pub use interface::{
@@ -26,7 +28,8 @@ pub use interface::{
     MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id, is_token_kicked,
 };
 pub use listcast_group::device::{
-    Filter, MAX_STATE_BYTES, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT, UserToken, is_transient,
+    Filter, FilterEnd, MAX_STATE_BYTES, MAX_STORED_FILTER_COUNT, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT, UserToken,
+    is_transient,
 };
 pub use listcast_group::headers::Headers;
 pub use outbox::EdgeOutput;

@@ -31,6 +31,7 @@ pub(crate) enum Timer {
     PollShards,
     SaveAcks,
     RepeatCall(u64),
+    RepeatClaim(ConnectionId),
     RepeatAttach(u64),
     RepeatFetch(u64),
 }

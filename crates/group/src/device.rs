@@ -4,18 +4,23 @@
 //! session's name, and one connection at a time *owns* it. Each call carries the owner's [`Epoch`]. For every name and
 //! device, a shard keeps the highest epoch as a *fence*, and refuses a lower one as `superseded`.
 
+mod filter;
+
 use crate::headers::{MAX_HEADER_BYTES, strip_headers};
 use crate::limits::check_range;
 use crate::{
     ErrorCode, GroupName, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_BYTES, Operation, OperationError, SendRef, Sequence,
 };
 use bytes::Bytes;
-use listcast_wire::{Endpoint, PeerId};
+pub use filter::{Filter, FilterEnd};
+use listcast_wire::{Endpoint, PeerId, implement_extended_serde};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The largest number of filters of one session, and of its groups.
+/// The largest number of filters of one session that have not ended.
 pub const MAX_SUBSCRIPTION_COUNT: usize = 256;
+/// The largest number of groups in a record, and of filters in one of them. It includes those that have ended.
+pub const MAX_STORED_FILTER_COUNT: usize = 2 * MAX_SUBSCRIPTION_COUNT;
 /// The length limit of a subject, and of a filter's pattern.
 pub const MAX_SUBJECT_BYTES: usize = MAX_KEY_BYTES;
 /// The length limit of [`Operation::DeviceAcks`].
@@ -35,17 +40,6 @@ pub struct Owner {
     pub edge: Endpoint,
     /// The number of the connection.
     pub connection: u64,
-}
-
-/// Selects messages of one group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Filter {
-    /// The subjects, with `+` for one level and a final `#` for any number.
-    pub pattern: String,
-    /// The application's bits, which come with each matching message.
-    pub options: u64,
-    /// No earlier message matches.
-    pub first_sequence: Sequence,
 }
 
 /// A message of a device.
@@ -98,7 +92,7 @@ pub struct UserToken {
 }
 
 /// The part of a session that its owner acts on.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SessionState {
     /// Every group in which the device may be a member. The owner leaves each that has no filter.
     pub groups: BTreeMap<GroupName, Vec<Filter>>,
@@ -106,7 +100,11 @@ pub struct SessionState {
     pub due_will: Option<(Epoch, StoredWill)>,
     /// What the protocol of the device needs in order to resume. It is empty in a new session.
     pub front_end_state: Bytes,
+    /// Whether a restore or a forced recovery may have undone changes of the record since `front_end_state` was saved.
+    pub is_restored: bool,
 }
+
+implement_extended_serde!(SessionState { groups, [due_will + is_restored], front_end_state });
 
 /// What a new connection asks of its session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +117,7 @@ pub struct SessionTerms {
     pub will: Option<StoredWill>,
 }
 
-/// What a [`DeviceCall`] does. The first five and the last are calls to the session's name, and the others to a group. A send is
+/// What a [`DeviceCall`] does. The first five and the last two are calls to the session's name, and the others to a group. A send is
 /// answered by [`crate::Response::Sent`], and any other by [`crate::Response::Acked`] with the number named here, or 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceAction {
@@ -155,6 +153,9 @@ pub enum DeviceAction {
     Send(DeviceSend, ChainLink),
     /// Replaces [`SessionState::front_end_state`].
     SetState(Bytes),
+    /// Like [`Self::Claim`], unless a connection of a live edge owns the session. It then yields 0, and that edge gets
+    /// [`crate::edge::ToEdge::RequestRelease`]. Needs protocol version 6.
+    ClaimIfReleased(Owner, SessionTerms),
 }
 
 /// An operation of an edge for one device. The edge has authorized it.
@@ -214,11 +215,12 @@ impl DeviceCall {
         match &self.action {
             DeviceAction::SetState(state) => check_range("the state length", state.len(), 0..=MAX_STATE_BYTES),
             DeviceAction::Send(send, _)
-            | DeviceAction::Claim(_, SessionTerms { will: Some(StoredWill { send, .. }), .. }) => {
+            | DeviceAction::Claim(_, SessionTerms { will: Some(StoredWill { send, .. }), .. })
+            | DeviceAction::ClaimIfReleased(_, SessionTerms { will: Some(StoredWill { send, .. }), .. }) => {
                 send.check_limits(max_payload_bytes)
             }
             DeviceAction::SetFilters(_, Some(filters)) => {
-                check_range("the filter count", filters.len(), 0..=MAX_SUBSCRIPTION_COUNT)?;
+                check_range("the filter count", filters.len(), 0..=MAX_STORED_FILTER_COUNT)?;
                 let longest = filters.iter().map(|filter| filter.pattern.len()).max();
                 check_range("the pattern length", longest.unwrap_or(0), 0..=MAX_SUBJECT_BYTES)
             }
@@ -228,7 +230,9 @@ impl DeviceCall {
 
     pub(crate) fn get_heap_bytes(&self) -> usize {
         match &self.action {
-            DeviceAction::Claim(_, terms) => terms.will.as_ref().map_or(0, |will| will.send.payload.len()),
+            DeviceAction::Claim(_, terms) | DeviceAction::ClaimIfReleased(_, terms) => {
+                terms.will.as_ref().map_or(0, |will| will.send.payload.len())
+            }
             DeviceAction::SetState(state) => state.len(),
             DeviceAction::SetFilters(_, filters) => {
                 filters.iter().flatten().map(|filter| size_of::<Filter>() + filter.pattern.len()).sum()

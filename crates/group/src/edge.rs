@@ -75,6 +75,8 @@ pub enum FromEdge {
     },
     /// Answered like a member's fetch.
     Fetch(PeerId, Box<Fetch>),
+    /// Answers [`ToEdge::ListActiveDevices`] for this group.
+    ActiveDevices(GroupName, Vec<PeerId>),
 }
 
 /// A message from a primary to one edge.
@@ -101,6 +103,18 @@ pub enum ToEdge {
         device: PeerId,
         /// Its epoch.
         epoch: Epoch,
+    },
+    /// Tells the owner of a session that another connection waits for it. Needs protocol version 6.
+    RequestRelease {
+        /// See [`crate::device::Owner::connection`].
+        connection: u64,
+    },
+    /// Asks for the connected devices of a group whose messages must not expire. Needs protocol version 6.
+    ListActiveDevices {
+        /// The group.
+        name: GroupName,
+        /// A device is active unless it has had a delivery for this long, and has acknowledged none.
+        period_millis: u64,
     },
 }
 

@@ -5,6 +5,7 @@ use bytes::BytesMut;
 use rmqtt_codec::v5::{self, ConnectAckReason, ConnectFlags, Packet, QoS, SubscriptionOptions};
 use rmqtt_codec::version::{ProtocolVersion, VersionCodec};
 use rmqtt_codec::{MqttCodec, v3};
+use std::num::NonZeroU32;
 use tokio_util::codec::{Decoder, Encoder};
 
 /// The bytes before the flags of a CONNECT, besides its length: the type, the protocol's name and the version.
@@ -14,6 +15,8 @@ const CONNECT_FLAGS_OFFSET: usize = 8;
 pub struct Codec {
     inner: MqttCodec,
     max_packet_bytes: u32,
+    /// The client's Maximum Packet Size.
+    max_output_packet_bytes: Option<NonZeroU32>,
     is_clean_start: bool,
     /// The received bytes that are not decoded yet.
     pub input: BytesMut,
@@ -25,7 +28,14 @@ impl Codec {
     /// Returns a codec that refuses a packet above `max_packet_bytes` by its header.
     pub fn new(max_packet_bytes: u32) -> Self {
         let (input, output) = Default::default();
-        Self { inner: MqttCodec::Version(VersionCodec), max_packet_bytes, is_clean_start: false, input, output }
+        Self {
+            inner: MqttCodec::Version(VersionCodec),
+            max_packet_bytes,
+            max_output_packet_bytes: None,
+            is_clean_start: false,
+            input,
+            output,
+        }
     }
 
     pub(crate) fn is_version_5(&self) -> bool {
@@ -71,7 +81,7 @@ impl Codec {
                 let mut packet = codec.decode(&mut self.input)?.map(|(packet, _)| packet);
                 if let Some(Packet::Connect(connect)) = &mut packet {
                     connect.clean_start = self.is_clean_start;
-                    codec.set_max_outbound_size(connect.max_packet_size.map_or(0, u32::from));
+                    self.max_output_packet_bytes = connect.max_packet_size;
                 }
                 Ok(packet)
             }
@@ -82,10 +92,16 @@ impl Codec {
     pub(crate) fn encode_packet(&mut self, packet: Packet) -> bool {
         let length = self.output.len();
         let result = match &mut self.inner {
-            MqttCodec::V5(codec) => Some(codec.encode(packet, &mut self.output)),
+            MqttCodec::V5(codec) => {
+                // The library omits optional properties to fit its limit, but counts 5 bytes for every fixed header.
+                let limit = self.max_output_packet_bytes.filter(|_| !matches!(packet, Packet::Publish(_)));
+                codec.set_max_outbound_size(limit.map_or(0, u32::from));
+                Some(codec.encode(packet, &mut self.output))
+            }
             _ => downgrade_packet(packet).map(|packet| v3::Codec::default().encode(packet, &mut self.output)),
         };
-        let is_encoded = matches!(result, Some(Ok(())));
+        let is_encoded = matches!(result, Some(Ok(())))
+            && self.max_output_packet_bytes.is_none_or(|limit| self.output.len() - length <= limit.get() as usize);
         if !is_encoded {
             self.output.truncate(length);
         }

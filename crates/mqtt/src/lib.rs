@@ -8,6 +8,7 @@
 //! - A client's requests take effect and are answered in their order. PUBACK and SUBACK follow the commit.
 //! - A delivery is acknowledged only after its PUBACK or PUBCOMP, or at QoS 0 after its write. A gap is delivered, or ends the session.
 //! - The input, the output and the requests of a connection are bounded. Beyond that, its socket is not read.
+//! - No request waits for an ack of the client, so a connection that does not read waits only for the cluster or a write.
 
 mod codec;
 mod connection;

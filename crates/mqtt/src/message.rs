@@ -5,6 +5,7 @@ use crate::topic::{Target, is_valid_text, is_valid_topic};
 use listcast_edge::{DeviceMessage, Publication};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{PublishProperties, QoS};
+use std::num::NonZeroU32;
 
 /// The user property that makes the retry of a publication take effect once.
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
@@ -51,8 +52,13 @@ pub(crate) fn create_publication(target: Target, publish: Publish) -> Result<Pub
     })
 }
 
-/// Returns the QoS and the properties of `message` at the Unix time `time_ms`, unless it has expired.
-pub(crate) fn read_properties(message: &DeviceMessage, time_ms: u64) -> Option<(QoS, PublishProperties)> {
+/// Returns the QoS and the properties of `message` at the Unix time `time_ms`, unless it has expired before its
+/// delivery `is_started`.
+pub(crate) fn read_properties(
+    message: &DeviceMessage,
+    time_ms: u64,
+    is_started: impl FnOnce() -> bool,
+) -> Option<(QoS, PublishProperties)> {
     // A peer's message has no properties.
     let (mut qos, mut properties) = (QoS::AtLeastOnce, PublishProperties::default());
     for (name, value) in &message.headers.properties {
@@ -70,7 +76,8 @@ pub(crate) fn read_properties(message: &DeviceMessage, time_ms: u64) -> Option<(
     }
     if let Some(seconds) = &mut properties.message_expiry_interval {
         let age_seconds = time_ms.saturating_sub(message.saved_at_ms.unwrap_or(time_ms)) / 1000;
-        *seconds = u32::try_from(age_seconds).ok().and_then(|age| seconds.get().checked_sub(age)?.try_into().ok())?;
+        let rest = u32::try_from(age_seconds).ok().and_then(|age| seconds.get().checked_sub(age)?.try_into().ok());
+        *seconds = rest.or_else(|| is_started().then_some(NonZeroU32::MIN))?;
     }
     Some((qos, properties))
 }

@@ -95,7 +95,7 @@ impl Device {
     /// Fails as `overloaded` if it has an answer, and [`Self::recv`] has yet to return those of
     /// [`MAX_PENDING_COMMANDS`] earlier ones.
     pub fn send(&mut self, command: DeviceCommand) -> Result<(), OperationError> {
-        if !matches!(command, DeviceCommand::Ack(_) | DeviceCommand::Disconnect { .. }) {
+        if command.has_answer() {
             if self.unanswered_count >= MAX_PENDING_COMMANDS {
                 let message = format!("the connection has {MAX_PENDING_COMMANDS} unanswered commands");
                 return Err(OperationError::refused(ErrorCode::Overloaded, message));
@@ -128,7 +128,7 @@ impl Device {
         };
         drop(queue);
         self.early_commands.take().into_iter().flatten().for_each(|command| self.link.push_command(command));
-        if !matches!(event, DeviceEvent::Connected { .. } | DeviceEvent::Delivery(..) | DeviceEvent::Closed(_)) {
+        if event.is_answer() {
             self.unanswered_count -= 1;
         }
         Poll::Ready(event)

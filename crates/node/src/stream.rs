@@ -231,7 +231,7 @@ pub fn had_slow_handshake(socket: &OwnedFd) -> bool {
 }
 
 /// Returns how long ago a TCP socket has received its last data, and its last acknowledgment or end of the stream.
-pub fn measure_input_ages(socket: &OwnedFd) -> Option<(Duration, Duration)> {
+pub fn measure_input_ages(socket: &impl AsRawFd) -> Option<(Duration, Duration)> {
     let (info, _) = read_tcp_info(socket)?;
     Some([info.tcpi_last_data_recv, info.tcpi_last_ack_recv].map(|age| Duration::from_millis(age.into())).into())
 }
@@ -247,7 +247,7 @@ const SEND_WINDOW_INDEX: usize = 57;
 
 /// Returns the state and the other end's receive window, or `None` for a Unix socket.
 #[allow(unsafe_code, reason = "neither the standard library nor rustix reads TCP_INFO")]
-fn read_tcp_info(socket: &OwnedFd) -> Option<(libc::tcp_info, u32)> {
+fn read_tcp_info(socket: &impl AsRawFd) -> Option<(libc::tcp_info, u32)> {
     let mut length = size_of::<TcpInfoBuffer>() as libc::socklen_t;
     // SAFETY: The buffer has only integer fields, and the kernel writes at most `length` bytes to it.
     unsafe {

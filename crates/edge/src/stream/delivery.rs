@@ -1,10 +1,11 @@
 //! Delivers a stream's messages and gaps from its route's cache, and fetches what that lacks.
 
-use super::{Removal, Stream};
+use super::{PendingChange, Removal, Stream};
 use crate::cache::Content;
 use crate::connection::Link;
 use crate::{Delivery, DeviceMessage, matches_subject};
 use listcast_group::delivery::GroupStatus;
+use listcast_group::protocol::Interval;
 use listcast_group::{GapReason, Sequence};
 use std::sync::Arc;
 
@@ -55,21 +56,38 @@ impl Stream {
 
     fn select_message(&self, message: &Arc<DeviceMessage>) -> Option<Delivery> {
         let filters = self.get_filters().iter().filter(|filter| {
-            filter.first_sequence <= message.sequence && matches_subject(&filter.pattern, &message.headers.subject)
+            filter.first_sequence <= message.sequence
+                && Some(message.sequence) <= filter.get_last_sequence()
+                && matches_subject(&filter.pattern, &message.headers.subject)
         });
         let options: smallvec::SmallVec<_> = filters.map(|filter| filter.options).collect();
         (!options.is_empty()).then(|| Delivery::Message(message.clone(), options))
     }
 
-    /// Delivers up to `limit`, as far as the status, the cache and the window allow.
-    pub(super) fn deliver_through(&mut self, link: &mut Link, limit: Sequence) {
-        if self.get_filters().is_empty() || self.removal != Removal::None {
-            return;
-        }
+    /// Returns the membership that the filters were added to. One that starts after a filter is another.
+    fn find_interval(&self) -> Option<&Interval> {
+        let filters = self.get_filters().iter().filter(|filter| filter.get_last_sequence().is_some());
+        let first_sequence = filters.map(|filter| filter.first_sequence).min()?;
+        self.status.as_ref()?.intervals.first().filter(|interval| interval.first_sequence <= first_sequence)
+    }
+
+    /// Returns false if the membership has ended, or the stream has no status.
+    pub(super) fn is_membership_open(&self) -> bool {
+        self.find_interval().is_some_and(|interval| interval.is_open())
+    }
+
+    pub(super) fn has_current_status(&self, link: &Link) -> bool {
         let route = link.shared.routes.get_route(&self.group);
-        if route.zip(self.status.as_ref()).is_none_or(|(route, status)| !route.is_current(status.log_index)) {
+        route.zip(self.status.as_ref()).is_some_and(|(route, status)| route.is_current(status.log_index))
+    }
+
+    /// Delivers up to `limit`, as far as the filters, the status, the cache and the window allow. Returns whether that has
+    /// ended the membership or completed a filter.
+    pub(super) fn deliver_through(&mut self, link: &mut Link, limit: Sequence) -> bool {
+        let Some(limit) = self.find_last_sequence().map(|last_sequence| last_sequence.min(limit)) else { return false };
+        if !self.has_current_status(link) {
             self.attach_id = self.attach_id.or_else(|| Some(link.attach(&self.group, false)));
-            return;
+            return false;
         }
         if let through @ 1.. = std::mem::take(&mut self.outdated_sequence) {
             link.shared.routes.discard_cached(&self.group, through);
@@ -80,14 +98,17 @@ impl Stream {
                 break;
             }
             self.delivered = through;
-            let is_removal = matches!(delivery, Some(Delivery::Removed { .. }));
-            delivery.into_iter().for_each(|delivery| self.push_delivery(link, delivery));
-            if is_removal {
-                self.removal = Removal::Delivered;
-                break;
+            if let Some(notice @ Delivery::Removed { last_sequence }) = delivery {
+                self.removal = Removal::Delivered(last_sequence);
+                self.changes.front_mut().into_iter().for_each(PendingChange::restart);
+                self.raise_cursor(link, 0);
+                self.push_delivery(link, notice);
+                return true;
             }
+            delivery.into_iter().for_each(|delivery| self.push_delivery(link, delivery));
         }
         self.raise_cursor(link, 0);
+        self.has_complete_filter()
     }
 
     /// Returns the next value of `delivered`, and what the device gets for it. Fetches it if it exists and is missing.
@@ -97,18 +118,20 @@ impl Stream {
         let create_gap = |last_sequence, reason| {
             Some((last_sequence, Some(Delivery::Gap { first_sequence: after + 1, last_sequence, reason })))
         };
-        // A membership that starts after a filter is not the one that the filter was added to.
-        let first_sequence = self.get_filters().iter().map(|filter| filter.first_sequence).min()?;
-        let Some(interval) = status.intervals.first().filter(|interval| interval.first_sequence <= first_sequence)
-        else {
-            return Some((after, Some(Delivery::Removed { last_sequence: None })));
+        // A new membership drops what the earlier one is owed, and may follow the notice at once.
+        let create_removal = |last_sequence| {
+            (self.unacknowledged_count == 0).then_some((after, Some(Delivery::Removed { last_sequence })))
         };
+        let Some(interval) = self.find_interval() else { return create_removal(None) };
+        if after >= limit {
+            return None;
+        }
         // The device has got messages that a restore has undone.
         if let Some(&(_, last)) = status.skipped_ranges.iter().find(|&&(first, last)| (first..last).contains(&after)) {
             return create_gap(last, GapReason::Lost);
         }
         if after >= interval.get_last_sequence() {
-            return Some((after, Some(Delivery::Removed { last_sequence: Some(interval.get_last_sequence()) })));
+            return create_removal(Some(interval.get_last_sequence()));
         }
         // The head has the floor that vouches for the status, so no later message may be delivered.
         let head_sequence = if interval.is_open() { route.head.last_sequence } else { interval.get_last_sequence() };

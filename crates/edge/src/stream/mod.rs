@@ -3,16 +3,19 @@
 
 mod delivery;
 mod requests;
+mod values;
 
+use crate::Delivery;
 use crate::connection::Link;
 use crate::outbox::{Caller, Timer};
 use listcast_group::delivery::GroupStatus;
-use listcast_group::device::{DeviceAck, DeviceAction, Filter};
+use listcast_group::device::{DeviceAck, DeviceAction, Filter, FilterEnd};
 use listcast_group::{GroupName, Operation, OperationError, Response, Sequence};
 pub(crate) use requests::Change;
 use requests::PendingChange;
 use std::collections::VecDeque;
 use std::time::Duration;
+use values::ValueRead;
 
 /// The acks of this time share one call per group.
 const ACK_DELAY: Duration = Duration::from_millis(250);
@@ -33,7 +36,8 @@ enum StreamCall {
 enum Removal {
     #[default]
     None,
-    Delivered,
+    /// Has the last sequence of the membership.
+    Delivered(Option<Sequence>),
     Acknowledged,
 }
 
@@ -44,6 +48,7 @@ pub(crate) struct Stream {
     /// Whether the device is known to be no member.
     has_left: bool,
     changes: VecDeque<PendingChange>,
+    value_reads: VecDeque<ValueRead>,
     call: Option<StreamCall>,
     attach_id: Option<u64>,
     status: Option<Box<GroupStatus>>,
@@ -67,6 +72,7 @@ impl Stream {
             filters: None,
             has_left: false,
             changes: VecDeque::new(),
+            value_reads: VecDeque::new(),
             call: None,
             attach_id: None,
             status: None,
@@ -89,6 +95,28 @@ impl Stream {
         self.filters.as_deref().unwrap_or_default()
     }
 
+    /// Returns the last sequence that a filter can match. It is `None` if no filter needs the membership.
+    fn find_last_sequence(&self) -> Option<Sequence> {
+        self.get_filters().iter().filter_map(Filter::get_last_sequence).max()
+    }
+
+    /// Returns the last sequence of the notice that the record has in place of the filters of an earlier membership.
+    fn find_stored_removal(&self) -> Option<Option<Sequence>> {
+        self.get_filters().iter().find_map(|filter| match filter.end {
+            Some(FilterEnd::Removed(last_sequence)) => Some(last_sequence),
+            _ => None,
+        })
+    }
+
+    /// Returns whether `filter` has ended, and is owed nothing more.
+    fn is_complete(&self, filter: &Filter) -> bool {
+        filter.get_last_sequence().is_some_and(|last| last <= self.acknowledged || last < filter.first_sequence)
+    }
+
+    fn has_complete_filter(&self) -> bool {
+        self.get_filters().iter().any(|filter| self.is_complete(filter))
+    }
+
     pub fn get_change_count(&self) -> usize {
         self.changes.len()
     }
@@ -100,7 +128,7 @@ impl Stream {
 
     /// Returns the cursor, unless the shard has confirmed it.
     pub fn find_unsaved_cursor(&self) -> Option<Sequence> {
-        (self.acknowledged > self.saved && !self.get_filters().is_empty()).then_some(self.acknowledged)
+        (self.acknowledged > self.saved && self.find_last_sequence().is_some()).then_some(self.acknowledged)
     }
 
     pub fn mark_saved(&mut self, sequence: Sequence) {
@@ -125,8 +153,17 @@ impl Stream {
     }
 
     fn save_filters(&mut self, link: &mut Link, filters: Option<Vec<Filter>>) {
-        let operation = link.identity.create_operation(DeviceAction::SetFilters(self.group.clone(), filters.clone()));
+        // Before protocol version 6, only this connection knows of the filters that have ended.
+        let is_stored = |filter: &&Filter| filter.end.is_none() || link.context.directory.is_version_6_active();
+        let stored = filters.as_ref().map(|filters| filters.iter().filter(is_stored).cloned().collect());
+        let operation = link.identity.create_operation(DeviceAction::SetFilters(self.group.clone(), stored));
         self.start_call(link, StreamCall::SetFilters(filters), &link.identity.session, operation);
+    }
+
+    /// Saves the filters for which `is_kept` holds, with `added`, and without those that are complete.
+    fn replace_filters(&mut self, link: &mut Link, is_kept: impl Fn(&Filter) -> bool, added: Option<Filter>) {
+        let filters = self.get_filters().iter().filter(|filter| is_kept(filter)).cloned().chain(added);
+        self.save_filters(link, Some(filters.filter(|filter| !self.is_complete(filter)).collect()));
     }
 
     /// Ends the stream's route, and forgets its status.
@@ -138,6 +175,7 @@ impl Stream {
     /// Drops what only the device waits for, because its connection is closing.
     pub fn abandon_device(&mut self, link: &mut Link) {
         self.changes.clear();
+        self.value_reads.clear();
         self.detach(link);
     }
 
@@ -147,9 +185,14 @@ impl Stream {
 
     /// Returns whether a further step may be possible.
     fn take_step(&mut self, link: &mut Link) -> bool {
-        if self.removal == Removal::Acknowledged {
-            self.save_filters(link, Some(Vec::new()));
-        } else if !self.changes.is_empty() && self.removal == Removal::None {
+        if self.continue_removal(link) || self.deliver_values(link) {
+            return true;
+        }
+        if self.has_complete_filter() {
+            self.replace_filters(link, |_| true, None);
+        } else if self.is_removal_unstored() && link.is_serving {
+            // The filters are still those of the ended membership, so no change can start.
+        } else if !self.changes.is_empty() {
             return self.continue_change(link);
         } else if self.filters.as_ref().is_some_and(Vec::is_empty) {
             match self.has_left {
@@ -157,12 +200,43 @@ impl Stream {
                 true => self.save_filters(link, None),
             }
         } else if link.is_serving {
-            self.deliver_through(link, Sequence::MAX);
+            return self.deliver_through(link, Sequence::MAX);
         } else if let Some(sequence) = self.find_unsaved_cursor() {
             let ack = DeviceAck { device: link.identity.device, epoch: link.identity.epoch, sequence };
             self.start_call(link, StreamCall::Ack(sequence), &self.group.clone(), Operation::DeviceAcks(vec![ack]));
         }
         false
+    }
+
+    fn is_removal_unstored(&self) -> bool {
+        self.removal != Removal::None && self.find_stored_removal().is_none()
+    }
+
+    /// Returns whether it has taken a step. A change does not wait for the notice's ack, but stores the notice instead.
+    fn continue_removal(&mut self, link: &mut Link) -> bool {
+        match (self.removal, self.find_stored_removal()) {
+            (Removal::Acknowledged, stored) => {
+                self.removal = Removal::None;
+                self.replace_filters(link, |filter| stored.is_some() && filter.get_last_sequence().is_some(), None);
+            }
+            (Removal::Delivered(last_sequence), None)
+                if !self.changes.is_empty() && link.context.directory.is_version_6_active() =>
+            {
+                let end = Some(FilterEnd::Removed(last_sequence));
+                let notice = Filter { pattern: String::new(), options: 0, first_sequence: 1, end };
+                self.replace_filters(link, |_| false, Some(notice));
+            }
+            (Removal::None, Some(last_sequence)) if link.is_serving => {
+                if !link.window.has_room() {
+                    self.wait_for_window(link);
+                    return false;
+                }
+                self.removal = Removal::Delivered(last_sequence);
+                self.push_delivery(link, Delivery::Removed { last_sequence });
+            }
+            _ => return false,
+        }
+        true
     }
 
     /// Handles the shard's decision on the stream's call, unless that is `superseded`.
@@ -172,11 +246,10 @@ impl Stream {
             (StreamCall::Ack(sequence), _) => self.mark_saved(sequence),
             (_, Err(error)) => self.fail_change(link, error),
             (StreamCall::SetFilters(filters), _) => {
-                if filters.as_ref().is_none_or(Vec::is_empty) {
-                    self.detach(link);
-                    self.end_removal();
-                }
                 self.filters = filters;
+                if self.find_last_sequence().is_none() {
+                    self.detach(link);
+                }
             }
             (StreamCall::Leave, _) => self.has_left = true,
             (call @ (StreamCall::Join | StreamCall::Mark), Ok(response)) => {
@@ -190,20 +263,16 @@ impl Stream {
         }
     }
 
-    fn end_removal(&mut self) {
-        if std::mem::take(&mut self.removal) != Removal::None {
-            self.changes.front_mut().into_iter().for_each(PendingChange::restart);
-        }
-    }
-
     /// Handles the device's ack of a delivery, after which `delivered` was `sequence`. Returns whether a step may follow.
     pub fn handle_ack(&mut self, link: &mut Link, sequence: Sequence) -> bool {
         self.unacknowledged_count -= 1;
-        if self.unacknowledged_count == 0 && self.removal == Removal::Delivered {
+        // No earlier delivery is unacknowledged when a notice is delivered.
+        if matches!(self.removal, Removal::Delivered(_)) {
             self.removal = Removal::Acknowledged;
         }
         self.raise_cursor(link, sequence);
-        self.removal == Removal::Acknowledged || self.filters.is_none()
+        let is_removal_due = self.unacknowledged_count == 0 && !self.is_membership_open();
+        self.removal == Removal::Acknowledged || is_removal_due || self.has_complete_filter()
     }
 
     /// Raises the cursor to `sequence`, or to `delivered` if the device has acknowledged everything.

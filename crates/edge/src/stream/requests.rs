@@ -1,38 +1,28 @@
-//! Adds and removes a stream's filters, one at a time. Meanwhile the stream passes no message beyond the *boundary*, which
-//! is the group's next sequence at an instant of the change. A filter counts once it is in the record.
+//! Adds and ends a stream's filters, one at a time. Meanwhile the stream passes no message beyond the *boundary*, which
+//! is the group's next sequence at an instant of the change. A change counts once it is in the record, and waits only for
+//! the cluster.
 
-use super::{Stream, StreamCall};
+use super::{Stream, StreamCall, ValueRead};
 use crate::connection::Link;
-use crate::subject::get_key_prefix;
-use crate::{Delivery, DeviceEvent, DeviceMessage, Subscribe, matches_subject};
-use listcast_group::device::{DeviceAction, Filter};
-use listcast_group::{Operation, OperationError, Response, Sequence};
-use std::collections::VecDeque;
-use std::sync::Arc;
-
-const VALUE_PAGE_LENGTH: u32 = 64;
+use crate::{DeviceEvent, Subscribe};
+use listcast_group::device::{DeviceAction, Filter, FilterEnd};
+use listcast_group::{OperationError, Sequence};
+use std::collections::BTreeSet;
 
 pub(crate) enum Change {
     Subscribe(Subscribe),
     /// Has the pattern.
     Unsubscribe(String),
-}
-
-/// The retained values that a new filter has yet to get.
-#[derive(Default)]
-struct Values {
-    page: VecDeque<DeviceMessage>,
-    /// The key after which the next page starts.
-    after: Option<String>,
-    is_last_page: bool,
+    /// Has the pattern, unless it drops all filters.
+    Revoke(Option<String>),
 }
 
 pub(super) struct PendingChange {
     token: u64,
     change: Change,
     boundary: Option<Sequence>,
-    /// Present once a subscribe is answered.
-    values: Option<Values>,
+    /// Whether it has added a filter that the session did not have.
+    is_new_filter: bool,
 }
 
 impl PendingChange {
@@ -42,16 +32,42 @@ impl PendingChange {
     }
 }
 
+fn is_current_filter(filter: &Filter, pattern: &str) -> bool {
+    filter.end.is_none() && filter.pattern == pattern
+}
+
 impl Stream {
     pub fn push_change(&mut self, token: u64, change: Change) {
-        self.changes.push_back(PendingChange { token, change, boundary: None, values: None });
+        self.changes.push_back(PendingChange { token, change, boundary: None, is_new_filter: false });
     }
 
-    /// Returns the number of filters if every pending subscribe adds one.
-    pub fn count_possible_filters(&self) -> usize {
-        let is_new =
-            |pending: &&PendingChange| matches!(pending.change, Change::Subscribe(_)) && pending.values.is_none();
-        self.get_filters().len() + self.changes.iter().filter(is_new).count()
+    /// Returns the patterns of the filters without an end, once every pending change has succeeded.
+    pub fn list_future_patterns(&self) -> BTreeSet<&str> {
+        let filters = self.get_filters().iter().filter(|filter| filter.end.is_none());
+        let mut patterns = BTreeSet::from_iter(filters.map(|filter| filter.pattern.as_str()));
+        for pending in &self.changes {
+            match &pending.change {
+                Change::Subscribe(request) => _ = patterns.insert(&request.pattern),
+                Change::Unsubscribe(pattern) | Change::Revoke(Some(pattern)) => _ = patterns.remove(pattern.as_str()),
+                Change::Revoke(None) => patterns.clear(),
+            }
+        }
+        patterns
+    }
+
+    /// Returns the stored filters, and those of the pending subscribes, which match nothing yet.
+    pub fn iter_requested_filters(&self) -> impl Iterator<Item = Filter> {
+        let requested = self.changes.iter().filter_map(|pending| match pending.change {
+            Change::Subscribe(Subscribe { ref pattern, options, .. }) => {
+                Some(Filter { pattern: pattern.clone(), options, first_sequence: Sequence::MAX, end: None })
+            }
+            _ => None,
+        });
+        self.get_filters().iter().cloned().chain(requested)
+    }
+
+    fn find_filter(&self, pattern: &str) -> Option<&Filter> {
+        self.get_filters().iter().find(|filter| is_current_filter(filter, pattern))
     }
 
     pub(super) fn set_boundary(&mut self, boundary: Sequence) {
@@ -65,7 +81,8 @@ impl Stream {
         }
     }
 
-    fn finish_change(&mut self) -> bool {
+    fn finish_change(&mut self, link: &mut Link, answer: DeviceEvent) -> bool {
+        link.push_event(answer);
         self.changes.pop_front();
         self.changes.shrink_to_fit();
         true
@@ -73,11 +90,11 @@ impl Stream {
 
     /// Takes a step of the first change, and returns whether a further step may be possible.
     pub(super) fn continue_change(&mut self, link: &mut Link) -> bool {
-        let PendingChange { token, ref change, boundary, ref values } = self.changes[0];
+        let PendingChange { token, ref change, boundary, .. } = self.changes[0];
         match change {
-            Change::Subscribe(_) if values.is_some() => self.deliver_values(link),
             Change::Subscribe(request) => self.continue_subscribe(link, token, &request.clone(), boundary),
             Change::Unsubscribe(pattern) => self.continue_unsubscribe(link, token, &pattern.clone(), boundary),
+            Change::Revoke(pattern) => self.continue_revocation(link, token, pattern.clone()),
         }
     }
 
@@ -88,92 +105,73 @@ impl Stream {
         request: &Subscribe,
         boundary: Option<Sequence>,
     ) -> bool {
-        let &Subscribe { ref pattern, options, needs_values, creates_group, .. } = request;
-        let existing = self.get_filters().iter().find(|filter| filter.pattern == *pattern);
-        match (&self.filters, boundary) {
-            (None, _) => self.save_filters(link, Some(Vec::new())),
-            (Some(filters), None) if filters.is_empty() => {
+        let &Subscribe { ref pattern, options, needs_values, repeats_values, creates_group, .. } = request;
+        match (boundary, self.find_filter(pattern)) {
+            _ if self.filters.is_none() => self.save_filters(link, Some(Vec::new())),
+            (None, _) if self.find_last_sequence().is_none() => {
                 self.has_left = false;
                 self.call_group(link, StreamCall::Join, DeviceAction::Join { creates_group });
             }
-            (Some(_), None) => self.call_group(link, StreamCall::Mark, DeviceAction::Mark),
-            (Some(_), Some(_)) if existing.is_some_and(|filter| filter.options == options) => {
-                link.push_event(DeviceEvent::Subscribed(token, Ok(existing.map_or(0, |filter| filter.first_sequence))));
-                // The page starts after the greatest key that is certainly below the prefix.
-                let mut after = get_key_prefix(pattern).to_owned();
-                let after = after.pop().map(|_| after);
-                self.changes[0].values = Some(Values { after, is_last_page: !needs_values, ..Values::default() });
-                return true;
+            (None, _) => {
+                // The notice of a removal would end the new filter too, so it goes first unless it waits for the device.
+                if !(self.has_current_status(link) && self.is_membership_open()) {
+                    let has_step = self.deliver_through(link, Sequence::MAX);
+                    if has_step || (self.unacknowledged_count == 0 && !self.is_blocked) {
+                        return has_step;
+                    }
+                }
+                self.call_group(link, StreamCall::Mark, DeviceAction::Mark);
             }
-            (Some(filters), Some(boundary)) => {
+            (Some(boundary), Some(&Filter { options: stored_options, first_sequence, .. }))
+                if stored_options == options =>
+            {
+                // A read that is unfinished starts again, so that a device which sends no acks has one per filter.
+                let index = self.value_reads.iter().position(|read| read.pattern == *pattern);
+                let was_reading = index.and_then(|index| self.value_reads.remove(index)).is_some();
+                if was_reading || (needs_values && (repeats_values || self.changes[0].is_new_filter)) {
+                    self.value_reads.push_back(ValueRead::new(pattern.clone(), options, boundary));
+                }
+                return self.finish_change(link, DeviceEvent::Subscribed(token, Ok(first_sequence)));
+            }
+            (Some(boundary), existing) => {
                 let first_sequence = existing.map_or(boundary, |filter| filter.first_sequence);
-                let others = filters.iter().filter(|filter| filter.pattern != *pattern).cloned();
-                let filters = others.chain([Filter { pattern: pattern.clone(), options, first_sequence }]).collect();
-                self.save_filters(link, Some(filters));
+                self.changes[0].is_new_filter = existing.is_none();
+                let added = Filter { pattern: pattern.clone(), options, first_sequence, end: None };
+                self.replace_filters(link, |filter| !is_current_filter(filter, pattern), Some(added));
             }
         }
         false
     }
 
     fn continue_unsubscribe(&mut self, link: &mut Link, token: u64, pattern: &str, boundary: Option<Sequence>) -> bool {
-        let last_sequence = boundary.map(|boundary| boundary.saturating_sub(1));
-        if self.get_filters().iter().all(|filter| filter.pattern != pattern) {
-            link.push_event(DeviceEvent::Unsubscribed(token, last_sequence));
-            return self.finish_change();
-        }
-        match last_sequence {
-            None => self.call_group(link, StreamCall::Mark, DeviceAction::Mark),
-            Some(last_sequence) if self.delivered < last_sequence => {
-                self.deliver_through(link, last_sequence);
-                return self.delivered >= last_sequence;
-            }
-            Some(_) => {
-                let others = self.get_filters().iter().filter(|filter| filter.pattern != pattern);
-                self.save_filters(link, Some(others.cloned().collect()));
+        self.value_reads.retain(|read| read.pattern != pattern);
+        match (self.find_filter(pattern).cloned(), boundary.map(|boundary| boundary.saturating_sub(1))) {
+            (None, last_sequence) => return self.finish_change(link, DeviceEvent::Unsubscribed(token, last_sequence)),
+            (Some(_), None) => self.call_group(link, StreamCall::Mark, DeviceAction::Mark),
+            (Some(filter), Some(last_sequence)) => {
+                // What can be delivered at once precedes the answer.
+                if self.deliver_through(link, last_sequence) {
+                    return true;
+                }
+                let ended = Filter { end: Some(FilterEnd::Unsubscribed(last_sequence)), ..filter };
+                self.replace_filters(link, |filter| !is_current_filter(filter, pattern), Some(ended));
             }
         }
         false
     }
 
-    fn deliver_values(&mut self, link: &mut Link) -> bool {
-        let Some(PendingChange { change: Change::Subscribe(request), values: Some(values), .. }) =
-            self.changes.front_mut()
-        else {
-            unreachable!("only an answered subscribe has values")
+    fn continue_revocation(&mut self, link: &mut Link, token: u64, pattern: Option<String>) -> bool {
+        self.value_reads.retain(|read| pattern.as_ref().is_some_and(|pattern| read.pattern != *pattern));
+        let is_kept = |filter: &Filter| {
+            pattern.as_ref().is_some_and(|pattern| filter.pattern != *pattern || filter.get_last_sequence().is_none())
         };
-        if values.page.is_empty() && values.is_last_page {
-            return self.finish_change();
+        if self.get_filters().iter().all(is_kept) {
+            return self.finish_change(link, DeviceEvent::Unsubscribed(token, None));
         }
-        if values.page.is_empty() {
-            let operation = Operation::ReadState { after: values.after.clone(), limit: VALUE_PAGE_LENGTH };
-            self.start_call(link, StreamCall::ReadValues, &self.group.clone(), operation);
-            return false;
+        if pattern.is_none() {
+            self.removal = super::Removal::None;
         }
-        let options = request.options;
-        let Some(value) = values.page.pop_front_if(|_| link.window.has_room()) else {
-            self.wait_for_window(link);
-            return false;
-        };
-        self.push_delivery(link, Delivery::Value(Arc::new(value), options));
-        true
-    }
-
-    /// Takes a page of values. A group without values refuses the read. A value from the boundary on arrives as a message.
-    pub(super) fn handle_values(&mut self, response: Option<Response>) {
-        let Some(PendingChange { change: Change::Subscribe(request), values: Some(values), boundary, .. }) =
-            self.changes.front_mut()
-        else {
-            return;
-        };
-        let Some(Response::State(page)) = response else { return values.is_last_page = true };
-        let prefix = get_key_prefix(&request.pattern);
-        values.after = page.next_after.filter(|key| key.as_str() < prefix || key.starts_with(prefix));
-        values.is_last_page = values.after.is_none();
-        let messages = page
-            .entries
-            .into_iter()
-            .filter(|entry| Some(entry.sequence) < *boundary && !entry.is_deleted)
-            .map(DeviceMessage::from);
-        values.page = messages.filter(|message| matches_subject(&request.pattern, &message.headers.subject)).collect();
+        self.replace_filters(link, is_kept, None);
+        false
     }
 }

@@ -1,8 +1,8 @@
 //! Sends a device's deliveries as PUBLISH packets, and turns their PUBACKs into cumulative acks.
 
-use super::Connection;
-use super::filters::{FilterOptions, has_filter};
-use crate::exchanges::{FIRST_PACKET_ID, MAX_DELIVERY_COUNT, MAX_GROUP_COUNT};
+use super::filters::{FilterOptions, is_gap_group};
+use super::{Connection, Phase};
+use crate::exchanges::{MAX_DELIVERY_COUNT, MAX_GROUP_COUNT, RESTORE_PACKET_ID};
 use crate::message::read_properties;
 use crate::topic::{GAP_TOPIC, join_topic, sanitize_topic};
 use crate::user::find_session_user;
@@ -15,7 +15,8 @@ use std::collections::VecDeque;
 use std::num::NonZeroU16;
 use std::time::Instant;
 
-const PACKET_ID_COUNT: u64 = FIRST_PACKET_ID.get() as u64 - 1;
+/// A connection reserves twice as many identifiers at QoS 1 as its window needs, and at least this many.
+const MIN_PACKET_ID_COUNT: u16 = 256;
 /// The user properties that the node sets for a client that asks for them. A sender cannot forge them.
 const METADATA_NAMES: [&str; 3] = ["group", "position", "sender"];
 
@@ -30,24 +31,30 @@ enum Progress {
 }
 
 /// The deliveries after the last that the device has acknowledged. The ID of each determines its identifier at QoS 1.
-#[derive(Default)]
 pub(super) struct Window {
     acknowledged_id: DeliveryId,
     deliveries: VecDeque<Progress>,
-}
-
-fn get_packet_id(id: DeliveryId) -> NonZeroU16 {
-    NonZeroU16::MIN.saturating_add(((id - 1) % PACKET_ID_COUNT) as u16)
+    /// The later ones, which wait for room in the output, or for an identifier.
+    unsent: VecDeque<(GroupName, Delivery)>,
+    /// The connection's identifiers at QoS 1, once it has reserved them.
+    first_packet_id: Option<NonZeroU16>,
+    packet_id_count: u16,
 }
 
 impl Window {
+    pub fn new(size: u32) -> Self {
+        let (deliveries, unsent) = Default::default();
+        let packet_id_count = MIN_PACKET_ID_COUNT.max(2 * size as u16);
+        Self { acknowledged_id: 0, deliveries, unsent, first_packet_id: None, packet_id_count }
+    }
+
     /// Handles a PUBACK. One for no open packet is ignored.
-    pub fn finish_packet(&mut self, packet_id: NonZeroU16) {
-        let index = (u64::from(packet_id.get()) - 1 + PACKET_ID_COUNT - self.acknowledged_id % PACKET_ID_COUNT)
-            % PACKET_ID_COUNT;
-        if let Some(progress @ Progress::AwaitsAck) = self.deliveries.get_mut(index as usize)
-            && packet_id < FIRST_PACKET_ID
-        {
+    fn finish_packet(&mut self, packet_id: NonZeroU16) {
+        let offset = self.first_packet_id.and_then(|first| packet_id.get().checked_sub(first.get()));
+        let Some(offset) = offset.filter(|&offset| offset < self.packet_id_count) else { return };
+        let count = u64::from(self.packet_id_count);
+        let index = (u64::from(offset) + count - self.acknowledged_id % count) % count;
+        if let Some(progress @ Progress::AwaitsAck) = self.deliveries.get_mut(index as usize) {
             *progress = Progress::Finished;
         }
     }
@@ -67,24 +74,72 @@ impl Window {
 }
 
 impl Connection {
-    pub(super) fn handle_delivery(&mut self, now: Instant, id: DeliveryId, group: &GroupName, delivery: Delivery) {
-        assert_eq!(
-            id,
-            self.window.acknowledged_id + self.window.deliveries.len() as u64 + 1,
-            "deliveries are consecutive"
-        );
-        if self.exchanges.count_deliveries() >= MAX_DELIVERY_COUNT {
-            return self.end_session(now, format!("{MAX_DELIVERY_COUNT} deliveries await their PUBCOMP"));
+    pub(super) fn handle_delivery(&mut self, now: Instant, id: DeliveryId, group: GroupName, delivery: Delivery) {
+        let Window { acknowledged_id, deliveries, unsent, .. } = &mut self.window;
+        assert_eq!(id, *acknowledged_id + (deliveries.len() + unsent.len()) as u64 + 1, "deliveries are consecutive");
+        unsent.push_back((group, delivery));
+        self.send_deliveries(now);
+    }
+
+    pub(super) fn handle_ack(&mut self, packet_id: NonZeroU16) {
+        if packet_id == RESTORE_PACKET_ID && self.exchanges.is_restore_unreported() {
+            self.exchanges.mark_restore_reported();
+            self.needs_start = true;
         }
+        self.window.finish_packet(packet_id);
+    }
+
+    /// Sends the waiting deliveries while the output has room. They have a queue of their own, so that they delay no answer.
+    pub(super) fn send_deliveries(&mut self, now: Instant) {
+        while matches!(self.phase, Phase::Open)
+            && self.has_output_room()
+            && let Some((group, delivery)) = self.window.unsent.pop_front()
+        {
+            if self.exchanges.count_deliveries() >= MAX_DELIVERY_COUNT {
+                return self.end_session(now, format!("{MAX_DELIVERY_COUNT} deliveries await their PUBCOMP"));
+            }
+            let options = match &delivery {
+                Delivery::Message(_, options) => &options[..],
+                Delivery::Value(_, options) => std::slice::from_ref(options),
+                Delivery::Gap { .. } | Delivery::Removed { .. } => &[],
+            };
+            if options.iter().any(|&bits| FilterOptions(bits).get_qos() == QoS::ExactlyOnce)
+                && !self.exchanges.has_free_id()
+            {
+                self.window.unsent.push_front((group, delivery));
+                let packet_ids = self.exchanges.release_unknown_ids();
+                return self.send_releases(packet_ids);
+            }
+            self.send_delivery(now, &group, delivery);
+        }
+        if self.window.unsent.is_empty() {
+            self.window.unsent.shrink_to(1);
+        }
+    }
+
+    /// Returns the first of the connection's identifiers at QoS 1.
+    pub(super) fn reserve_packet_ids(&mut self) -> NonZeroU16 {
+        let Window { first_packet_id, packet_id_count, .. } = &mut self.window;
+        *first_packet_id.get_or_insert_with(|| self.exchanges.reserve_packet_ids(*packet_id_count))
+    }
+
+    /// Returns the identifier that the next delivery has at QoS 1.
+    fn get_packet_id(&mut self) -> NonZeroU16 {
+        let Window { acknowledged_id, ref deliveries, packet_id_count, .. } = self.window;
+        let offset = (acknowledged_id + deliveries.len() as u64) % u64::from(packet_id_count);
+        self.reserve_packet_ids().saturating_add(offset as u16)
+    }
+
+    fn send_delivery(&mut self, now: Instant, group: &GroupName, delivery: Delivery) {
         let notice = match delivery {
             Delivery::Message(message, options) => {
-                return self.send_message((now, id), group, &message, &options, false);
+                return self.send_message(now, group, &message, &options, false);
             }
             Delivery::Value(message, options) => {
-                return self.send_message((now, id), group, &message, &[options], true);
+                return self.send_message(now, group, &message, &[options], true);
             }
             // A restore skips sequences even in the group that only stores the subscription of the gap topic.
-            Delivery::Gap { .. } if group.as_str().starts_with(GAP_TOPIC) => {
+            Delivery::Gap { .. } if is_gap_group(group) => {
                 return self.window.deliveries.push_back(Progress::Finished);
             }
             Delivery::Gap { first_sequence, last_sequence, reason } => {
@@ -92,27 +147,28 @@ impl Connection {
                 json!({ "group": group, "reason": reason, "first_sequence": first_sequence, "last_sequence": last_sequence })
             }
             Delivery::Removed { last_sequence } => {
-                self.pass_deliveries(group, Sequence::MAX);
+                self.is_gap_subscribed &= !is_gap_group(group);
+                self.pass_deliveries(group, last_sequence.unwrap_or(Sequence::MAX));
                 json!({ "group": group, "reason": "removed", "last_sequence": last_sequence })
             }
         };
-        if self.filters.iter().all(|filter| filter.target.group != *group) {
-            return self.window.deliveries.push_back(Progress::Finished);
-        }
-        if notice["reason"] == "removed" {
-            self.filters.retain(|filter| filter.target.group != *group);
-        }
+        let packet_id = self.get_packet_id();
+        self.window.deliveries.push_back(Progress::AwaitsAck);
+        self.send_notice(now, packet_id, &notice);
+    }
+
+    /// Ends the session if the client cannot get `notice`.
+    pub(super) fn send_notice(&mut self, now: Instant, packet_id: NonZeroU16, notice: &serde_json::Value) {
         let publish = Publish {
             dup: false,
             retain: false,
             qos: QoS::AtLeastOnce,
             topic: GAP_TOPIC.into(),
-            packet_id: Some(get_packet_id(id)),
+            packet_id: Some(packet_id),
             payload: notice.to_string().into(),
             properties: None,
         };
-        let is_subscribed = self.filters.iter().any(|filter| *filter.text == *GAP_TOPIC);
-        self.window.deliveries.push_back(Progress::AwaitsAck);
+        let is_subscribed = self.is_gap_subscribed || self.requests.has_gap_subscribe();
         if !is_subscribed || !self.send_packet(Packet::Publish(publish.into())) {
             self.end_session(now, format!("it has no subscription of {GAP_TOPIC} for the notice {notice}"));
         }
@@ -120,7 +176,7 @@ impl Connection {
 
     fn send_message(
         &mut self,
-        (now, id): (Instant, DeliveryId),
+        now: Instant,
         group: &GroupName,
         message: &DeviceMessage,
         options: &[u64],
@@ -131,19 +187,14 @@ impl Connection {
         self.pass_deliveries(group, sequence.saturating_sub(1));
         let time_ms = self.start_time.1 + (now - self.start_time.0).as_millis() as u64;
         let publish = self.create_publish(time_ms, group, message, options, is_value);
-        let progress = publish.and_then(|publish| self.send_publish(id, (group.get_hash(), sequence), publish));
+        let progress = publish.and_then(|publish| self.send_publish((group.get_hash(), sequence), publish));
         self.window.deliveries.push_back(progress.unwrap_or(Progress::Finished));
         self.pass_deliveries(group, sequence);
     }
 
     /// Returns `None` if the client has the message already, or it exceeds the client's Maximum Packet Size. MQTT requires
     /// that such a message is dropped.
-    fn send_publish(
-        &mut self,
-        id: DeliveryId,
-        (group, sequence): (u64, Sequence),
-        mut publish: Publish,
-    ) -> Option<Progress> {
+    fn send_publish(&mut self, (group, sequence): (u64, Sequence), mut publish: Publish) -> Option<Progress> {
         let inherited_id = self.exchanges.resume_delivery(group, sequence);
         let (packet_id, progress) = match (inherited_id, publish.qos) {
             (Some(packet_id), _) => {
@@ -151,7 +202,7 @@ impl Connection {
                 (Some(packet_id), Progress::AwaitsCompletion(packet_id))
             }
             (None, QoS::AtMostOnce) => (None, Progress::AwaitsWrite),
-            (None, QoS::AtLeastOnce) => (Some(get_packet_id(id)), Progress::AwaitsAck),
+            (None, QoS::AtLeastOnce) => (Some(self.get_packet_id()), Progress::AwaitsAck),
             (None, QoS::ExactlyOnce) if sequence > 0 && self.exchanges.is_received(group, sequence) => return None,
             (None, QoS::ExactlyOnce) => {
                 let packet_id = self.exchanges.open_delivery(group, sequence);
@@ -172,18 +223,19 @@ impl Connection {
     }
 
     /// The first topics get the client's aliases, and keep them.
-    fn send_with_alias(&mut self, mut publish: Publish) -> bool {
+    fn send_with_alias(&mut self, publish: Publish) -> bool {
         let index = self.aliased_topics.iter().take_while(|topic| **topic != publish.topic).count();
-        if index >= self.max_alias_count.into() {
-            return self.send_packet(Packet::Publish(publish.into()));
+        if index < self.max_alias_count.into() {
+            let new_topic = (index == self.aliased_topics.len()).then(|| publish.topic.clone());
+            let mut aliased = Publish { topic: new_topic.clone().unwrap_or_default(), ..publish.clone() };
+            aliased.properties.get_or_insert_default().topic_alias = NonZeroU16::new(index as u16 + 1);
+            if self.send_packet(Packet::Publish(aliased.into())) {
+                self.aliased_topics.extend(new_topic);
+                return true;
+            }
         }
-        publish.properties.get_or_insert_default().topic_alias = NonZeroU16::new(index as u16 + 1);
-        let topic = std::mem::take(&mut publish.topic);
-        let new_topic = (index == self.aliased_topics.len()).then_some(topic);
-        let is_sent = self
-            .send_packet(Packet::Publish(Publish { topic: new_topic.clone().unwrap_or_default(), ..publish }.into()));
-        self.aliased_topics.extend(new_topic.filter(|_| is_sent));
-        is_sent
+        // The alias may have made the packet too large.
+        self.send_packet(Packet::Publish(publish.into()))
     }
 
     fn pass_deliveries(&mut self, group: &GroupName, sequence: Sequence) {
@@ -198,10 +250,12 @@ impl Connection {
     }
 
     pub(super) fn handle_received(&mut self, PublishAck { packet_id, reason_code, .. }: PublishAck) {
-        if self.exchanges.count_groups() >= MAX_GROUP_COUNT {
-            self.exchanges.forget_groups(|group| has_filter(&self.filters, group));
-        }
+        let group_count = self.exchanges.count_groups();
         let is_open = self.exchanges.receive_delivery(packet_id);
+        // The answer shows which groups can be forgotten.
+        if self.exchanges.count_groups() > group_count.max(MAX_GROUP_COUNT) {
+            self.requests.push_listing();
+        }
         // The client's refusal ends the exchange.
         if reason_code as u8 >= 0x80 {
             return self.complete_delivery(packet_id);
@@ -232,15 +286,15 @@ impl Connection {
         let is_namespace = options.clone().any(|options| options.has_flag(FilterOptions::IS_NAMESPACE));
         let topic =
             sanitize_topic(join_topic(&self.policy.topic_prefix, group, &message.headers.subject, is_namespace));
-        if self.has_revoked_filters && self.grant.check_subscribe(&topic).is_err() {
-            return None;
-        }
         let is_local = message.headers.session.as_deref() == Some(self.session.as_str());
         let options = options.filter(|options| {
             !(is_local && options.has_flag(FilterOptions::NO_LOCAL)
                 || topic.starts_with('$') && options.has_flag(FilterOptions::SKIPS_SYSTEM_TOPICS))
         });
-        let (published_qos, properties) = read_properties(message, time_ms).filter(|_| !message.is_deleted)?;
+        // A delivery at QoS 2 that has started does not expire.
+        let is_started = || !is_value && self.exchanges.find_inherited_id(group.get_hash(), message.sequence).is_some();
+        let (published_qos, properties) =
+            read_properties(message, time_ms, is_started).filter(|_| !message.is_deleted)?;
         let qos = options.clone().map(FilterOptions::get_qos).max()?.min(published_qos);
         let keeps_retain = options.clone().any(|options| options.has_flag(FilterOptions::RETAIN_AS_PUBLISHED));
         let mut properties =

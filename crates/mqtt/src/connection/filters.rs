@@ -1,7 +1,7 @@
-//! The subscriptions of a session.
+//! Translates the subscriptions of a session. Only its edge has a list of them.
 
-use super::Connection;
 use super::requests::{Command, Request};
+use super::{Connection, Phase};
 use crate::refusal::{Reason, Refusal};
 use crate::topic::{GAP_TOPIC, Target, check_filter, find_target, join_topic};
 use listcast_edge::{Filter, MAX_SUBSCRIPTION_COUNT, Subscribe, get_device_id};
@@ -49,15 +49,13 @@ impl FilterOptions {
     }
 }
 
-/// A filter that the session has, or has asked for.
-pub(super) struct StoredFilter {
-    pub text: Box<str>,
-    pub target: Target,
+/// Returns a test of whether a group with a given hash has one of `filters`.
+pub(super) fn create_group_test(filters: &[(GroupName, Filter)]) -> impl Fn(u64) -> bool {
+    |hash| filters.iter().any(|(group, _)| group.get_hash() == hash)
 }
 
-/// Returns whether a group with the hash `group` has one of `filters`.
-pub(super) fn has_filter(filters: &[StoredFilter], group: u64) -> bool {
-    filters.iter().any(|filter| filter.target.group.get_hash() == group)
+pub(super) fn is_gap_group(group: &GroupName) -> bool {
+    group.as_str().starts_with(GAP_TOPIC)
 }
 
 impl Connection {
@@ -72,35 +70,57 @@ impl Connection {
             return Ok(self.get_gap_target());
         }
         check_filter(filter)?;
-        self.grant.check_subscribe(filter)?;
         find_target(&self.policy.tenancy, &self.policy.topic_prefix, filter)
     }
 
-    /// Takes the filters of the claimed session, and removes those that the token does not cover.
-    pub(super) fn load_filters(&mut self, subscriptions: Vec<(GroupName, Filter)>) {
-        self.filters.reserve_exact(subscriptions.len());
-        for (group, Filter { pattern, options, .. }) in subscriptions {
-            let is_namespace = FilterOptions(options).has_flag(FilterOptions::IS_NAMESPACE);
-            let text = match group.as_str().starts_with(GAP_TOPIC) {
-                true => GAP_TOPIC.into(),
-                false => join_topic(&self.policy.topic_prefix, &group, &pattern, is_namespace),
-            };
-            if text == GAP_TOPIC || self.grant.check_subscribe(&text).is_ok() {
-                self.filters
-                    .push(StoredFilter { text: text.into(), target: Target { group, subject: pattern, is_namespace } });
-            } else {
-                self.has_revoked_filters = true;
-                self.requests.push_request(Request::Revocation, Ok(Command::Unsubscribe(group, pattern)));
-            }
+    fn check_subscribe(&self, filter: &str) -> Result<(), Refusal> {
+        if filter == GAP_TOPIC {
+            Ok(())
+        } else {
+            check_filter(filter).and_then(|()| self.grant.check_subscribe(filter))
         }
     }
 
-    /// Ends the session if a change of the namespaces has moved the topics of a filter to another group.
-    pub(super) fn verify_filters(&mut self, now: Instant) {
-        let is_moved = |filter: &&StoredFilter| self.find_filter_target(&filter.text).as_ref() != Ok(&filter.target);
-        if let Some(filter) = self.filters.iter().find(is_moved) {
-            self.end_session(now, format!("the filter {:?} now belongs to another group", filter.text));
+    /// Returns the text with which the client has subscribed to `filter`, and its target at that time.
+    fn describe_filter(&self, group: &GroupName, filter: &Filter) -> (String, Target) {
+        let is_namespace = FilterOptions(filter.options).has_flag(FilterOptions::IS_NAMESPACE);
+        let text = match is_gap_group(group) {
+            true => GAP_TOPIC.into(),
+            false => join_topic(&self.policy.topic_prefix, group, &filter.pattern, is_namespace),
+        };
+        (text, Target { group: group.clone(), subject: filter.pattern.clone(), is_namespace })
+    }
+
+    /// Drops those of the session's `filters` that the token does not cover, and returns the others.
+    pub(super) fn revoke_filters(&mut self, mut filters: Vec<(GroupName, Filter)>) -> Vec<(GroupName, Filter)> {
+        filters.retain(|(group, filter)| {
+            let (text, Target { group, subject, .. }) = self.describe_filter(group, filter);
+            let is_kept =
+                filter.get_last_sequence().is_none() || text == GAP_TOPIC || self.grant.check_subscribe(&text).is_ok();
+            if !is_kept {
+                self.requests.push_request(Request::Internal, Ok(Command::Revoke(group, Some(subject))));
+            }
+            is_kept
+        });
+        filters
+    }
+
+    /// Returns why the session must end, if a change of the namespaces has moved one of `filters` to another group.
+    pub(super) fn find_moved_filter(&self, filters: &[(GroupName, Filter)]) -> Option<String> {
+        let filters = filters.iter().filter(|(_, filter)| filter.end.is_none());
+        let mut filters = filters.map(|(group, filter)| self.describe_filter(group, filter));
+        let (text, _) = filters.find(|(text, target)| self.find_filter_target(text).as_ref() != Ok(target))?;
+        Some(format!("the filter {text:?} now belongs to another group"))
+    }
+
+    pub(super) fn handle_filters(&mut self, now: Instant, token: u64, filters: &[(GroupName, Filter)]) {
+        self.exchanges.forget_groups(create_group_test(filters));
+        match (self.find_moved_filter(filters), &mut self.phase) {
+            (None, _) => {}
+            (cause, Phase::Claiming(claim)) => claim.end_cause = cause,
+            (Some(cause), _) => self.end_session(now, cause),
         }
+        self.handle_answer(now, token, Ok(true));
     }
 
     fn check_filter_count(&self, count: usize) -> Result<(), Refusal> {
@@ -114,28 +134,16 @@ impl Connection {
         self.check_filter_count(count)?;
         (0..count).try_for_each(|_| self.user.count_request(now, self.grant.max_rate))?;
         for (index, (filter, options)) in packet.topic_filters.into_iter().enumerate() {
-            let is_new = self.filters.iter().all(|stored| *stored.text != *filter);
-            let command = self.find_filter_target(&filter).and_then(|target| {
-                if is_new {
-                    self.check_filter_count(self.filters.len() + 1)?;
-                    self.filters.reserve_exact(1);
-                    self.filters.push(StoredFilter { text: (*filter).into(), target: target.clone() });
-                }
-                let needs_values = match options.retain_handling {
-                    RetainHandling::AtSubscribe => true,
-                    RetainHandling::AtSubscribeNew => is_new,
-                    RetainHandling::NoAtSubscribe => false,
-                };
-                let options = FilterOptions::new(&filter, &target, options, packet.id).0;
-                Ok(Command::Subscribe(Subscribe {
-                    options,
-                    needs_values,
+            let command = self.check_subscribe(&filter).and_then(|()| self.find_filter_target(&filter)).map(|target| {
+                Command::Subscribe(Subscribe {
+                    options: FilterOptions::new(&filter, &target, options, packet.id).0,
+                    needs_values: options.retain_handling != RetainHandling::NoAtSubscribe,
+                    repeats_values: options.retain_handling == RetainHandling::AtSubscribe,
                     ..Subscribe::new(target.group, target.subject)
-                }))
+                })
             });
             let packet_id = (index + 1 == count).then_some(packet.packet_id);
-            let request =
-                Request::Subscribe { packet_id, qos: options.qos, new_filter: is_new.then(|| (*filter).into()) };
+            let request = Request::Subscribe { packet_id, qos: options.qos, is_gap_topic: filter == GAP_TOPIC };
             self.requests.push_request(request, command);
         }
         self.write_answers(now);
@@ -147,13 +155,13 @@ impl Connection {
         self.check_filter_count(count)?;
         (0..count).try_for_each(|_| self.user.count_request(now, self.grant.max_rate))?;
         for (index, filter) in packet.topic_filters.into_iter().enumerate() {
-            let request = Request::Unsubscribe { packet_id: (index + 1 == count).then_some(packet.packet_id) };
-            match self.filters.iter().position(|stored| *stored.text == *filter) {
-                Some(index) => {
-                    let Target { group, subject, .. } = self.filters.remove(index).target;
+            let packet_id = (index + 1 == count).then_some(packet.packet_id);
+            let request = Request::Unsubscribe { packet_id, is_gap_topic: filter == GAP_TOPIC };
+            match self.find_filter_target(&filter) {
+                Ok(Target { group, subject, .. }) => {
                     self.requests.push_request(request, Ok(Command::Unsubscribe(group, subject)));
                 }
-                None => self.requests.push_answered(request, false),
+                Err(_) => self.requests.push_answered(request, false),
             }
         }
         self.write_answers(now);

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// The window of a client that names no Receive Maximum.
 const DEFAULT_WINDOW: u32 = 128;
+/// The time in which a session's connection on another node can read its last packets, and end.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most topics that a connection replaces by aliases.
 const MAX_ALIAS_COUNT: u16 = 16;
 /// With this user property in its CONNECT, a client gets the group, the position and the sender of each message.
@@ -58,6 +60,8 @@ impl Handshake {
             expiry: convert_expiry(connect.session_expiry_interval_secs),
             will: connect.last_will.map(|will| convert_will(will, &grant, policy)).transpose()?,
             window: connect.receive_max.map_or(DEFAULT_WINDOW, |count| MAX_WINDOW.min(count.get().into())),
+            is_paused: true,
+            takeover_timeout: TAKEOVER_TIMEOUT,
         };
         let retention_seconds = u32::try_from(policy.retention.as_secs()).unwrap_or(u32::MAX);
         let answer = ConnectAck {

@@ -4,6 +4,7 @@ mod deliveries;
 mod filters;
 mod handshake;
 mod requests;
+mod session;
 #[cfg(test)]
 mod tests;
 
@@ -15,13 +16,13 @@ use crate::user::User;
 use bytes::BytesMut;
 use bytestring::ByteString;
 use deliveries::Window;
-use filters::StoredFilter;
 pub use handshake::Handshake;
 use listcast_directory::Tenancy;
-use listcast_edge::{DeviceCommand, DeviceEvent, Filter};
+use listcast_edge::{DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
 use listcast_group::GroupName;
 use requests::{RECEIVE_MAXIMUM, RequestQueue};
-use rmqtt_codec::v5::{ConnectAck, Disconnect, DisconnectReasonCode, Packet};
+use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet};
+use session::{Claim, Confirmation};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,8 +30,10 @@ use std::time::{Duration, Instant};
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 /// The time in which a closing connection saves its requests and acks. Its device continues without it afterwards.
 pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
-/// With this much unwritten output, the connection takes no event, and its device is served later from its cursor.
+/// With this much unwritten output, the connection sends no delivery.
 const MAX_OUTPUT_BYTES: usize = 32 << 10;
+/// The same, for the output that waits for a save of the exchanges.
+const MAX_HELD_BYTES: usize = 256 << 10;
 /// What a packet may have besides its payload: the topic and the properties, or a token, or many filters.
 const PACKET_OVERHEAD_BYTES: u32 = 64 << 10;
 
@@ -56,6 +59,10 @@ impl Policy {
     }
 }
 
+fn create_takeover_refusal() -> Refusal {
+    Reason::TakenOver.with_message("the session has another connection")
+}
+
 struct Closing {
     deadline: Instant,
     /// The command that follows the requests, until it is issued.
@@ -67,11 +74,11 @@ struct Closing {
 }
 
 enum Phase {
-    /// Waits for the session. It has the CONNACK.
-    Claiming(Box<ConnectAck>),
+    Claiming(Box<Claim>),
     Open,
     Closing(Box<Closing>),
-    Finished,
+    /// Has the command that ends the device, if the close has timed out before it.
+    Finished(Option<Box<DeviceCommand>>),
 }
 
 /// Translates between the packets of a client and the commands and events of its device.
@@ -89,8 +96,11 @@ pub struct Connection {
     exchanges: Exchanges<BytesMut>,
     /// The size of the packets that `exchanges` holds.
     held_bytes: usize,
-    /// Whether the session has a stored state, which shows that its client knows it.
-    has_state: bool,
+    confirmation: Confirmation,
+    /// Whether the next packet may have been sent before the CONNACK.
+    has_early_input: bool,
+    /// Present once another connection waits for the session.
+    takeover_deadline: Option<Instant>,
     needs_metadata: bool,
     /// The topics that the client knows by the aliases from 1 on.
     aliased_topics: Vec<ByteString>,
@@ -101,9 +111,10 @@ pub struct Connection {
     /// An instant, and its Unix time.
     start_time: (Instant, u64),
     token_deadline: Option<Instant>,
-    filters: Vec<StoredFilter>,
-    /// Whether the session had filters that the token does not cover, whose deliveries may still arrive.
-    has_revoked_filters: bool,
+    is_gap_subscribed: bool,
+    /// Whether [`DeviceCommand::StartDeliveries`] is due.
+    needs_start: bool,
+    unanswered_command_count: usize,
     requests: RequestQueue,
     window: Window,
 }
@@ -125,7 +136,7 @@ impl Connection {
         let lifetime_ms = grant.expiry_seconds.map(|seconds| ((seconds * 1000.0) as u64).saturating_sub(time_ms));
         Self {
             codec,
-            phase: Phase::Claiming(answer),
+            phase: Phase::Claiming(Claim { answer: *answer, is_loaded: false, end_cause: None }.into()),
             is_accepted: false,
             policy,
             grant,
@@ -133,7 +144,9 @@ impl Connection {
             session: options.session,
             exchanges: Exchanges::new(options.expiry != Some(Duration::ZERO)),
             held_bytes: 0,
-            has_state: false,
+            confirmation: if options.is_clean { Confirmation::Implied } else { Confirmation::Absent },
+            has_early_input: true,
+            takeover_deadline: None,
             needs_metadata,
             aliased_topics: Vec::new(),
             max_alias_count,
@@ -141,50 +154,78 @@ impl Connection {
             last_packet_time: now,
             start_time: (now, time_ms),
             token_deadline: lifetime_ms.and_then(|millis| now.checked_add(Duration::from_millis(millis))),
-            filters: Vec::new(),
-            has_revoked_filters: false,
+            is_gap_subscribed: false,
+            needs_start: false,
+            unanswered_command_count: 0,
             requests: RequestQueue::default(),
-            window: Window::default(),
+            window: Window::new(options.window),
         }
     }
 
     /// Returns whether the connection takes further bytes from its client.
     pub fn accepts_input(&self) -> bool {
-        // One delivery may follow the limit of events. It must not keep the client's acks and pings from being read.
-        let max_output_bytes = 2 * MAX_OUTPUT_BYTES + self.codec.get_max_packet_bytes() as usize;
+        // One delivery may exceed the limits. Deliveries must not keep the client's acks and pings from being read.
+        let max_output_bytes = 2 * MAX_OUTPUT_BYTES + MAX_HELD_BYTES + self.codec.get_max_packet_bytes() as usize;
         matches!(self.phase, Phase::Open)
             && !self.requests.is_full()
             && self.codec.output.len() + self.held_bytes < max_output_bytes
     }
 
-    /// Returns whether the connection takes further events from its device.
-    pub fn accepts_events(&self) -> bool {
-        match self.phase {
-            Phase::Open => self.codec.output.len() < MAX_OUTPUT_BYTES,
-            Phase::Claiming(_) | Phase::Closing(_) => true,
-            Phase::Finished => false,
+    /// Returns whether the connection would send a further delivery.
+    pub fn has_output_room(&self) -> bool {
+        self.codec.output.len() < MAX_OUTPUT_BYTES && self.held_bytes < MAX_HELD_BYTES
+    }
+
+    /// Returns whether the connection has yet to send its CONNACK.
+    pub fn is_claiming(&self) -> bool {
+        matches!(self.phase, Phase::Claiming(_))
+    }
+
+    /// Returns whether the cluster keeps the connection from reading, which does not count against the client.
+    fn is_waiting_for_cluster(&self) -> bool {
+        self.requests.is_full() || (self.held_bytes > 0 && !self.accepts_input())
+    }
+
+    /// Makes the connection end after the packets that have arrived, of which the last may be a DISCONNECT.
+    pub fn request_takeover(&mut self, now: Instant) {
+        self.takeover_deadline.get_or_insert(now + CLOSE_TIMEOUT);
+    }
+
+    /// Returns whether the connection waits for [`Self::handle_drained_input`].
+    pub fn needs_drained_input(&self) -> bool {
+        self.accepts_input() && (self.has_early_input || self.takeover_deadline.is_some())
+    }
+
+    /// Must be called if [`Self::decode_input`] has had all bytes that have reached this machine.
+    pub fn handle_drained_input(&mut self, now: Instant) {
+        self.has_early_input &= !self.codec.input.is_empty();
+        if self.takeover_deadline.is_some() {
+            self.close(now, Some(create_takeover_refusal()));
         }
+    }
+
+    /// Restarts the Keep Alive, because bytes of the client wait to be read.
+    pub fn handle_unread_input(&mut self, now: Instant) {
+        self.last_packet_time = now;
     }
 
     /// Returns whether nothing is left but to write the output and to close the socket.
     pub fn is_finished(&self) -> bool {
-        matches!(self.phase, Phase::Finished)
+        matches!(self.phase, Phase::Finished(_))
     }
 
-    /// Handles the complete packets in the input of `codec`, as long as [`Self::accepts_input`].
+    /// Handles the complete packets in the input of `codec`, as long as [`Self::accepts_input`], and refills its output.
     pub fn decode_input(&mut self, now: Instant) {
-        while self.accepts_input() {
-            let Some(packet) = self.codec.decode_packet().transpose() else { return };
+        while self.accepts_input()
+            && let Some(packet) = self.codec.decode_packet().transpose()
+        {
             self.last_packet_time = now;
+            self.confirm_session();
             if let Err(refusal) = packet.and_then(|packet| self.handle_packet(now, packet)) {
                 self.close(now, Some(refusal));
             }
-            // Session Present needs a filter or a state. An empty session must not get one before its client has shown
-            // that it has read the CONNACK, or the next connection would hide the loss of the previous session.
-            if self.filters.is_empty() && !std::mem::replace(&mut self.has_state, true) {
-                self.exchanges.record_change();
-            }
         }
+        self.send_deliveries(now);
     }
 
     /// Sends `packet` once the exchanges are saved. Returns false if the client cannot take it.
@@ -212,7 +253,7 @@ impl Connection {
             Packet::Publish(publish) => self.handle_publish(now, *publish)?,
             Packet::Subscribe(subscribe) => self.handle_subscribe(now, subscribe)?,
             Packet::Unsubscribe(unsubscribe) => self.handle_unsubscribe(now, unsubscribe)?,
-            Packet::PublishAck(answer) => self.window.finish_packet(answer.packet_id),
+            Packet::PublishAck(answer) => self.handle_ack(answer.packet_id),
             Packet::PublishReceived(answer) => self.handle_received(answer),
             Packet::PublishRelease(answer) => self.handle_release(answer.packet_id),
             Packet::PublishComplete(answer) => self.complete_delivery(answer.packet_id),
@@ -252,8 +293,11 @@ impl Connection {
     }
 
     fn finish(&mut self, device_error: Option<Refusal>) {
-        let refusal = match std::mem::replace(&mut self.phase, Phase::Finished) {
-            Phase::Closing(closing) => closing.refusal,
+        let refusal = match std::mem::replace(&mut self.phase, Phase::Finished(None)) {
+            Phase::Closing(closing) => {
+                self.phase = Phase::Finished(closing.disconnect.map(Box::new));
+                closing.refusal
+            }
             _ => device_error,
         };
         let Some(refusal) = refusal else { return };
@@ -268,66 +312,64 @@ impl Connection {
 
     /// Handles an event of the device.
     pub fn handle_event(&mut self, now: Instant, event: DeviceEvent) {
-        // The time for which the node has not read the socket does not count against the client.
-        if self.requests.is_full() {
+        if matches!(self.phase, Phase::Open) && self.is_waiting_for_cluster() {
             self.last_packet_time = now;
         }
+        self.unanswered_command_count -= usize::from(event.is_answer());
         match event {
-            DeviceEvent::Connected { subscriptions, state } => self.accept_client(now, subscriptions, &state),
+            DeviceEvent::Connected { subscriptions, state, is_restored } => {
+                self.load_session(subscriptions, &state, is_restored);
+                self.accept_client(now);
+            }
             DeviceEvent::StateSaved(version) => self.release_output(version),
             DeviceEvent::Delivery(id, group, delivery) if matches!(self.phase, Phase::Open) => {
-                self.handle_delivery(now, id, &group, delivery);
+                self.handle_delivery(now, id, group, delivery);
             }
             DeviceEvent::Delivery(..) => {}
             DeviceEvent::Published(token, result) => self.handle_published(now, token, result),
-            DeviceEvent::Subscribed(token, result) => self.handle_subscribed(now, token, result.err()),
-            DeviceEvent::Unsubscribed(token, sequence) => self.handle_unsubscribed(now, token, sequence.is_some()),
+            DeviceEvent::Subscribed(token, result) => self.handle_subscribed(now, token, result),
+            DeviceEvent::Unsubscribed(token, sequence) => self.handle_answer(now, token, Ok(sequence.is_some())),
+            DeviceEvent::Filters(token, filters) => self.handle_filters(now, token, &filters),
+            DeviceEvent::ReleaseRequested => self.request_takeover(now),
             DeviceEvent::Closed(result) => self.finish(result.err().map(Refusal::from)),
         }
     }
 
-    fn accept_client(&mut self, now: Instant, subscriptions: Vec<(GroupName, Filter)>, state: &[u8]) {
-        self.has_state = !state.is_empty();
-        let session_present = self.has_state || !subscriptions.is_empty();
-        self.load_filters(subscriptions);
-        let has_filter = |group| filters::has_filter(&self.filters, group);
-        let released_ids = self.has_state.then(|| self.exchanges.load_state(state, has_filter)).transpose();
-        if let Err(error) = &released_ids {
-            self.end_session(now, format!("its state is not that of an MQTT client: {error}"));
-        }
-        if let Phase::Claiming(answer) = &self.phase {
-            self.codec.encode_packet(Packet::ConnectAck(ConnectAck { session_present, ..*answer.clone() }.into()));
-            (self.phase, self.is_accepted, self.last_packet_time) = (Phase::Open, true, now);
-            self.send_releases(released_ids.unwrap_or_default().unwrap_or_default());
-        }
-        // This follows the CONNACK, because clients reconnect after a DISCONNECT, but give up after a refused CONNECT.
-        self.verify_filters(now);
-    }
-
     /// Applies changed settings.
     pub fn update_policy(&mut self, now: Instant, policy: Arc<Policy>) {
-        self.policy = policy;
+        let old_policy = std::mem::replace(&mut self.policy, policy);
         self.grant.check_kick(&self.policy.tenancy).unwrap_or_else(|refusal| self.close(now, Some(refusal)));
-        self.verify_filters(now);
+        if old_policy.tenancy.namespaces() != self.policy.tenancy.namespaces() {
+            self.requests.push_listing();
+        }
     }
 
     /// Returns the next command for the device.
     pub fn poll_command(&mut self) -> Option<DeviceCommand> {
         // A delivery at QoS 0 is finished by its write.
         let ack = self.window.poll_ack(self.codec.output.is_empty() && self.held_bytes == 0).map(DeviceCommand::Ack);
+        let command = ack
+            .or_else(|| std::mem::take(&mut self.needs_start).then_some(DeviceCommand::StartDeliveries))
+            .or_else(|| (self.unanswered_command_count < MAX_PENDING_COMMANDS).then(|| self.poll_request()).flatten())
+            .or_else(
+                || if let Phase::Finished(disconnect) = &mut self.phase { Some(*disconnect.take()?) } else { None },
+            );
+        command.inspect(|command| self.unanswered_command_count += usize::from(command.has_answer()))
+    }
+
+    fn poll_request(&mut self) -> Option<DeviceCommand> {
         let is_flushing = match &self.phase {
             Phase::Closing(closing) => !closing.is_orderly,
-            phase => matches!(phase, Phase::Finished),
+            phase => matches!(phase, Phase::Finished(_)),
         };
         let is_last_save = matches!(&self.phase, Phase::Closing(closing) if closing.disconnect.is_some());
-        ack.or_else(|| {
-            self.exchanges.poll_save(is_last_save).map(|(version, state)| DeviceCommand::SaveState(version, state))
-        })
-        .or_else(|| self.requests.poll_command(is_flushing, self.exchanges.get_saved_version()))
-        .or_else(|| match &mut self.phase {
-            Phase::Closing(closing) if self.requests.is_settled(is_flushing) => closing.disconnect.take(),
-            _ => None,
-        })
+        let save = self.exchanges.poll_save(is_last_save);
+        save.map(|(version, state)| DeviceCommand::SaveState(version, state))
+            .or_else(|| self.requests.poll_command(is_flushing, self.exchanges.get_saved_version()))
+            .or_else(|| match &mut self.phase {
+                Phase::Closing(closing) if self.requests.is_settled(is_flushing) => closing.disconnect.take(),
+                _ => None,
+            })
     }
 
     /// Returns when [`Self::handle_timeout`] must be called next. An input may change that time.
@@ -335,11 +377,12 @@ impl Connection {
         match &self.phase {
             Phase::Claiming(_) => Some(self.last_packet_time + CLAIM_TIMEOUT),
             Phase::Open => {
-                let timeout = self.idle_timeout.filter(|_| !self.requests.is_full());
-                timeout.map(|timeout| self.last_packet_time + timeout).into_iter().chain(self.token_deadline).min()
+                let timeout = self.idle_timeout.filter(|_| !self.is_waiting_for_cluster());
+                let idle_deadline = timeout.map(|timeout| self.last_packet_time + timeout);
+                [idle_deadline, self.token_deadline, self.takeover_deadline].into_iter().flatten().min()
             }
             Phase::Closing(closing) => Some(closing.deadline),
-            Phase::Finished => None,
+            Phase::Finished(_) => None,
         }
     }
 
@@ -350,16 +393,17 @@ impl Connection {
         }
         let refusal = match &mut self.phase {
             Phase::Closing(closing) if closing.is_orderly && closing.disconnect.is_some() => {
-                // A subscribe may wait for acks that the client no longer sends.
+                // The publications must not wait behind a subscribe whose shard is silent.
                 return (closing.is_orderly, closing.deadline) = (false, now + CLOSE_TIMEOUT);
             }
-            Phase::Closing(_) | Phase::Finished => return self.finish(None),
+            Phase::Closing(_) | Phase::Finished(_) => return self.finish(None),
             Phase::Claiming(_) => {
                 Reason::ServerBusy.with_message(format!("the session's shard was silent for {CLAIM_TIMEOUT:?}"))
             }
             Phase::Open if self.token_deadline.is_some_and(|deadline| deadline <= now) => {
                 Reason::MaximumConnectTime.with_message("the token has expired")
             }
+            Phase::Open if self.takeover_deadline.is_some() => create_takeover_refusal(),
             Phase::Open => {
                 Reason::KeepAliveTimeout.with_message("no packet has arrived within 1.5 times the Keep Alive")
             }

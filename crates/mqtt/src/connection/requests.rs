@@ -5,9 +5,7 @@ use crate::exchanges::MAX_PUBLICATION_COUNT;
 use crate::message::create_publication;
 use crate::refusal::{Reason, Refusal};
 use crate::topic::{check_topic, find_target};
-use listcast_edge::{
-    DeviceCommand, MAX_PENDING_COMMANDS, MAX_SUBSCRIPTION_COUNT, Publication, Subscribe, is_transient,
-};
+use listcast_edge::{DeviceCommand, Publication, Subscribe, is_transient};
 use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{
@@ -19,8 +17,8 @@ use std::time::Instant;
 
 /// The most unanswered publications above QoS 0 of a client of MQTT 5.
 pub(super) const RECEIVE_MAXIMUM: NonZeroU16 = NonZeroU16::new(128).unwrap();
-/// With this many requests or bytes, no packet is read. The last one may have added the filters of a whole session.
-const MAX_REQUEST_COUNT: usize = MAX_PENDING_COMMANDS - MAX_SUBSCRIPTION_COUNT;
+/// With this many requests or bytes, no packet is read. None of them waits for the client.
+const MAX_REQUEST_COUNT: usize = 256;
 const MAX_PAYLOAD_BYTES: usize = 256 << 10;
 
 /// A [`DeviceCommand`] without its token.
@@ -28,6 +26,8 @@ pub(super) enum Command {
     Publish(Publication),
     Subscribe(Subscribe),
     Unsubscribe(GroupName, String),
+    Revoke(GroupName, Option<String>),
+    ListFilters,
 }
 
 /// A publication, or one filter of a packet. Only the packet's last filter has its `packet_id`.
@@ -38,17 +38,20 @@ pub(super) enum Request {
         payload_bytes: usize,
         /// The version of the exchanges that must be saved before it starts.
         version: u64,
+        /// Whether it repeats an open exchange, and its sender may have lowered its Message Expiry Interval.
+        may_differ: bool,
     },
     Subscribe {
         packet_id: Option<NonZeroU16>,
         qos: QoS,
-        new_filter: Option<Box<str>>,
+        is_gap_topic: bool,
     },
     Unsubscribe {
         packet_id: Option<NonZeroU16>,
+        is_gap_topic: bool,
     },
-    /// Removes a filter that the client's token no longer covers.
-    Revocation,
+    /// The connection's own request, for which the client gets no answer.
+    Internal,
 }
 
 enum State {
@@ -64,6 +67,8 @@ pub(super) struct RequestQueue {
     /// The token of the first entry, and that of the first which may be waiting.
     first_token: u64,
     next_token: u64,
+    /// No request starts before this version of the exchanges is saved.
+    pub min_version: u64,
     issued_publication_count: usize,
     issued_change_count: usize,
     payload_bytes: usize,
@@ -76,6 +81,22 @@ pub(super) struct RequestQueue {
 impl RequestQueue {
     pub fn is_full(&self) -> bool {
         self.entries.len() >= MAX_REQUEST_COUNT || self.payload_bytes >= MAX_PAYLOAD_BYTES
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn has_gap_subscribe(&self) -> bool {
+        self.entries.iter().any(|(request, _)| matches!(request, Request::Subscribe { is_gap_topic: true, .. }))
+    }
+
+    /// Asks for the session's filters after the earlier requests, unless the last request does.
+    pub fn push_listing(&mut self) {
+        if !matches!(self.entries.back(), Some((_, State::Waiting(command))) if matches!(**command, Command::ListFilters))
+        {
+            self.push_request(Request::Internal, Ok(Command::ListFilters));
+        }
     }
 
     /// Returns whether a disconnect would cancel no request. A device finishes only its publications.
@@ -106,8 +127,7 @@ impl RequestQueue {
     /// A device orders its publications, and the changes of a group's filters, but not one kind against the other. So each
     /// kind waits for the other, unless `is_flushing`.
     pub fn poll_command(&mut self, is_flushing: bool, saved_version: u64) -> Option<DeviceCommand> {
-        // A change may wait for acks, which are not read while the queue is full.
-        let may_pass_changes = is_flushing || self.is_full() || self.issued_change_count == 0;
+        let may_pass_changes = is_flushing || self.issued_change_count == 0;
         loop {
             let (token, index) = (self.next_token, (self.next_token - self.first_token) as usize);
             let (request, state) = self.entries.get_mut(index)?;
@@ -116,7 +136,7 @@ impl RequestQueue {
                 Request::Publish { version, .. } => may_pass_changes && version <= saved_version,
                 _ => is_flushing || self.issued_publication_count == 0,
             };
-            if !is_ready {
+            if !is_ready || saved_version < self.min_version {
                 return None;
             }
             self.next_token += 1;
@@ -132,6 +152,8 @@ impl RequestQueue {
                 Command::Publish(publication) => DeviceCommand::Publish(token, publication),
                 Command::Subscribe(subscribe) => DeviceCommand::Subscribe(token, subscribe),
                 Command::Unsubscribe(group, pattern) => DeviceCommand::Unsubscribe(token, group, pattern),
+                Command::Revoke(group, pattern) => DeviceCommand::Revoke(token, group, pattern),
+                Command::ListFilters => DeviceCommand::ListFilters(token),
             });
         }
     }
@@ -140,12 +162,15 @@ impl RequestQueue {
         if is_publication { &mut self.issued_publication_count } else { &mut self.issued_change_count }
     }
 
-    fn record_answer(&mut self, token: u64, result: Result<bool, Refusal>) -> &Request {
+    fn get_request(&self, token: u64) -> &Request {
+        &self.entries[(token - self.first_token) as usize].0
+    }
+
+    fn record_answer(&mut self, token: u64, result: Result<bool, Refusal>) {
         let index = (token - self.first_token) as usize;
         assert!(matches!(self.entries[index].1, State::Issued), "request {token} is not waiting for an answer");
         self.entries[index].1 = State::Answered(result);
         *self.get_issued_count(matches!(self.entries[index].0, Request::Publish { .. })) -= 1;
-        &self.entries[index].0
     }
 
     fn pop_answered(&mut self) -> Option<(Request, Result<bool, Refusal>)> {
@@ -209,17 +234,18 @@ impl Connection {
                 return Err(Reason::QuotaExceeded
                     .with_message(format!("{MAX_PUBLICATION_COUNT} publications await their PUBREL")));
             }
-            // Only a durable session can repeat a publication whose outcome the connection does not know.
-            exchange_key = self.exchanges.is_durable().then(|| format!("$qos2/{key:x}"));
-            (version, is_repeated) = (self.exchanges.get_version(), exchange_key.is_none() && key != new_key);
+            exchange_key = self.exchanges.needs_keys().then(|| format!("$qos2/{key:x}"));
+            (version, is_repeated) = (self.exchanges.get_version(), key != new_key);
         }
-        let request = Request::Publish { packet_id, qos, payload_bytes: publish.payload.len(), version };
+        let has_expiry = publish.properties.as_ref().is_some_and(|next| next.message_expiry_interval.is_some());
+        let may_differ = is_repeated && publish.dup && has_expiry;
+        let request = Request::Publish { packet_id, qos, payload_bytes: publish.payload.len(), version, may_differ };
         let publication = check_topic(&publish.topic)
             .and_then(|()| self.grant.check_publish(&publish.topic))
             .and_then(|()| find_target(&self.policy.tenancy, &self.policy.topic_prefix, &publish.topic))
             .and_then(|target| create_publication(target, publish));
         match publication {
-            Ok(_) if is_repeated => self.requests.push_answered(request, true),
+            Ok(_) if is_repeated && exchange_key.is_none() => self.requests.push_answered(request, true),
             Ok(publication) => {
                 let idempotency_key = publication.idempotency_key.or(exchange_key);
                 self.requests
@@ -238,48 +264,53 @@ impl Connection {
     }
 
     pub(super) fn handle_published(&mut self, now: Instant, token: u64, result: Result<Sequence, OperationError>) {
-        let is_conflict = result.as_ref().is_err_and(|error| error.code == ErrorCode::IdempotencyConflict);
+        let may_differ = matches!(self.requests.get_request(token), Request::Publish { may_differ: true, .. });
         let result = match result {
             Err(error) if error.code == ErrorCode::GroupNotFound => Ok(false),
+            Err(error) if error.code == ErrorCode::IdempotencyConflict && may_differ => Ok(true),
             // The device closes, and the client repeats the publication on its next connection.
             Err(error) if is_transient(&error) => return,
+            // A client that has lost its state uses an open identifier for another message. Its next attempt gets a new key.
+            Err(error) if error.code == ErrorCode::IdempotencyConflict => {
+                if let Request::Publish { packet_id: Some(packet_id), .. } = *self.requests.get_request(token) {
+                    self.exchanges.close_publication(packet_id);
+                }
+                Err(error.into())
+            }
             result => result.map(|_| true).map_err(Refusal::from),
         };
-        // A client that has lost its state uses an open identifier for another message. Its next attempt gets a new key.
-        if let Request::Publish { packet_id: Some(packet_id), .. } = *self.requests.record_answer(token, result)
-            && is_conflict
-        {
-            self.exchanges.close_publication(packet_id);
-        }
-        self.write_answers(now);
+        self.handle_answer(now, token, result);
     }
 
-    pub(super) fn handle_subscribed(&mut self, now: Instant, token: u64, error: Option<OperationError>) {
-        let has_failed = error.is_some();
-        let request = self.requests.record_answer(token, error.map_or(Ok(true), |error| Err(error.into())));
-        if let (Request::Subscribe { new_filter: Some(text), .. }, true) = (request, has_failed) {
-            self.filters.retain(|filter| filter.text != *text);
-        }
-        self.write_answers(now);
+    pub(super) fn handle_subscribed(&mut self, now: Instant, token: u64, result: Result<Sequence, OperationError>) {
+        // The filter is valid, so it can only exceed a limit.
+        let convert_error = |error: OperationError| match error.code {
+            ErrorCode::InvalidRequest => Reason::QuotaExceeded.with_message(error.message),
+            _ => error.into(),
+        };
+        self.handle_answer(now, token, result.map(|_| true).map_err(convert_error));
     }
 
-    pub(super) fn handle_unsubscribed(&mut self, now: Instant, token: u64, has_existed: bool) {
-        self.requests.record_answer(token, Ok(has_existed));
+    pub(super) fn handle_answer(&mut self, now: Instant, token: u64, result: Result<bool, Refusal>) {
+        self.requests.record_answer(token, result);
         self.write_answers(now);
+        self.accept_client(now);
     }
 
     pub(super) fn write_answers(&mut self, now: Instant) {
         while let Some((request, result)) = self.requests.pop_answered() {
             let answer = match request {
                 Request::Publish { packet_id, qos, .. } => self.answer_publication(now, packet_id, qos, result),
-                Request::Subscribe { packet_id, qos, .. } => {
+                Request::Subscribe { packet_id, qos, is_gap_topic } => {
+                    self.is_gap_subscribed |= is_gap_topic && result.is_ok();
                     let fields = self.requests.collect_code(packet_id, result.map(|_| qos.value()));
                     fields.map(|(packet_id, status, message)| {
                         let (properties, reason_string) = (Vec::new(), message.map(Into::into));
                         Packet::SubscribeAck(SubscribeAck { packet_id, status, properties, reason_string })
                     })
                 }
-                Request::Unsubscribe { packet_id } => {
+                Request::Unsubscribe { packet_id, is_gap_topic } => {
+                    self.is_gap_subscribed &= !is_gap_topic;
                     let get_code =
                         |has_existed| if has_existed { 0 } else { UnsubscribeAckReason::NoSubscriptionExisted as u8 };
                     self.requests.collect_code(packet_id, result.map(get_code)).map(|(packet_id, status, _)| {
@@ -291,7 +322,7 @@ impl Connection {
                         })
                     })
                 }
-                Request::Revocation => None,
+                Request::Internal => None,
             };
             answer.into_iter().for_each(|answer| _ = self.send_packet(answer));
         }

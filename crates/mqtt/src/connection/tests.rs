@@ -1,16 +1,20 @@
 use super::*;
 use crate::token::Authenticator;
-use listcast_edge::{Delivery, DeviceMessage, Headers};
+use crate::topic::GAP_TOPIC;
+use bytes::Bytes;
+use listcast_edge::{Delivery, DeviceMessage, Filter, Headers, get_device_id};
 use listcast_group::{ErrorCode, GapReason, OperationError};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{self, PublishAck, QoS, SubscriptionOptions};
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU32};
 use tokio_util::codec::{Decoder, Encoder};
 
 /// Plays the client and the device of a connection.
 struct Driver {
     connection: Connection,
     now: Instant,
+    /// The last saved state of the session.
+    state: Bytes,
 }
 
 fn create_publish(topic: &str, packet_id: u16) -> Packet {
@@ -45,20 +49,39 @@ fn create_message(sequence: u64) -> DeviceMessage {
 impl Driver {
     /// Resumes a session with the filter `room/#`.
     fn connect() -> Self {
+        let mut driver = Self::start(&[("room", "#")], Bytes::new(), false);
+        assert!(driver.take_session_present());
+        assert_eq!(driver.take_commands(), [DeviceCommand::StartDeliveries]);
+        driver.connection.handle_drained_input(driver.now);
+        driver.send_packet(Packet::PingRequest);
+        assert_eq!((driver.take_commands(), driver.take_packets()), (vec![], vec![Packet::PingResponse]));
+        driver
+    }
+
+    /// Returns after the claim of a session with these groups and patterns.
+    fn start(filters: &[(&str, &str)], state: Bytes, is_restored: bool) -> Self {
         let (mut codec, policy, now) = (Codec::new(1000), Arc::new(Policy::default()), Instant::now());
         let connect =
             v5::Connect { client_id: "a".into(), keep_alive: 10, session_expiry_interval_secs: 60, ..<_>::default() };
         v5::Codec::default().encode(Packet::Connect(connect.into()), &mut codec.input).unwrap();
         let packet = codec.decode_packet().unwrap().unwrap();
         let handshake = Handshake::check_packet(packet, &Authenticator::Anonymous, &policy, 0).unwrap();
-        let mut driver = Self { connection: Connection::new(codec, handshake, Arc::default(), policy, (now, 0)), now };
-        let filter = Filter { pattern: "#".into(), options: 1, first_sequence: 1 };
-        driver.push_event(DeviceEvent::Connected {
-            subscriptions: vec![("room".parse().unwrap(), filter)],
-            state: <_>::default(),
-        });
-        assert!(matches!(&driver.take_packets()[..], [Packet::ConnectAck(answer)] if answer.session_present));
+        let connection = Connection::new(codec, handshake, Arc::default(), policy, (now, 0));
+        let mut driver = Self { connection, now, state: state.clone() };
+        let subscriptions = Vec::from_iter(filters.iter().map(|&(group, pattern)| {
+            let group = match group {
+                GAP_TOPIC => format!("{GAP_TOPIC}/{}", get_device_id(&driver.connection.session)),
+                group => group.into(),
+            };
+            (group.parse().unwrap(), Filter { pattern: pattern.into(), options: 1, first_sequence: 1, end: None })
+        }));
+        driver.push_event(DeviceEvent::Connected { subscriptions, state, is_restored });
         driver
+    }
+
+    fn take_session_present(&mut self) -> bool {
+        let [Packet::ConnectAck(answer)] = &self.take_packets()[..] else { panic!("expected only CONNACK") };
+        answer.session_present
     }
 
     fn send_packet(&mut self, packet: Packet) {
@@ -87,8 +110,25 @@ impl Driver {
         std::iter::from_fn(|| codec.decode(&mut bytes).unwrap().map(|(packet, _)| packet)).collect()
     }
 
+    /// Answers each save of the state, and returns the other commands.
     fn take_commands(&mut self) -> Vec<DeviceCommand> {
-        std::iter::from_fn(|| self.connection.poll_command()).collect()
+        let mut commands = Vec::new();
+        while let Some(command) = self.connection.poll_command() {
+            match command {
+                DeviceCommand::SaveState(version, state) => {
+                    self.state = state;
+                    self.push_event(DeviceEvent::StateSaved(version));
+                }
+                command => commands.push(command),
+            }
+        }
+        commands
+    }
+
+    fn take_publish_id(&mut self) -> u16 {
+        self.take_commands();
+        let [Packet::Publish(publish)] = &self.take_packets()[..] else { panic!("expected only PUBLISH") };
+        publish.packet_id.unwrap().get()
     }
 
     fn take_disconnect_code(&mut self) -> u8 {
@@ -189,14 +229,10 @@ fn flood_stops_the_input_without_a_timeout() {
 #[test]
 fn client_that_does_not_read_has_bounded_output_and_times_out() {
     let mut driver = Driver::connect();
-    for id in 1..1000 {
-        if driver.connection.accepts_events() {
-            driver.push_message(id, 0);
-        }
-    }
+    (1..1000).for_each(|id| driver.push_message(id, 0));
     assert!((MAX_OUTPUT_BYTES..MAX_OUTPUT_BYTES + 200).contains(&driver.connection.codec.output.len()));
-    (0..50_000).for_each(|_| driver.send_packet(Packet::PingRequest));
-    assert!(driver.connection.codec.output.len() <= 2 * MAX_OUTPUT_BYTES + 1002);
+    (0..200_000).for_each(|_| driver.send_packet(Packet::PingRequest));
+    assert!(driver.connection.codec.output.len() <= 2 * MAX_OUTPUT_BYTES + MAX_HELD_BYTES + 1002);
     driver.connection.handle_timeout(driver.now + Duration::from_millis(14_999));
     assert_eq!(driver.take_commands(), []);
     driver.connection.handle_timeout(driver.now + Duration::from_secs(15));
@@ -218,4 +254,108 @@ fn receive_maximum_is_enforced() {
     let mut driver = Driver::connect();
     (1..=RECEIVE_MAXIMUM.get() + 1).for_each(|packet_id| driver.send_packet(create_publish("a", packet_id)));
     assert_eq!(driver.take_disconnect_code(), 0x93);
+}
+
+#[test]
+fn late_puback_acknowledges_no_message_of_the_next_connection() {
+    let mut first = Driver::connect();
+    first.push_message(1, 1);
+    let late_id = first.take_publish_id();
+    let mut driver = Driver::start(&[("room", "#")], first.state, false);
+    assert!(driver.take_session_present());
+    driver.push_message(1, 1);
+    let packet_id = driver.take_publish_id();
+    driver.acknowledge_packet(late_id);
+    assert_eq!(driver.take_commands(), []);
+    driver.acknowledge_packet(packet_id);
+    assert_eq!(driver.take_commands(), [DeviceCommand::Ack(1)]);
+}
+
+#[test]
+fn answer_passes_the_deliveries_that_wait_for_output() {
+    let mut driver = Driver::connect();
+    (1..1000).for_each(|id| driver.push_message(id, 0));
+    driver.send_packet(create_publish("a", 1));
+    assert!(matches!(driver.take_commands()[..], [DeviceCommand::Publish(0, _)]));
+    driver.push_event(DeviceEvent::Published(0, Ok(1)));
+    assert!(matches!(driver.take_packets().last(), Some(Packet::PublishAck(_))));
+}
+
+#[test]
+fn packet_behind_connect_does_not_confirm_a_new_session() {
+    for is_confirmed in [false, true] {
+        let mut first = Driver::start(&[], Bytes::new(), false);
+        first.send_packet(create_subscribe("room/#"));
+        first.connection.handle_drained_input(first.now);
+        assert!(matches!(first.take_commands()[..], [DeviceCommand::StartDeliveries, DeviceCommand::Subscribe(..)]));
+        if is_confirmed {
+            first.send_packet(Packet::PingRequest);
+            first.take_commands();
+        }
+        let mut driver = Driver::start(&[("room", "#")], first.state, false);
+        if !is_confirmed {
+            assert_eq!(driver.take_commands(), [DeviceCommand::Revoke(0, "room".parse().unwrap(), None)]);
+            assert_eq!(driver.take_packets(), []);
+            driver.push_event(DeviceEvent::Unsubscribed(0, None));
+        }
+        assert_eq!(driver.take_session_present(), is_confirmed);
+    }
+}
+
+#[test]
+fn notice_of_a_restore_is_repeated_until_its_ack_and_identifiers_are_released_before_their_use() {
+    let filters = [("room", "#"), (GAP_TOPIC, "")];
+    let mut first = Driver::start(&filters, Bytes::new(), true);
+    assert_eq!((first.take_session_present(), first.take_commands()), (true, vec![]));
+    let mut driver = Driver::start(&filters, first.state, false);
+    let [Packet::ConnectAck(_), Packet::Publish(notice)] = &driver.take_packets()[..] else { panic!("no notice") };
+    assert_eq!(notice.payload, r#"{"reason":"restored"}"#);
+    driver.acknowledge_packet(notice.packet_id.unwrap().get());
+    assert_eq!(driver.take_commands(), [DeviceCommand::StartDeliveries]);
+    let headers = Headers { properties: vec![("\0q".into(), "2".into())], ..Headers::default() };
+    let message = DeviceMessage { headers, ..create_message(1) };
+    driver.push_delivery(1, Delivery::Message(message.into(), [2].into_iter().collect()));
+    driver.take_commands();
+    let packets = driver.take_packets();
+    assert!(packets.iter().all(|packet| matches!(packet, Packet::PublishRelease(_))));
+    let Packet::PublishRelease(release) = packets[5].clone() else { unreachable!() };
+    driver.send_packet(Packet::PublishComplete(release.clone()));
+    assert_eq!(driver.take_publish_id(), release.packet_id.get());
+}
+
+#[test]
+fn closing_connection_stays_within_the_command_limit() {
+    let mut driver = Driver::connect();
+    (0..2 * MAX_PENDING_COMMANDS).for_each(|_| {
+        driver.connection.requests.push_request(requests::Request::Internal, Ok(requests::Command::ListFilters));
+    });
+    driver.connection.exchanges.record_change();
+    driver.connection.close(driver.now, None);
+    assert_eq!(std::iter::from_fn(|| driver.connection.poll_command()).count(), MAX_PENDING_COMMANDS);
+}
+
+#[test]
+fn repeated_publication_of_an_earlier_connection_is_sent_with_its_key() {
+    let publish_message = |driver: &mut Driver, dup, expiry_seconds| {
+        let Packet::Publish(publish) = create_publish("a", 1) else { unreachable!() };
+        let properties =
+            v5::PublishProperties { message_expiry_interval: NonZeroU32::new(expiry_seconds), ..<_>::default() };
+        driver.send_packet(Packet::Publish(
+            Publish { dup, qos: QoS::ExactlyOnce, properties: Some(properties), ..*publish }.into(),
+        ));
+        let Some(DeviceCommand::Publish(_, publication)) = driver.take_commands().pop() else {
+            panic!("no publication")
+        };
+        publication.idempotency_key.unwrap()
+    };
+    let mut first = Driver::connect();
+    let key = publish_message(&mut first, false, 60);
+    let mut driver = Driver::start(&[], Bytes::new(), false);
+    driver.take_packets();
+    // The session ends with this connection.
+    driver.connection.exchanges = Exchanges::new(false);
+    driver.connection.exchanges.load_state(&first.state, |_| true).unwrap();
+    assert_eq!(publish_message(&mut driver, true, 55), key);
+    driver.push_event(DeviceEvent::Published(0, Err(OperationError::refused(ErrorCode::IdempotencyConflict, ""))));
+    assert!(matches!(&driver.take_packets()[..], [Packet::PublishReceived(answer)] if answer.reason_code as u8 == 0));
 }

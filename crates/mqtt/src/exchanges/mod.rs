@@ -1,4 +1,5 @@
-//! The open exchanges of QoS 2, which a session stores so that any node can continue them. See `journal/mqtt-adapter.md`.
+//! The open exchanges of QoS 2 and the other state that a session stores, so that any node can continue it.
+//! See `journal/mqtt-adapter.md`.
 //!
 //! One rule makes them exactly once: no packet leaves and no publication starts before the earlier changes are saved.
 
@@ -16,7 +17,13 @@ pub(crate) const FIRST_PACKET_ID: NonZeroU16 = NonZeroU16::new(1 << 15).unwrap()
 /// With these limits, the state fits into [`listcast_edge::MAX_STATE_BYTES`].
 pub(crate) const MAX_PUBLICATION_COUNT: usize = 4096;
 pub(crate) const MAX_DELIVERY_COUNT: usize = 2 * listcast_edge::MAX_WINDOW as usize;
-pub(crate) const MAX_GROUP_COUNT: usize = 2 * listcast_edge::MAX_SUBSCRIPTION_COUNT;
+pub(crate) const MAX_GROUP_COUNT: usize = 2 * listcast_edge::MAX_STORED_FILTER_COUNT;
+/// The identifier of the notice of a restore. Those of all other deliveries at QoS 1 are lower.
+pub(crate) const RESTORE_PACKET_ID: NonZeroU16 = NonZeroU16::new(FIRST_PACKET_ID.get() - 1).unwrap();
+/// After a restore, this many identifiers are released at a time.
+const RELEASE_COUNT: u16 = 32;
+/// Stands for a message that the client may hold, and of which the session knows nothing.
+const UNKNOWN_DELIVERY: OpenDelivery = OpenDelivery { group: 0, sequence: 0, is_received: true };
 
 /// The hash of a group's name.
 type GroupHash = u64;
@@ -44,6 +51,18 @@ struct State {
     /// The last message of each group that has had a PUBREC. The group's saved cursor may be lower.
     #[n(2)]
     received_sequences: BTreeMap<GroupHash, Sequence>,
+    /// Whether the client may not know that the session is new.
+    #[cbor(n(3), default)]
+    is_unconfirmed: bool,
+    /// The last identifier at QoS 1 that a connection has reserved.
+    #[cbor(n(4), default)]
+    last_reserved_id: u16,
+    /// Whether the client has yet to acknowledge the notice of a restore.
+    #[cbor(n(5), default)]
+    is_restore_unreported: bool,
+    /// Present after a restore. The client may hold any identifier beyond this many, and would drop a message with that.
+    #[n(6)]
+    released_id_count: Option<u16>,
 }
 
 /// The exchanges of one connection, and its outputs that wait for a save.
@@ -52,6 +71,8 @@ pub(crate) struct Exchanges<Output> {
     state: State,
     /// A session that ends with its connection saves nothing.
     is_durable: bool,
+    /// Whether a publication may be repeated by a later connection, or be the repetition of an earlier one's.
+    needs_keys: bool,
     /// Counts the changes. A save has the version of its state as its token.
     version: u64,
     requested_version: u64,
@@ -70,6 +91,7 @@ impl<Output> Exchanges<Output> {
         Self {
             state,
             is_durable,
+            needs_keys: is_durable,
             version,
             requested_version,
             saved_version,
@@ -87,12 +109,55 @@ impl<Output> Exchanges<Output> {
         has_filter: impl Fn(GroupHash) -> bool,
     ) -> Result<Vec<NonZeroU16>, minicbor::decode::Error> {
         self.state = minicbor::decode(stored)?;
-        let (received, inherited): (Vec<_>, _) =
-            self.state.deliveries.keys().partition(|id| self.state.deliveries[id].is_received);
-        self.inherited_ids = inherited;
-        let abandoned = self.abandon_deliveries(|delivery| delivery.sequence == 0 || !has_filter(delivery.group));
+        self.needs_keys |= !self.state.publications.is_empty();
+        let inherited = self.state.deliveries.iter().filter(|(_, delivery)| !delivery.is_received);
+        self.inherited_ids = inherited.map(|(&id, _)| id).collect();
+        self.abandon_deliveries(|delivery| delivery.sequence == 0 || !has_filter(delivery.group));
         self.forget_groups(has_filter);
-        Ok([received, abandoned].concat())
+        Ok(self.list_received_ids())
+    }
+
+    /// Returns the deliveries whose next packet is PUBREL, in the order in which a client must pass them on.
+    pub fn list_received_ids(&self) -> Vec<NonZeroU16> {
+        let mut received = Vec::from_iter(self.state.deliveries.iter().filter(|(_, delivery)| delivery.is_received));
+        received.sort_by_key(|(_, delivery)| delivery.sequence);
+        received.into_iter().map(|(&id, _)| id).collect()
+    }
+
+    /// Ends the loaded exchanges, because a restore has rolled them back, while the client has continued them.
+    pub fn void_exchanges(&mut self) {
+        self.state.publications.clear();
+        self.state.deliveries.values_mut().for_each(|delivery| delivery.is_received = true);
+        self.inherited_ids.clear();
+        (self.state.is_restore_unreported, self.state.released_id_count) = (true, Some(0));
+        self.record_change();
+    }
+
+    pub fn is_restore_unreported(&self) -> bool {
+        self.state.is_restore_unreported
+    }
+
+    pub fn mark_restore_reported(&mut self) {
+        self.state.is_restore_unreported = false;
+        self.record_change();
+    }
+
+    pub fn is_unconfirmed(&self) -> bool {
+        self.state.is_unconfirmed
+    }
+
+    pub fn set_unconfirmed(&mut self, is_unconfirmed: bool) {
+        self.state.is_unconfirmed = is_unconfirmed;
+        self.record_change();
+    }
+
+    /// Returns the first of `count` identifiers at QoS 1. They follow those of the previous connections, so a late PUBACK
+    /// for one of their packets acknowledges no other message.
+    pub fn reserve_packet_ids(&mut self, count: u16) -> NonZeroU16 {
+        let last_id = Some(self.state.last_reserved_id).filter(|&id| id < RESTORE_PACKET_ID.get() - count).unwrap_or(0);
+        self.state.last_reserved_id = last_id + count;
+        self.record_change();
+        NonZeroU16::MIN.saturating_add(last_id)
     }
 
     /// Makes every later output wait until the present state is saved.
@@ -102,6 +167,10 @@ impl<Output> Exchanges<Output> {
 
     pub fn is_durable(&self) -> bool {
         self.is_durable
+    }
+
+    pub fn needs_keys(&self) -> bool {
+        self.needs_keys
     }
 
     pub fn get_version(&self) -> u64 {
@@ -183,20 +252,46 @@ impl<Output> Exchanges<Output> {
     }
 
     /// Returns the identifier with which an earlier connection may have sent the message.
-    pub fn resume_delivery(&mut self, group: GroupHash, sequence: Sequence) -> Option<NonZeroU16> {
+    pub fn find_inherited_id(&self, group: GroupHash, sequence: Sequence) -> Option<NonZeroU16> {
         let expected = OpenDelivery { group, sequence, is_received: false };
-        let index = self.inherited_ids.iter().position(|id| self.state.deliveries.get(id) == Some(&expected))?;
-        Some(self.inherited_ids.remove(index))
+        self.inherited_ids.iter().copied().find(|id| self.state.deliveries.get(id) == Some(&expected))
+    }
+
+    /// Like [`Self::find_inherited_id`], for the repetition of the message.
+    pub fn resume_delivery(&mut self, group: GroupHash, sequence: Sequence) -> Option<NonZeroU16> {
+        self.find_inherited_id(group, sequence).inspect(|id| self.inherited_ids.retain(|other| other != id))
+    }
+
+    fn find_free_id(&self) -> Option<NonZeroU16> {
+        let (deliveries, count) = (&self.state.deliveries, self.state.released_id_count.unwrap_or(u16::MAX));
+        let last_id = (FIRST_PACKET_ID.get() - 1).saturating_add(count);
+        let next_id = deliveries.last_key_value().map_or(Some(FIRST_PACKET_ID), |(id, _)| id.checked_add(1));
+        let mut ids = (FIRST_PACKET_ID.get()..=last_id).filter_map(NonZeroU16::new);
+        next_id.filter(|id| id.get() <= last_id).or_else(|| ids.find(|id| !deliveries.contains_key(id)))
+    }
+
+    /// Returns whether [`Self::open_delivery`] is possible.
+    pub fn has_free_id(&self) -> bool {
+        self.state.released_id_count.is_none() || self.find_free_id().is_some()
+    }
+
+    /// Returns further identifiers that need a PUBREL, unless earlier ones still do. Each is free after its PUBCOMP.
+    pub fn release_unknown_ids(&mut self) -> Vec<NonZeroU16> {
+        let is_releasing = self.state.deliveries.values().any(|delivery| *delivery == UNKNOWN_DELIVERY);
+        let Some(count) = self.state.released_id_count.filter(|_| !is_releasing) else { return Vec::new() };
+        let ids = (0..RELEASE_COUNT).map(|index| FIRST_PACKET_ID.saturating_add(count.saturating_add(index)));
+        // An identifier that is open has had its PUBREL at the start of the connection.
+        let ids = Vec::from_iter(ids.filter(|id| !self.state.deliveries.contains_key(id)));
+        self.state.deliveries.extend(ids.iter().map(|&id| (id, UNKNOWN_DELIVERY)));
+        self.state.released_id_count = Some(count.saturating_add(RELEASE_COUNT));
+        self.record_change();
+        ids
     }
 
     /// Returns the identifier for a new PUBLISH.
     pub fn open_delivery(&mut self, group: GroupHash, sequence: Sequence) -> NonZeroU16 {
-        let deliveries = &mut self.state.deliveries;
-        let next_id = deliveries.last_key_value().map_or(Some(FIRST_PACKET_ID), |(id, _)| id.checked_add(1));
-        let find_free_id =
-            || (FIRST_PACKET_ID.get()..=u16::MAX).filter_map(NonZeroU16::new).find(|id| !deliveries.contains_key(id));
-        let id = next_id.or_else(find_free_id).expect("the open deliveries are fewer than the identifiers");
-        deliveries.insert(id, OpenDelivery { group, sequence, is_received: false });
+        let id = self.find_free_id().expect("the caller has checked `has_free_id`");
+        self.state.deliveries.insert(id, OpenDelivery { group, sequence, is_received: false });
         self.record_change();
         id
     }
@@ -225,7 +320,8 @@ impl<Output> Exchanges<Output> {
 
     fn abandon_deliveries(&mut self, is_abandoned: impl Fn(&OpenDelivery) -> bool) -> Vec<NonZeroU16> {
         let is_selected = |id: &mut NonZeroU16| self.state.deliveries.get(id).is_some_and(&is_abandoned);
-        let ids = Vec::from_iter(self.inherited_ids.extract_if(.., is_selected));
+        let mut ids = Vec::from_iter(self.inherited_ids.extract_if(.., is_selected));
+        ids.sort_by_key(|id| self.state.deliveries[id].sequence);
         ids.iter().for_each(|&id| _ = self.receive_delivery(id));
         ids
     }
@@ -245,6 +341,16 @@ mod tests {
             exchanges.receive_delivery(id);
         }
         assert!(exchanges.poll_save(false).unwrap().1.len() <= listcast_edge::MAX_STATE_BYTES);
+    }
+
+    #[test]
+    fn releases_follow_the_sequences() {
+        let mut exchanges = Exchanges::<()>::new(true);
+        exchanges.state.deliveries.insert(NonZeroU16::MAX, OpenDelivery { group: 5, sequence: 1, is_received: true });
+        let wrapped_id = exchanges.open_delivery(5, 2);
+        exchanges.receive_delivery(wrapped_id);
+        let (_, stored) = exchanges.poll_save(false).unwrap();
+        assert_eq!(exchanges.load_state(&stored, |_| true).unwrap(), [NonZeroU16::MAX, FIRST_PACKET_ID]);
     }
 
     #[test]

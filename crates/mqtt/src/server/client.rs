@@ -24,6 +24,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// The time that a client has to read its last packet.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The input that is read before the CONNACK, in order to notice its end.
+const MAX_EARLY_INPUT_BYTES: usize = 64 << 10;
 /// A busy connection yields to the others of its thread after this many rounds of reading and writing.
 const MAX_ROUND_COUNT: usize = 4;
 
@@ -80,7 +82,10 @@ async fn start_client(state: &ServerState, socket: Socket, permit: OwnedSemaphor
     let refusal = match admission {
         Ok((handshake, user, policy, current_policy)) => {
             permit = None;
+            // The client of an abandoned connection may have a later one, on any node, which a claim would displace.
+            (!transport.is_abandoned()).then_some(())?;
             let takeover = Some(state.registry.take_session(handshake.options.session.clone()).await);
+            (!transport.is_abandoned()).then_some(())?;
             match state.node.connect_device(handshake.options.clone()).await {
                 Ok(device) => {
                     let time = (Instant::now(), read_unix_time_ms());
@@ -104,10 +109,8 @@ async fn receive_connect(
     socket: Socket,
     codec: &mut Codec,
 ) -> io::Result<(Transport, Result<Packet, Refusal>)> {
-    // A client may put several packets into one WebSocket message.
-    let max_message_bytes = socket.is_websocket.then_some(2 * codec.get_max_packet_bytes() as usize);
     let stream = tokio::net::TcpStream::from_std(socket.stream)?;
-    let mut transport = Transport::accept_stream(stream, state.tls_acceptor.as_ref(), max_message_bytes).await?;
+    let mut transport = Transport::accept_stream(stream, state.tls_acceptor.as_ref(), socket.is_websocket).await?;
     loop {
         poll_fn(|context| transport.poll_receive(context, &mut codec.input)).await?;
         if let Some(packet) = codec.decode_packet().transpose() {
@@ -132,6 +135,7 @@ impl Client {
     fn poll_connection(&mut self, context: &mut Context, mut timer: Pin<&mut Sleep>) -> Poll<()> {
         if let Some(Poll::Ready(request)) = self.takeover.as_mut().map(|takeover| takeover.poll_unpin(context)) {
             (self.takeover, self.successor) = (None, request.ok());
+            self.successor.iter().for_each(|_| self.connection.request_takeover(Instant::now()));
         }
         for _ in 0..MAX_ROUND_COUNT {
             let now = Instant::now();
@@ -151,26 +155,24 @@ impl Client {
     /// Returns whether another round may make progress without a wake-up.
     fn exchange_data(&mut self, context: &mut Context, now: Instant) -> bool {
         let Self { transport, connection, device, .. } = self;
-        connection.handle_timeout(now);
-        while connection.accepts_events()
+        if connection.is_claiming() && transport.is_abandoned() {
+            connection.close(now, None);
+        }
+        while !connection.is_finished()
             && let Poll::Ready(event) = device.poll_recv(context)
         {
             connection.handle_event(now, event);
         }
         connection.decode_input(now);
-        let mut has_progress = false;
-        if connection.accepts_input() {
-            match transport.poll_receive(context, &mut connection.codec.input) {
-                Poll::Ready(Ok(())) => has_progress = true,
-                Poll::Ready(Err(_)) => connection.close(now, None),
-                Poll::Pending => {}
-            }
-            connection.decode_input(now);
+        let has_progress = self.read_input(context, now);
+        let Self { transport, connection, device, .. } = self;
+        // After a pause of the process, the timer fires before the runtime learns that the socket is readable.
+        let is_due = connection.poll_timeout().is_some_and(|deadline| deadline <= now);
+        if is_due && connection.accepts_input() && transport.has_unread_input() {
+            connection.handle_unread_input(now);
         }
-        if self.successor.is_some() && !(has_progress && connection.accepts_input()) {
-            connection.close(now, Some(Reason::TakenOver.with_message("the session has another connection")));
-        }
-        let was_accepting = (connection.accepts_events(), connection.accepts_input());
+        connection.handle_timeout(now);
+        let was_accepting = (connection.has_output_room(), connection.accepts_input());
         // After a failed write, the input may still have packets. Its end closes the connection.
         if let Poll::Ready(Err(_)) = transport.poll_send(context, &mut connection.codec.output) {
             connection.codec.output.clear();
@@ -178,7 +180,30 @@ impl Client {
         while let Some(command) = connection.poll_command() {
             device.send(command).expect("a connection has at most as many requests as a device takes");
         }
-        has_progress || was_accepting != (connection.accepts_events(), connection.accepts_input())
+        has_progress || was_accepting != (connection.has_output_room(), connection.accepts_input())
+    }
+
+    /// Returns whether it has read any bytes.
+    fn read_input(&mut self, context: &mut Context, now: Instant) -> bool {
+        let Self { transport, connection, .. } = self;
+        let is_claiming = connection.is_claiming();
+        if !(connection.accepts_input() || is_claiming && connection.codec.input.len() < MAX_EARLY_INPUT_BYTES) {
+            return false;
+        }
+        match transport.poll_receive(context, &mut connection.codec.input) {
+            Poll::Ready(Ok(())) => {
+                connection.decode_input(now);
+                return true;
+            }
+            // A client may write all its packets at once, and close. Its end is read again after them.
+            Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned() => {}
+            Poll::Ready(Err(_)) => connection.close(now, None),
+            Poll::Pending if connection.needs_drained_input() && !transport.has_unread_input() => {
+                connection.handle_drained_input(now);
+            }
+            Poll::Pending => {}
+        }
+        false
     }
 
     /// Returns whether the connection's deadline has passed. The timer is not moved for each later deadline.

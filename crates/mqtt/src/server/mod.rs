@@ -3,6 +3,7 @@
 mod client;
 mod registry;
 mod transport;
+mod websocket;
 
 use crate::connection::Policy;
 use crate::refusal::Refusal;

@@ -97,6 +97,17 @@ impl Server<'_> {
         }
     }
 
+    /// Must precede each new epoch of a session, because only the old one shows that the record has been rolled back.
+    pub(super) fn mark_restored_session(&mut self, key: DeviceKey) {
+        let index_floor = self.log.get_assignment().get_index_floor(self.context.directory);
+        if (self.state.devices.get_epoch(key) + 1..=self.log.get_last_index()).contains(&index_floor)
+            && self.state.devices.find_session(key).is_some()
+            && self.context.directory.is_version_6_active()
+        {
+            self.append_device_entry(DeviceEntry::MarkRestored(key));
+        }
+    }
+
     fn review_owner(&mut self, key: DeviceKey, edge: Endpoint) {
         let (now, reviews) = (self.context.now, &mut self.service.sessions);
         let down_time = reviews.edges.entry(edge).or_insert((!self.context.directory.is_live(edge)).then_some(now));
@@ -104,6 +115,7 @@ impl Server<'_> {
             None => {}
             Some(time) if now < time => reviews.timers.set(key, time),
             Some(_) => {
+                self.mark_restored_session(key);
                 self.append_device_entry(DeviceEntry::Evict(key));
                 let name = self.state.devices.find_session(key).map(|session| session.name.clone());
                 name.iter().for_each(|name| self.raise_status_floor(name));

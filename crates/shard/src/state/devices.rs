@@ -51,6 +51,8 @@ pub(crate) enum DeviceEntry {
     /// Raises the fences and the cursors. The primary has removed the acks of earlier epochs.
     Acks(GroupName, Vec<DeviceAck>),
     SetState(DeviceKey, Bytes),
+    /// Sets [`SessionState::is_restored`]. Needs protocol version 6.
+    MarkRestored(DeviceKey),
 }
 
 /// What the end of a session's last connection has made due.
@@ -111,7 +113,7 @@ impl Session {
         }
         if lapse.is_expired {
             self.state.groups.values_mut().for_each(|filters| *filters = Vec::new());
-            self.state.front_end_state = Bytes::new();
+            (self.state.front_end_state, self.state.is_restored) = (Bytes::new(), false);
         }
         self.owner = Some(owner);
         if let Some(SessionTerms { expiry_millis, will, .. }) = terms {

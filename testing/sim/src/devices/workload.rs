@@ -115,6 +115,8 @@ impl Simulation {
             }),
             will: publication.map(|publication| Will { publication, delay: short_duration(random), token: None }),
             window: *[1, 4, 32].choose(random).expect("there are windows"),
+            is_paused: false,
+            takeover_timeout: Duration::from_millis(200) * (device as u32 % 2),
         };
         let state = &mut workload.devices[device];
         state.connection.take().into_iter().for_each(|number| self.abandon_device_connection(number));

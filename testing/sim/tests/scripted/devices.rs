@@ -628,3 +628,57 @@ fn disconnect_is_not_confirmed_if_its_will_was_sent() -> TestResult {
     assert_eq!(wait_for_closing(&mut simulation, connection)?, Err(ErrorCode::TakenOver));
     simulation.check_convergence()
 }
+
+#[test]
+fn unsubscribe_is_answered_at_a_full_window_and_its_backlog_survives_the_connection() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let first = connect_subscriber(&mut simulation, EDGES[0], ConnectOptions { window: 2, ..create_options("phone") })?;
+    simulation.set_device_acknowledging(first, false);
+    send_from_peer(&mut simulation, 4)?;
+    simulation.send_device_command(first, DeviceCommand::Unsubscribe(0, get_group(), "#".into()));
+    wait_for_event(&mut simulation, first, |event| (*event == DeviceEvent::Unsubscribed(0, Some(4))).then_some(()))?;
+    disconnect(&mut simulation, first, true)?;
+    send_from_peer(&mut simulation, 1)?;
+    let (second, _) = connect(&mut simulation, EDGES[1], create_options("phone"))?;
+    expect_deliveries(&mut simulation, second, SECOND, "1 2 3 4")?;
+    disconnect(&mut simulation, second, true)?;
+    assert_eq!(connect(&mut simulation, EDGES[0], create_options("phone"))?.1, 0);
+    simulation.check_convergence()
+}
+
+#[test]
+fn subscribe_does_not_wait_for_the_ack_of_a_removal_whose_notice_is_repeated() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let is_removal = |event: &_| matches!(event, DeviceEvent::Delivery(.., Delivery::Removed { .. })).then_some(());
+    let first = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    simulation.set_device_acknowledging(first, false);
+    let peer = Some(get_device_id(&parse_name("phone")));
+    call_group(&mut simulation, get_group(), Operation::Leave { peer })?.unwrap();
+    wait_for_event(&mut simulation, first, is_removal)?;
+    subscribe(&mut simulation, first, Subscribe::new(get_group(), "#"))?.unwrap();
+    disconnect(&mut simulation, first, true)?;
+    send_from_peer(&mut simulation, 1)?;
+    let (second, _) = connect(&mut simulation, EDGES[1], create_options("phone"))?;
+    wait_for_event(&mut simulation, second, is_removal)?;
+    simulation.advance_time(SECOND)?;
+    check_device_progress(simulation.get_history(), &[second])?;
+    disconnect(&mut simulation, second, true)?;
+    assert_eq!(connect(&mut simulation, EDGES[0], create_options("phone"))?.1, 1);
+    simulation.check_convergence()
+}
+
+#[test]
+fn claim_waits_for_the_earlier_connection_until_its_timeout() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let options = ConnectOptions { takeover_timeout: SECOND * 2, ..create_options("phone") };
+    let (first, _) = connect(&mut simulation, EDGES[0], options.clone())?;
+    let second = simulation.connect_device(EDGES[1], options.clone()).unwrap();
+    wait_for_event(&mut simulation, first, |event| (*event == DeviceEvent::ReleaseRequested).then_some(()))?;
+    simulation.advance_time(SECOND)?;
+    disconnect(&mut simulation, first, true)?;
+    simulation.advance_time(SECOND / 2)?;
+    assert!(matches!(simulation.get_history().devices.iter_events(second).next(), Some(DeviceEvent::Connected { .. })));
+    connect(&mut simulation, EDGES[0], options)?;
+    assert_eq!(wait_for_closing(&mut simulation, second)?, Err(ErrorCode::TakenOver));
+    simulation.check_convergence()
+}

@@ -12,8 +12,9 @@ use listcast_group::RefusalReason::{
     GroupNotFound, OutsideLimits, PredecessorKey, SequenceConflict, Superseded, TooManyMembers,
 };
 use listcast_group::device::{
-    DeviceAck, DeviceAction, DeviceCall, MAX_SUBSCRIPTION_COUNT, Owner, SessionTerms, is_transient,
+    DeviceAck, DeviceAction, DeviceCall, MAX_STORED_FILTER_COUNT, Owner, SessionTerms, is_transient,
 };
+use listcast_group::edge::ToEdge;
 use listcast_group::protocol::Call;
 use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Refusal};
 use listcast_wire::PeerId;
@@ -60,7 +61,13 @@ impl Server<'_> {
         let (name, &DeviceCall { device, epoch, ref action }) = (&call.group, device_call);
         let key = (name.get_hash(), device);
         let number = match *action {
-            DeviceAction::Claim(owner, ref terms) => self.claim_session(name, device, owner, Some(terms))?,
+            DeviceAction::ClaimIfReleased(owner, _) if let Some(other) = self.find_other_connection(key, owner) => {
+                self.send_to_edge(other.edge, ToEdge::RequestRelease { connection: other.connection });
+                0
+            }
+            DeviceAction::Claim(owner, ref terms) | DeviceAction::ClaimIfReleased(owner, ref terms) => {
+                self.claim_session(name, device, owner, Some(terms))?
+            }
             DeviceAction::Adopt(owner) => {
                 self.require_session(key, epoch)?;
                 require(self.state.devices.find_session(key).is_some_and(|next| next.owner.is_none()), Superseded)?;
@@ -80,7 +87,7 @@ impl Server<'_> {
                 self.require_session(key, epoch)?;
                 let groups = self.state.devices.find_session(key).map(|session| &session.state.groups);
                 if let Some(groups) = groups.filter(|groups| filters.is_some() && !groups.contains_key(group)) {
-                    require(groups.len() < MAX_SUBSCRIPTION_COUNT, OutsideLimits)?;
+                    require(groups.len() < MAX_STORED_FILTER_COUNT, OutsideLimits)?;
                     self.require_admin_space(1)?;
                 }
                 self.append_device_entry(DeviceEntry::SetFilters(key, group.clone(), filters.clone()));
@@ -159,6 +166,12 @@ impl Server<'_> {
         require(record.is_some_and(|record| record.epoch == epoch && record.session.is_some()), Superseded)
     }
 
+    /// Returns the owner of the session, if that is a connection of a live edge and differs from `owner`.
+    fn find_other_connection(&self, key: DeviceKey, owner: Owner) -> Option<Owner> {
+        let session = self.state.devices.find_session(key).filter(|session| session.disconnect_clock.is_none())?;
+        session.owner.filter(|&other| other != owner && self.context.directory.is_live(other.edge))
+    }
+
     /// Returns the epoch of `owner`.
     fn claim_session(
         &mut self,
@@ -177,6 +190,7 @@ impl Server<'_> {
             }
             None => self.require_admin_space(1).map(|()| Default::default())?,
         };
+        self.mark_restored_session(key);
         self.append_device_entry(DeviceEntry::Claim {
             name: name.clone(),
             device,

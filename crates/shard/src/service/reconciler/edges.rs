@@ -8,20 +8,33 @@ use listcast_group::delivery::{Broadcast, MessageBatch};
 use listcast_group::edge::{Attach, Attachment, EdgeUpdate, FromEdge, Head, RouteTableId, ToEdge};
 use listcast_group::protocol::{Message, ToMember};
 use listcast_group::{GroupName, SendRef, Sequence};
-use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, Threshold, ThresholdKind, encode};
+use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, Threshold, ThresholdKind, Time, encode};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// Further changed names wait for the next poll.
 const MAX_HEAD_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 16_384, 2);
 /// Further requests that would wait for the disk are dropped, and their edges repeat them.
 const MAX_WAITING_REQUEST_COUNT: usize = 4096;
+/// The time in which the edges of a previous primary have polled this one, and have attached again.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the edges of a group have said about its devices.
+#[derive(Default)]
+struct ActivityReports {
+    request_time: Option<Time>,
+    /// The last answer of each edge, and when it has arrived.
+    answers: BTreeMap<Endpoint, (Time, BTreeSet<PeerId>)>,
+}
 
 /// The routes of one name.
 struct NameRoutes {
     status_floor: u64,
     /// Each edge, with the ID of its last attach.
     edges: BTreeMap<Endpoint, u64>,
+    /// Present once the messages of a device were due to expire.
+    activity: Option<Box<ActivityReports>>,
 }
 
 /// The routes of one edge.
@@ -42,6 +55,8 @@ pub(super) struct Routes {
     /// The attaches and fetches whose recipients are being restored, and the size of the archive when they were last tried.
     waiting_requests: BTreeMap<(Endpoint, u64), FromEdge>,
     archive_length: usize,
+    /// When the messages of a device were first due to expire at this primary.
+    first_stall_time: Option<Time>,
 }
 
 impl Server<'_> {
@@ -52,6 +67,12 @@ impl Server<'_> {
                 let create_message = || FromEdge::Fetch(device, fetch.clone());
                 if self.require_device((edge, fetch.id), &fetch.report.group, device, create_message) {
                     self.queue_fetches((edge, device), vec![*fetch]);
+                }
+            }
+            FromEdge::ActiveDevices(name, devices) => {
+                let routes = self.service.reconciler.routes.names.get_mut(&name);
+                if let Some(activity) = routes.and_then(|routes| routes.activity.as_mut()) {
+                    activity.answers.insert(edge, (self.context.now, devices.into_iter().collect()));
                 }
             }
             _ if self.is_backlogged() => {}
@@ -104,7 +125,30 @@ impl Server<'_> {
         }
     }
 
-    fn send_to_edge(&mut self, to: Endpoint, message: ToEdge) {
+    /// Returns whether the old messages of `device` in the group `name` may expire. Every edge of the group must have said
+    /// within `max_age` that the device is not active there. They are asked now.
+    pub(super) fn confirm_device_stall(&mut self, name: &GroupName, device: PeerId, max_age: Duration) -> bool {
+        let (now, routes) = (self.context.now, &mut self.service.reconciler.routes);
+        if !self.context.directory.is_version_6_active() {
+            return true;
+        }
+        let are_routes_complete = now - *routes.first_stall_time.get_or_insert(now) >= ATTACH_TIMEOUT;
+        let Some(NameRoutes { edges, activity, .. }) = routes.names.get_mut(name) else { return are_routes_complete };
+        let ActivityReports { request_time, answers } = &mut **activity.get_or_insert_default();
+        let is_confirmed = edges.keys().all(|edge| {
+            answers.get(edge).is_some_and(|(time, devices)| now - *time <= max_age && !devices.contains(&device))
+        });
+        if request_time.replace(now) != Some(now) {
+            answers.retain(|edge, _| edges.contains_key(edge));
+            let period_millis = self.state.groups[name].get_retention_millis(&self.state.header);
+            for edge in Vec::from_iter(edges.keys().copied()) {
+                self.send_to_edge(edge, ToEdge::ListActiveDevices { name: name.clone(), period_millis });
+            }
+        }
+        are_routes_complete && is_confirmed
+    }
+
+    pub(in crate::service) fn send_to_edge(&mut self, to: Endpoint, message: ToEdge) {
         self.hold_output(ShardOutput::ToMember { to, lane: Lane::Data, message: ToMember::Edge(message) }, None);
     }
 
@@ -132,7 +176,7 @@ impl Server<'_> {
         let (key, status) = ((name.get_hash(), device), self.find_status(&name, device)?);
         let table_id = self.open_route_table(edge).id;
         // Nobody has recorded the removals from before the first route.
-        let empty = NameRoutes { status_floor: status.log_index, edges: BTreeMap::new() };
+        let empty = NameRoutes { status_floor: status.log_index, edges: BTreeMap::new(), activity: None };
         let last_id =
             self.service.reconciler.routes.names.entry(name.clone()).or_insert(empty).edges.entry(edge).or_default();
         *last_id = id.max(*last_id);

@@ -298,6 +298,9 @@ impl Server<'_> {
     /// Returns whether the old messages of `peer` in the group `name` may expire. A live peer must say so itself, so
     /// that no lost report causes a gap. It is asked now, and a call within `max_age` of its answer has that.
     pub(in crate::service) fn confirm_stall(&mut self, name: &GroupName, peer: PeerId, max_age: Duration) -> bool {
+        if peer.is_device() {
+            return self.confirm_device_stall(name, peer, max_age);
+        }
         let (Some(endpoint), Some(group)) =
             (self.context.directory.find_live_endpoint(&peer), self.state.groups.get(name))
         else {

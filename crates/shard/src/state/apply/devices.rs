@@ -34,9 +34,10 @@ impl ShardState {
                 None => _ = session.state.groups.remove(&group),
             }),
             DeviceEntry::ClearDueWill(key) => devices.update_session(key, |session| session.state.due_will = None),
-            DeviceEntry::SetState(key, state) => {
-                devices.update_session(key, |session| session.state.front_end_state = state)
-            }
+            DeviceEntry::SetState(key, state) => devices.update_session(key, |session| {
+                (session.state.front_end_state, session.state.is_restored) = (state, false)
+            }),
+            DeviceEntry::MarkRestored(key) => devices.update_session(key, |session| session.state.is_restored = true),
             DeviceEntry::Forget(key) => devices.remove_record(key),
             DeviceEntry::CreateGroup { name, first_sequence }
                 if self.shard.contains_hash(name.get_hash()) && first_sequence < MAX_COUNTER =>

@@ -4,7 +4,7 @@ use crate::state::ShardState;
 use crate::state::devices::{DeviceEntry, Lapse};
 use crate::state::entry::{CallEntry, Effect, Entry};
 use listcast_group::GroupName;
-use listcast_group::device::{DeviceAck, DeviceSend, Filter, Owner, SessionTerms, StoredWill, UserToken};
+use listcast_group::device::{DeviceAck, DeviceSend, Filter, FilterEnd, Owner, SessionTerms, StoredWill, UserToken};
 use listcast_group::headers::Headers;
 use listcast_wire::{Endpoint, PeerId, PeerIndex};
 
@@ -39,7 +39,9 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         4 => DeviceEntry::Release { key, discards_will: variety & 1 == 0, expiry_millis: Some(index) },
         5 => DeviceEntry::Evict(key),
         6 | 7 => {
-            let filter = Filter { pattern: "a/#".into(), options: 9, first_sequence: last_sequence + 1 };
+            let ends = [FilterEnd::Unsubscribed(last_sequence + 2), FilterEnd::Removed(Some(last_sequence))];
+            let end = ends.get(usize::from(variety % 3)).copied();
+            let filter = Filter { pattern: "a/#".into(), options: 9, first_sequence: last_sequence + 1, end };
             DeviceEntry::SetFilters(key, group, (variety % 4 > 0).then(|| vec![filter]))
         }
         8 => DeviceEntry::ClearDueWill(key),
@@ -69,6 +71,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
             return Some(Entry::DeviceSend(device, call));
         }
         21 => DeviceEntry::SetState(key, send.payload),
+        22 => DeviceEntry::MarkRestored(key),
         _ => return None,
     })))
 }

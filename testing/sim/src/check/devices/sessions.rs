@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use listcast_edge::{
-    Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage, Filter, get_device_id, matches_subject,
+    Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage, Filter, FilterEnd, get_device_id, matches_subject,
 };
 use listcast_group::{GapReason, GroupName, Operation, Response, Sequence};
 
@@ -20,6 +20,8 @@ type FilterKey<'a> = (&'a GroupName, &'a str);
 #[derive(Clone, Copy)]
 struct KnownFilter {
     first_sequence: Sequence,
+    /// It is [`Sequence::MAX`] until the filter has ended.
+    last_sequence: Sequence,
     options: u64,
 }
 
@@ -27,6 +29,10 @@ struct KnownFilter {
 #[derive(Default)]
 struct Connection<'a> {
     filters: BTreeMap<FilterKey<'a>, KnownFilter>,
+    /// The filters that have ended, and may still be owed messages.
+    ended_filters: Vec<(FilterKey<'a>, KnownFilter)>,
+    /// The groups whose next notice of a removal is a repetition, and ends no filter.
+    repeated_removals: BTreeSet<&'a GroupName>,
     /// The unanswered commands by token, and when each was written.
     commands: BTreeMap<u64, (Stamp, &'a DeviceCommand)>,
     /// When each subscribe was written, by its options.
@@ -49,6 +55,8 @@ pub struct Session<'a> {
     /// The first sequences of the filters that the next connection must have, and the filters that it may have.
     required_filters: BTreeMap<FilterKey<'a>, Sequence>,
     allowed_filters: BTreeSet<FilterKey<'a>>,
+    /// The ended filters that the next connection must have, unless the device has got all their messages.
+    required_ended_filters: Vec<(FilterKey<'a>, KnownFilter)>,
     /// The messages that the device has got, or got a gap for.
     received: BTreeSet<(&'a GroupName, Sequence)>,
     /// The sequence up to which each filter, with its first sequence, is known to have missed nothing.
@@ -75,6 +83,7 @@ impl<'a> Session<'a> {
             connections,
             required_filters,
             allowed_filters,
+            required_ended_filters: Vec::new(),
             received,
             complete_sequences,
             saved_acks,
@@ -99,8 +108,9 @@ impl<'a> Session<'a> {
     }
 
     fn list_filters(&self, number: ConnectionNumber, group: &GroupName) -> Vec<(FilterKey<'a>, KnownFilter)> {
-        let filters = self.connections[&number].filters.iter().filter(|((name, _), _)| *name == group);
-        filters.map(|(&key, &filter)| (key, filter)).collect()
+        let Connection { filters, ended_filters, .. } = &self.connections[&number];
+        let filters = filters.iter().map(|(&key, &filter)| (key, filter)).chain(ended_filters.iter().copied());
+        filters.filter(|((name, _), _)| *name == group).collect()
     }
 
     /// Checks that the filters of the connection in `group` have missed no message up to `through`.
@@ -110,18 +120,24 @@ impl<'a> Session<'a> {
         group: &'a GroupName,
         through: Sequence,
     ) -> Result<(), Violation> {
-        for (key @ (_, pattern), KnownFilter { first_sequence, .. }) in self.list_filters(number, group) {
-            let complete = self.complete_sequences.entry((key, first_sequence)).or_insert(first_sequence - 1);
-            let mut owed = self
-                .log
-                .iter_saved(group, *complete + 1, through)
-                .filter(|(_, send)| matches_subject(pattern, send.subject));
-            if let Some((_, send)) = owed.find(|(sequence, _)| !self.received.contains(&(group, *sequence))) {
-                return Promise::SavedIsDelivered
-                    .fail(format!("the filter {key:?} from {first_sequence} has missed {send:?}"));
-            }
-            *complete = through.max(*complete);
+        self.list_filters(number, group)
+            .into_iter()
+            .try_for_each(|(key, filter)| self.check_filter(key, filter, through))
+    }
+
+    fn check_filter(&mut self, key: FilterKey<'a>, filter: KnownFilter, through: Sequence) -> Result<(), Violation> {
+        let ((group, pattern), KnownFilter { first_sequence, last_sequence, .. }) = (key, filter);
+        let complete = self.complete_sequences.entry((key, first_sequence)).or_insert(first_sequence - 1);
+        let through = through.min(last_sequence);
+        let mut owed = self
+            .log
+            .iter_saved(group, *complete + 1, through)
+            .filter(|(_, send)| matches_subject(pattern, send.subject));
+        if let Some((_, send)) = owed.find(|(sequence, _)| !self.received.contains(&(group, *sequence))) {
+            return Promise::SavedIsDelivered
+                .fail(format!("the filter {key:?} from {first_sequence} has missed {send:?}"));
         }
+        *complete = through.max(*complete);
         Ok(())
     }
 
@@ -170,7 +186,8 @@ impl<'a> Session<'a> {
     ) -> Result<(), Violation> {
         let (sequence, mut filters) = (message.sequence, self.list_filters(number, group));
         filters.retain(|((_, pattern), filter)| {
-            filter.first_sequence <= sequence && matches_subject(pattern, &message.headers.subject)
+            (filter.first_sequence..=filter.last_sequence).contains(&sequence)
+                && matches_subject(pattern, &message.headers.subject)
         });
         let expected = BTreeSet::from_iter(filters.iter().map(|(_, filter)| filter.options));
         let is_expected =
@@ -245,8 +262,14 @@ impl<'a> Session<'a> {
         let has_cause =
             self.iter_removals(group).any(|call| call.start < stamp) && (last_sequence.is_some() || may_be_dropped);
         require(has_cause, Promise::MembershipEvents, || "no call explains the removal".into())?;
+        if self.connections.entry(number).or_default().repeated_removals.remove(group) {
+            return Ok(());
+        }
         self.check_received(number, group, last_sequence.unwrap_or(0))?;
-        self.connections.entry(number).or_default().filters.retain(|(name, _), _| *name != group);
+        let connection = self.connections.entry(number).or_default();
+        connection.filters.retain(|(name, _), _| *name != group);
+        connection.ended_filters.retain(|((name, _), _)| *name != group);
+        self.required_ended_filters.retain(|((name, _), _)| *name != group);
         self.required_filters.retain(|(name, _), _| *name != group);
         Ok(())
     }
@@ -291,10 +314,27 @@ impl<'a> Session<'a> {
         (stamp, number): (Stamp, ConnectionNumber),
         subscriptions: &'a [(GroupName, Filter)],
     ) -> Result<(), Violation> {
-        let filters =
-            BTreeMap::from_iter(subscriptions.iter().map(|(group, Filter { pattern, options, first_sequence })| {
-                ((group, pattern.as_str()), KnownFilter { first_sequence: *first_sequence, options: *options })
-            }));
+        let connection = self.connections.entry(number).or_default();
+        let mut filters = BTreeMap::new();
+        for &(ref group, Filter { ref pattern, options, first_sequence, end }) in subscriptions {
+            let (key, filter) =
+                ((group, pattern.as_str()), KnownFilter { first_sequence, last_sequence: Sequence::MAX, options });
+            match end {
+                None => _ = filters.insert(key, filter),
+                Some(FilterEnd::Unsubscribed(last_sequence)) => {
+                    connection.ended_filters.push((key, KnownFilter { last_sequence, ..filter }));
+                }
+                Some(FilterEnd::Removed(_)) => _ = connection.repeated_removals.insert(group),
+            }
+        }
+        let ended_filters = connection.ended_filters.clone();
+        for (key, filter) in std::mem::replace(&mut self.required_ended_filters, ended_filters.clone()) {
+            let is_kept =
+                ended_filters.iter().any(|next| (next.0, next.1.first_sequence) == (key, filter.first_sequence));
+            if !is_kept && !self.may_have_ended(stamp) && !self.history.devices.has_version_5_connection {
+                self.check_filter(key, filter, Sequence::MAX)?;
+            }
+        }
         let is_clean = self.history.devices.connections[number].1.is_clean;
         let extra = filters.keys().find(|key| is_clean || !self.allowed_filters.contains(key));
         require(extra.is_none(), Promise::SessionsHold, || format!("the session must not have the filter {extra:?}"))?;
@@ -342,7 +382,10 @@ impl<'a> Session<'a> {
             (Some((start, DeviceCommand::Subscribe(_, request))), &DeviceEvent::Subscribed(_, Ok(first_sequence))) => {
                 let key = (&request.group, request.pattern.as_str());
                 connection.subscribe_stamps.insert(request.options, start);
-                let old = connection.filters.insert(key, KnownFilter { first_sequence, options: request.options });
+                let old = connection.filters.insert(
+                    key,
+                    KnownFilter { first_sequence, last_sequence: Sequence::MAX, options: request.options },
+                );
                 let is_kept = old.is_none_or(|old| old.first_sequence == first_sequence);
                 require(is_kept, Promise::MembershipBoundaries, || "it has moved the start of a filter".into())?;
                 if !self.has_pending_change(number, key, false) {
@@ -354,16 +397,17 @@ impl<'a> Session<'a> {
                 Some((start, DeviceCommand::Unsubscribe(_, group, pattern))),
                 &DeviceEvent::Unsubscribed(_, last_sequence),
             ) => {
-                let (key, had_filter) =
-                    ((group, pattern.as_str()), connection.filters.contains_key(&(group, pattern.as_str())));
-                require(had_filter == last_sequence.is_some(), Promise::MembershipBoundaries, || {
-                    format!("had_filter is {had_filter}")
+                let key = (group, pattern.as_str());
+                let filter = connection.filters.remove(&key);
+                require(filter.is_some() == last_sequence.is_some(), Promise::MembershipBoundaries, || {
+                    format!("had_filter is {}", filter.is_some())
                 })?;
-                if let Some(last_sequence) = last_sequence {
-                    self.check_received(number, group, last_sequence)?;
+                if let Some((filter, last_sequence)) = filter.zip(last_sequence) {
+                    let ended = (key, KnownFilter { last_sequence, ..filter });
+                    connection.ended_filters.push(ended);
+                    self.required_ended_filters.push(ended);
                     self.check_boundary(group, last_sequence + 1, Some(start), stamp)?;
                 }
-                self.connections.entry(number).or_default().filters.remove(&key);
                 if !self.has_pending_change(number, key, true) {
                     self.allowed_filters.remove(&key);
                 }
@@ -390,6 +434,10 @@ impl<'a> Session<'a> {
         match item {
             Item::Command(_) if connection.is_disconnecting => {}
             Item::Command(DeviceCommand::Disconnect { .. }) => connection.is_disconnecting = true,
+            Item::Command(DeviceCommand::StartDeliveries) | Item::Event(DeviceEvent::ReleaseRequested) => {}
+            Item::Command(DeviceCommand::Revoke(..) | DeviceCommand::ListFilters(_)) => {
+                return Promise::CallsEnd.fail("the checker has no model of this command");
+            }
             Item::Command(DeviceCommand::Ack(id)) => connection.acknowledged_id = *id,
             Item::Command(command @ DeviceCommand::Publish(token, _)) => {
                 _ = connection.commands.insert(*token, (stamp, command))
@@ -406,7 +454,7 @@ impl<'a> Session<'a> {
                 connection.commands.insert(*token, (stamp, command));
                 self.attempted_states.insert(*token, state);
             }
-            Item::Event(DeviceEvent::Connected { subscriptions, state }) => {
+            Item::Event(DeviceEvent::Connected { subscriptions, state, .. }) => {
                 self.check_state((stamp, number), state)?;
                 return self.check_connected((stamp, number), subscriptions);
             }
@@ -416,6 +464,7 @@ impl<'a> Session<'a> {
             Item::Event(
                 event @ (DeviceEvent::Subscribed(token, _)
                 | DeviceEvent::Unsubscribed(token, _)
+                | DeviceEvent::Filters(token, _)
                 | DeviceEvent::StateSaved(token)
                 | DeviceEvent::Published(token, _)),
             ) => return self.check_answer((stamp, number), *token, event),
@@ -434,7 +483,8 @@ impl<'a> Session<'a> {
         let connection = self.connections.entry(number).or_default();
         let command = connection.commands.values().next();
         require(command.is_none(), Promise::Progress, || format!("connection {number} has no answer to {command:?}"))?;
-        let groups = BTreeSet::from_iter(connection.filters.keys().map(|(group, _)| *group));
+        let keys = connection.filters.keys().chain(connection.ended_filters.iter().map(|(key, _)| key));
+        let groups = BTreeSet::from_iter(keys.map(|(group, _)| *group));
         let result = groups.into_iter().try_for_each(|group| self.check_received(number, group, Sequence::MAX));
         result.or_else(|violation| {
             violation.promise.fail(format!("connection {number} of {:?}: {}", self.name, violation.details))
