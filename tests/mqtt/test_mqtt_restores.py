@@ -1,0 +1,89 @@
+"""A session learns of a restore, and its exchanges at QoS 2 from before that affect no later message."""
+
+import json
+import shutil
+
+import pytest
+
+from harness.mqtt import MqttClient, add_edge
+from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_publish
+
+GAP_TOPIC = "$listcast/gap"
+RESTORE_NOTICE = '{"reason":"restored"}'
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(init_arguments=["--replicas", "1"])
+
+
+@pytest.fixture
+def edge(cluster):
+    return add_edge(cluster, "--mqtt-anonymous")
+
+
+def restore_cluster(cluster, edge, source):
+    edge.kill_process()
+    shutil.rmtree(edge.data_directory)
+    cluster.secret_file.unlink()
+    edge.run_command("cluster", "restore", source, "--secret-file", edge.secret_file)
+    edge.start()
+    cluster.wait_until_settled()
+
+
+def test_session_learns_that_its_subscriptions_may_be_undone(cluster, edge, tmp_path):
+    clients = [RawClient(edge, client_id) for client_id in ("told", "ended")]
+    for client, first_filter in zip(clients, [GAP_TOPIC, "lobby"], strict=True):
+        client.subscribe_filters(first_filter)
+    edge.run_command("cluster", "backup", tmp_path / "backup")
+    for client in clients:
+        client.subscribe_filters("orders")
+    restore_cluster(cluster, edge, tmp_path / "backup")
+    # The first connections are lost before their clients have acted on anything.
+    for _ in range(2):
+        assert not RawClient(edge, "ended").is_session_present
+        client = RawClient(edge, "told")
+        assert client.is_session_present
+    assert client.receive_payloads(1) == [RESTORE_NOTICE]
+    client.subscribe_filters("orders")
+    client.disconnect()
+    assert MqttClient(edge, "writer").publish("orders", "after the restore") == 0
+    assert RawClient(edge, "told").receive_payloads(1) == ["after the restore"]
+
+
+@pytest.mark.parametrize("first_filter", [GAP_TOPIC, "lobby"])
+def test_publication_with_an_open_identifier_of_the_backup_is_saved(cluster, edge, tmp_path, first_filter):
+    edge.create_group("door", [], history_ms=3_600_000, public=True)
+    client = RawClient(edge, "sensor")
+    client.subscribe_filters(first_filter)
+    for is_restored in (False, True):
+        client.send_packets(encode_publish("door", "opened", qos=2))
+        assert client.receive_through(PacketType.PUBREC)[-1].payload[:1] in (b"", b"\0")
+        if not is_restored:
+            edge.run_command("cluster", "backup", tmp_path / "backup")
+        client.send_packets(encode_ack(PacketType.PUBREL, 1))
+        client.receive_through(PacketType.PUBCOMP)
+        if not is_restored:
+            restore_cluster(cluster, edge, tmp_path / "backup")
+            client = RawClient(edge, "sensor")
+    assert list(edge.read_retained_messages(["door"]).values()) == [b"opened", b"opened"]
+
+
+def test_identifier_that_the_receiver_holds_is_released_before_its_reuse(cluster, edge, tmp_path):
+    client = RawClient(edge, "receiver")
+    client.subscribe_filters("orders", GAP_TOPIC, qos=2)
+    edge.run_command("cluster", "backup", tmp_path / "backup")
+    assert MqttClient(edge, "first").publish("orders", "before", 2) == 0
+    held_ids = {client.receive_through(PacketType.PUBLISH)[-1].packet_id}
+    restore_cluster(cluster, edge, tmp_path / "backup")
+    client = RawClient(edge, "receiver")
+    assert client.is_session_present
+    assert MqttClient(edge, "second").publish("orders", "after", 2) == 0
+    notices = []
+    while True:
+        *releases, publish = client.receive_through(PacketType.PUBLISH)
+        held_ids -= {release.packet_id for release in releases}
+        if publish.qos == 2:
+            break
+        notices.append(json.loads(publish.payload)["reason"])
+    assert (publish.payload, publish.packet_id in held_ids, notices) == (b"after", False, ["restored", "lost"])
