@@ -178,6 +178,7 @@ fn create_lines() -> Vec<Line> {
         host_names: vec![(PeerIndex(6), "host".into())],
         refused_commands: refusals.collect(),
         recently_slow_hosts: Some(vec![listcast_directory::HostId(43)]),
+        creates_storage_peers: Some(true),
         lifecycle: Some(crate::lifecycle::LifecycleUpdate {
             clock: Duration::from_secs(40),
             peer_expiry: Some(Duration::from_secs(41)),

@@ -49,6 +49,9 @@ pub(crate) struct Batch {
     /// Replaces [`Tables::recently_slow_hosts`].
     #[cbor(n(7), with = "as_positional", default)]
     pub recently_slow_hosts: Option<Vec<HostId>>,
+    /// `Some(true)` creates [`Tables::storage_peers`]. It needs protocol version 6.
+    #[n(8)]
+    pub creates_storage_peers: Option<bool>,
 }
 
 impl Batch {
@@ -89,6 +92,9 @@ pub(crate) struct Tables {
     /// The earliest first, and twice for a host with repeated verdicts. Empty until protocol version 5 is active.
     #[cbor(n(7), with = "as_positional", default)]
     pub recently_slow_hosts: Vec<HostId>,
+    /// Includes each peer that has ever had storage. Absent until protocol version 6 is active.
+    #[n(8)]
+    pub storage_peers: Option<BTreeSet<PeerId>>,
 }
 
 /// Everything that the controllers replicate.
@@ -126,11 +132,30 @@ impl State {
         peer_ids.iter().take(MAX_HOST_QUERY_PEERS).filter_map(find_name).collect()
     }
 
+    /// Returns whether `peer_id` may have had storage at any time, and so may hold sealed segments. Release 0.5.0 has not
+    /// recorded that, so it is assumed of each of its peers without a lease.
+    pub(crate) fn may_have_had_storage(&self, peer_id: &PeerId) -> bool {
+        match &self.tables.storage_peers {
+            Some(storage_peers) => storage_peers.contains(peer_id),
+            None => self.tables.lifecycles.as_ref().is_none_or(|lifecycles| !lifecycles.leases.contains_key(peer_id)),
+        }
+    }
+
+    fn create_storage_peers(&mut self) {
+        let absent_peers = self.tables.lifecycles.iter().flat_map(|lifecycles| lifecycles.absences.keys().copied());
+        let peers = self.directory.iter_peers().map(|(_, record)| record.peer_id).chain(absent_peers);
+        let peers = peers.chain(self.tables.decommission_versions.keys().copied());
+        self.tables.storage_peers = Some(peers.filter(|peer_id| self.may_have_had_storage(peer_id)).collect());
+    }
+
     fn validate_assignments(&self) -> Result<(), ConsensusError> {
         self.tables.assignments.values().try_for_each(|assignment| validate_assignment(assignment))
     }
 
     pub fn apply_batch(&mut self, batch: &Batch) -> Result<(), ConsensusError> {
+        if batch.creates_storage_peers == Some(true) {
+            self.create_storage_peers();
+        }
         batch.lifecycle.iter().for_each(|update| self.begin_lifecycle_update(update));
         for delta in &batch.deltas {
             let skipped_count = delta.version.saturating_sub(self.directory.version() + 1);
@@ -141,6 +166,12 @@ impl State {
                 Change::Decommission { peer_id } => Some((peer_id, delta.version)),
                 _ => None,
             }));
+            if let Some(storage_peers) = &mut tables.storage_peers {
+                storage_peers.extend(delta.changes.iter().filter_map(|change| match *change {
+                    Change::Admit { peer_id, is_storage: true, .. } => Some(peer_id),
+                    _ => None,
+                }));
+            }
             // After a restore, replicas may hold epochs and revisions of the lost history.
             for assignment in tables.assignments.values_mut().take_while(|_| skipped_count > 0) {
                 let assignment = Arc::make_mut(assignment);
@@ -269,6 +300,26 @@ mod tests {
         let mut snapshot = Vec::new();
         state.encode_snapshot(&mut snapshot);
         assert_eq!(State::decode_snapshot(&snapshot).unwrap().tables.decommission_versions, [(peer_id, 1)].into());
+    }
+
+    #[test]
+    fn snapshot_keeps_each_peer_that_has_had_storage_or_has_preceded_the_table() {
+        let mut state = State { directory: Directory::new([0; 16], Default::default()), tables: Tables::default() };
+        for (number, has_storage, creates_table) in
+            [(0, false, false), (1, true, true), (1, false, false), (2, false, false)]
+        {
+            let mut change = listcast_directory::testing::create_admission(number, "main", number);
+            if let Change::Admit { is_storage, .. } = &mut change {
+                *is_storage = has_storage;
+            }
+            let deltas = vec![state.directory.create_delta(vec![change])];
+            let batch = Batch { deltas, creates_storage_peers: creates_table.then_some(true), ..Batch::default() };
+            state.apply_command(&batch.encode_command(), &mut Vec::new()).unwrap();
+        }
+        let mut snapshot = Vec::new();
+        state.encode_snapshot(&mut snapshot);
+        let state = State::decode_snapshot(&snapshot).unwrap();
+        assert_eq!([0, 1, 2].map(|number| state.may_have_had_storage(&PeerId([number; 16]))), [true, true, false]);
     }
 
     #[test]

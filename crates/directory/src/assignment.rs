@@ -104,7 +104,8 @@ pub struct Assignment {
     /// Where the replicas should be: live storage peers on different hosts, the preferred primary first.
     #[n(7)]
     pub target: Vec<Endpoint>,
-    /// While the shard has sealed segments, the directory version at which the controllers learned of them.
+    /// The directory version at which the controllers learned of the shard's first sealed segment. The primary drops no
+    /// rows until then.
     #[n(8)]
     pub sealed_since: Option<DirectoryVersion>,
 }

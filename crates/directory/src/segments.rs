@@ -22,7 +22,7 @@ pub struct SegmentSummary {
     /// The listed holders of the missing segments.
     #[n(3)]
     pub awaited_peers: Vec<PeerId>,
-    /// The listed holders of segments of which no other peer has a confirmed copy.
+    /// The listed holders of segments of which no other peer has a confirmed copy. Only a leader of release 0.5.0 reads it.
     #[n(4)]
     pub needed_peers: Vec<PeerId>,
     /// The sites that have all confirmed copies of a segment.

@@ -317,7 +317,7 @@ fn recover_peer(
     peer.set_continuity(Continuity { first_incarnation, read_wall_clock: Arc::new(read_wall_clock) });
     match segments {
         Ok(segments) => peer.set_segment_store(Box::new(segments)),
-        // Their shards replace the copies.
+        // Their shards replace the copies, and a drain waits while one of them may be the last.
         Err(error) => tracing::error!(?path, %error, "cannot open the sealed segments, so this node holds none"),
     }
     let (mut directory_file, directory) = DirectoryFile::open(&data_directory.path);

@@ -40,11 +40,8 @@ impl Simulation {
         self.complete_command_through(peer, command)
     }
 
-    pub(crate) fn complete_command_through(
-        &mut self,
-        peer: PeerNumber,
-        command: OperatorCommand,
-    ) -> Result<bool, Violation> {
+    /// Like [`Self::submit_command`], but lets time pass until the result, and returns whether the command succeeded.
+    pub fn complete_command_through(&mut self, peer: PeerNumber, command: OperatorCommand) -> Result<bool, Violation> {
         self.submit_command(peer, command);
         self.wait_until(STATUS_TIMEOUT, |simulation| simulation.operator_command.1.is_some())?;
         tracing::info!(peer, ?command, result = ?self.operator_command.1, "operator command");

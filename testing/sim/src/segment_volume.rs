@@ -33,6 +33,11 @@ impl SegmentVolume {
         Box::new(store)
     }
 
+    /// Returns whether the disk has ever had a copy.
+    pub fn is_used(&self) -> bool {
+        !self.fates.is_empty()
+    }
+
     /// Ends the run. The pending operations and the last removals may or may not reach the disk.
     pub fn close_store(&mut self, random: &mut Random) {
         let Some(store) = self.store.clone() else { return };

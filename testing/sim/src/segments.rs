@@ -94,6 +94,11 @@ impl Simulation {
         *image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
     }
 
+    /// Makes the later processes of `peer` run as with `--no-storage`.
+    pub fn disable_storage(&mut self, peer: PeerNumber) {
+        self.cluster.machines[peer].is_storage = false;
+    }
+
     /// Damages one copy of a sealed segment at `peer`, and no other file.
     pub fn damage_segment(&mut self, peer: PeerNumber, fault: listcast_storage::FileFault) {
         self.cluster.machines[peer].segment_volume.damage_file(&mut self.cluster.random, fault);

@@ -21,7 +21,7 @@ impl Leader {
     /// Plans the queued commands. It runs while the draft has no pending change.
     pub(super) fn plan_commands(&mut self, state: &State, voters: &[PeerId]) -> Result<(), DeltaError> {
         self.prioritize_refused_commands(state);
-        for (sender, token, command) in self.take_ready_commands() {
+        for (sender, token, command) in self.take_ready_commands(state, voters) {
             // The check of a removal must see the removals before it.
             self.draft.apply_changes()?;
             let request = (sender.exchange_key, token, command);
@@ -124,6 +124,7 @@ impl Leader {
             check_pending_count(directory)?;
         }
         directory.find_index(&peer_id).map_or(Ok(()), |index| self.check_quorums_without(index, voters))?;
+        self.check_sealed_segments(peer_id)?;
         self.record_holder_removal(peer_id);
         self.roster.remove_peer(&mut self.draft, peer_id, Change::Revoke { peer_id });
         Ok(())
@@ -136,15 +137,15 @@ impl Leader {
         match find_peer(directory, &peer_id) {
             Some((index, record)) if record.is_live() => self.check_quorums_without(index, voters)?,
             Some((index, _)) => self.check_other_copies(index)?,
-            None => self.check_removed_holder(peer_id)?,
+            None => {}
         }
+        self.check_sealed_segments(peer_id)?;
         self.record_holder_removal(peer_id);
         self.roster.remove_peer(&mut self.draft, peer_id, Change::Decommission { peer_id });
         Ok(())
     }
 
-    /// Fails if a shard may need the log or the backlog of the peer at `index`, as a member, a former one, or a holder of
-    /// sealed segments.
+    /// Fails if a shard may need the log or the backlog of the peer at `index`, as a member or a former one.
     ///
     /// Only the live processes of a configuration that have answered the ping count in its place. A peer that is down or
     /// has restarted may have lost its disk, and the next configuration shows whether it has.
@@ -173,7 +174,7 @@ impl Leader {
                 return Err(CommandError::ShardQuorum(shard));
             }
         }
-        self.check_segment_copies(index)
+        Ok(())
     }
 
     /// Fails if the controllers or a shard could not continue without the peer at `index`.
@@ -182,8 +183,9 @@ impl Leader {
         let is_working =
             |record: PeerRecord| record.state == PeerState::Up && !self.failed_voters.contains(&record.peer_id);
         let is_remaining = |other: PeerIndex| other != index && directory.get_peer(other).is_some_and(is_working);
+        let has_answered = |voter| self.deferred.silent_replicas.iter().all(|silent| silent.index != voter);
         let voter_indexes = || voters.iter().filter_map(|voter| directory.find_index(voter));
-        let remaining_voter_count = voter_indexes().filter(|&voter| is_remaining(voter)).count();
+        let remaining_voter_count = voter_indexes().filter(|&voter| is_remaining(voter) && has_answered(voter)).count();
         if voter_indexes().any(|voter| voter == index) && 2 * remaining_voter_count <= voters.len() {
             return Err(CommandError::ControllerQuorum);
         }

@@ -40,7 +40,8 @@ impl Leader {
         if record.is_storage || voters.contains(&sender.peer_id) || self.is_shard_member(index) {
             return Err(CommandError::RolesRemain);
         }
-        self.check_other_copies(index)
+        self.check_other_copies(index)?;
+        self.check_sealed_segments(sender.peer_id)
     }
 
     pub(super) fn count_remaining_hosts(&self, is_leaving: impl Fn(Endpoint) -> bool) -> RemainingHosts {

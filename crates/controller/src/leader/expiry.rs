@@ -125,9 +125,10 @@ fn choose_forgotten_version(state: &State, lifecycles: &Lifecycles) -> Option<Di
 impl Leader {
     /// Must follow the peers' requests of this batch, and precede the application of their changes.
     pub(super) fn plan_expiries(&mut self, state: &State) {
-        let Self { draft, roster, shards, expiries, .. } = self;
+        let has_holder_answers = self.has_holder_answers();
+        let Self { draft, roster, expiries, .. } = self;
         let Some(lifecycles) = &state.tables.lifecycles else { return };
-        if expiries.next_scan_time.is_none_or(|time| draft.now < time) {
+        if expiries.next_scan_time.is_none_or(|time| draft.now < time && !has_holder_answers) {
             return;
         }
         expiries.next_scan_time = Some(draft.now + SCAN_INTERVAL);
@@ -138,6 +139,7 @@ impl Leader {
         let backoff = if draft.directory.index_limit() < MIN_LARGE_PEER_COUNT { SMALL_BACKOFF } else { LARGE_BACKOFF };
         let pending_count = draft.directory.iter_decommissioned_after(0).len();
         let max_count = MAX_PENDING_EXPIRY_COUNT.saturating_sub(pending_count).min(MAX_BATCH_ITEM_COUNT);
+        let mut expired_peers = Vec::new();
         for (&peer_id, absence) in &lifecycles.absences {
             let Some(period) = absence.peer.lease.or(expiries.peer_expiry) else { continue };
             let is_expired = expiries.clock.saturating_sub(absence.start_clock)
@@ -145,22 +147,27 @@ impl Leader {
                 && draft.now - expiries.available_time >= period.min(MAX_RETURN_TIME).max(backoff) + ADMISSION_MARGIN;
             if !is_expired
                 || absence.may_lack_secret(expiries.clock, draft.directory.settings().retention)
-                || expiries.update.expired_peers.len() >= max_count
                 || queued_peers.contains(&peer_id)
                 || roster.is_changed(&peer_id)
                 || draft.directory.find_live_endpoint(&peer_id).is_some()
             {
                 continue;
             }
-            let index = draft.directory.find_index(&peer_id);
-            if index.is_none_or(|index| roster.try_add_removal(draft, shards, index)) {
+            expired_peers.push((peer_id, period));
+        }
+        for (peer_id, period) in expired_peers {
+            let index = self.draft.directory.find_index(&peer_id);
+            if self.expiries.update.expired_peers.len() < max_count
+                && index.is_none_or(|index| self.roster.try_add_removal(&self.draft, &self.shards, index))
+                && self.check_expired_peer(state, peer_id)
+            {
                 tracing::info!(%peer_id, ?period, "decommissioning an expired peer");
-                roster.remove_peer(draft, peer_id, Change::Decommission { peer_id });
-                expiries.update.expired_peers.push(peer_id);
+                self.roster.remove_peer(&mut self.draft, peer_id, Change::Decommission { peer_id });
+                self.expiries.update.expired_peers.push(peer_id);
             }
         }
-        if !expiries.update.expired_peers.is_empty() {
-            expiries.update.forgotten_version = choose_forgotten_version(state, lifecycles);
+        if !self.expiries.update.expired_peers.is_empty() {
+            self.expiries.update.forgotten_version = choose_forgotten_version(state, lifecycles);
         }
     }
 }

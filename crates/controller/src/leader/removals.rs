@@ -1,5 +1,5 @@
-//! Defers commands that remove a holder until the replicas that count in its place have answered a ping, and the primaries
-//! have asked the other holders of its sealed segments.
+//! Defers the end of a drain, a decommission, a revocation and an expiry until the replicas and voters that count in the
+//! peer's place have answered a ping, and the primaries have asked the other holders of its sealed segments.
 //!
 //! The directory shows a failed process as live until the detector's verdict, so its state does not prove a copy.
 
@@ -7,7 +7,8 @@ use super::draft::find_recipient;
 use super::{Leader, take_batch};
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
-use listcast_directory::control::{FromController, OperatorCommand, Sender};
+use crate::state::State;
+use listcast_directory::control::{CommandError, FromController, OperatorCommand, Sender};
 use listcast_directory::{HolderCheck, ShardDirective, ShardId};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
 use rand::RngExt;
@@ -17,26 +18,44 @@ use std::time::Duration;
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 /// After this time, the commands are planned without the replicas that have not answered.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// One question has at most this many expired peers. One that may not go is left out of the questions for the second value.
+const MAX_EXPIRED_PEER_COUNT: usize = 256;
+const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 type CommandRequest = (Sender, u64, OperatorCommand);
 
-/// One batch of commands. Later commands stay in the leader's queue until it is planned.
+/// One batch of commands and expiries. Later commands stay in the leader's queue until it is planned.
 #[derive(Default)]
 pub(super) struct DeferredCommands {
     requests: Vec<CommandRequest>,
-    /// The replicas that have not answered since the batch was taken from the queue.
+    /// The replicas and voters that have not answered since the batch was taken from the queue.
     pub silent_replicas: BTreeSet<Endpoint>,
-    /// The question to the primaries, if the batch removes a storage peer.
+    /// The question to the primaries, if the batch removes a peer that may hold sealed segments.
     holder_check: Option<HolderCheck>,
-    /// The answer of each shard.
-    pub needed_holders: BTreeMap<ShardId, Vec<PeerId>>,
-    deadline: Time,
+    /// The other peers that the commands remove.
+    exempt_peers: BTreeSet<PeerId>,
+    /// The answer of each shard, and the primary that has given it.
+    needed_holders: BTreeMap<ShardId, (Endpoint, Vec<PeerId>)>,
+    /// Present until the batch is planned.
+    deadline: Option<Time>,
+    /// When it was planned. The answers hold only for that entry.
+    planning_time: Option<Time>,
     next_ping_time: Time,
+    expired_peers: ExpiredPeers,
+}
+
+/// The expired peers that may hold sealed segments.
+#[derive(Default)]
+struct ExpiredPeers {
+    /// Those for the next question.
+    unasked: BTreeSet<PeerId>,
+    /// From when each of those of earlier questions may be in another.
+    retry_times: BTreeMap<PeerId, Time>,
 }
 
 impl DeferredCommands {
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.deadline.is_none()
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -44,43 +63,123 @@ impl DeferredCommands {
     }
 }
 
+/// Returns whether an operator has decommissioned `peer_id`, and it has not returned since.
+fn is_decommissioned_by_command(state: &State, peer_id: &PeerId) -> bool {
+    state.find_decommission(peer_id).is_some_and(|decommission| !decommission.is_expiry)
+        && state.tables.lifecycles.as_ref().is_none_or(|lifecycles| !lifecycles.absences.contains_key(peer_id))
+        && state.directory.find_index(peer_id).is_none()
+}
+
+/// Returns the peer that `request` removes, and whether an earlier command has already done that.
+fn find_removed_peer(state: &State, (sender, _, command): &CommandRequest) -> Option<(PeerId, bool)> {
+    match *command {
+        OperatorCommand::Decommission { peer_id } => Some((peer_id, is_decommissioned_by_command(state, &peer_id))),
+        OperatorCommand::Revoke { peer_id } => Some((peer_id, state.directory.is_revoked(&peer_id))),
+        OperatorCommand::FinishDrain => Some((sender.peer_id, false)),
+        _ => None,
+    }
+}
+
 impl Leader {
     /// Returns the next batch of commands, or none while it waits for answers.
-    pub(super) fn take_ready_commands(&mut self) -> Vec<CommandRequest> {
-        let now = self.draft.now;
+    pub(super) fn take_ready_commands(&mut self, state: &State, voters: &[PeerId]) -> Vec<CommandRequest> {
+        if state.tables.storage_peers.is_none() && self.draft.directory.is_version_6_active() {
+            self.draft.batch.creates_storage_peers = Some(true);
+        }
         if self.deferred.is_empty() {
-            let requests = take_batch(&mut self.commands);
-            let removed_peers = requests.iter().filter_map(|request| self.find_removed_peer(request));
-            let records = removed_peers.clone().filter_map(|index| self.draft.directory.get_peer(index));
-            let peers = Vec::from_iter(records.filter(|record| record.is_storage).map(|record| record.peer_id));
-            let silent_replicas = removed_peers.flat_map(|index| self.iter_other_members(index)).collect();
-            let (shard, version) = (ShardId::ROOT, self.draft.directory.version());
-            let holder_check =
-                (!peers.is_empty()).then(|| HolderCheck { shard, token: self.random.random(), version, peers });
-            self.deferred = DeferredCommands {
-                requests,
-                silent_replicas,
-                holder_check,
-                needed_holders: BTreeMap::new(),
-                deadline: now + ANSWER_TIMEOUT,
-                next_ping_time: now,
-            };
+            self.defer_commands(state, voters);
         }
         let is_awaiting = self.deferred.silent_replicas.iter().any(|&replica| self.draft.directory.is_live(replica))
             || self.iter_open_checks().next().is_some();
-        if is_awaiting && now < self.deferred.deadline {
-            Vec::new()
-        } else {
-            std::mem::take(&mut self.deferred.requests)
+        if self.deferred.deadline.take_if(|deadline| !is_awaiting || *deadline <= self.draft.now).is_none() {
+            return Vec::new();
         }
+        self.deferred.planning_time = Some(self.draft.now);
+        std::mem::take(&mut self.deferred.requests)
+    }
+
+    fn defer_commands(&mut self, state: &State, voters: &[PeerId]) {
+        let (now, directory, requests) = (self.draft.now, &self.draft.directory, take_batch(&mut self.commands));
+        let (mut peers, mut exempt_peers, mut silent_replicas) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for request in &requests {
+            let Some((peer_id, is_repeated)) = find_removed_peer(state, request) else { continue };
+            let index = directory.find_index(&peer_id);
+            // The drain of a member cannot end yet.
+            if request.2 == OperatorCommand::FinishDrain && index.is_none_or(|index| self.is_shard_member(index)) {
+                continue;
+            } else if state.may_have_had_storage(&peer_id) && !is_repeated {
+                peers.push(peer_id);
+            } else {
+                exempt_peers.insert(peer_id);
+            }
+            silent_replicas.extend(index.into_iter().flat_map(|index| self.iter_other_members(index)));
+            let other_voters = voters.iter().filter(|&&voter| voter != peer_id && voters.contains(&peer_id));
+            silent_replicas.extend(other_voters.filter_map(|voter| directory.find_live_endpoint(voter)));
+        }
+        let mut expired_peers = std::mem::take(&mut self.deferred.expired_peers);
+        expired_peers.retry_times.retain(|_, time| now < *time);
+        expired_peers.retry_times.extend(expired_peers.unasked.iter().map(|&peer| (peer, now + EXPIRY_RETRY_DELAY)));
+        peers.extend(std::mem::take(&mut expired_peers.unasked));
+        let (shard, version) = (ShardId::ROOT, directory.version());
+        self.deferred = DeferredCommands {
+            requests,
+            silent_replicas,
+            holder_check: (!peers.is_empty()).then(|| HolderCheck {
+                shard,
+                token: self.random.random(),
+                version,
+                peers,
+            }),
+            exempt_peers,
+            needed_holders: BTreeMap::new(),
+            deadline: Some(now + ANSWER_TIMEOUT),
+            planning_time: None,
+            next_ping_time: now,
+            expired_peers,
+        };
+    }
+
+    /// Fails unless each shard with sealed segments has just answered that it can do without `peer_id`, or that peer has
+    /// never had storage. Every removal of a peer must pass it.
+    pub(super) fn check_sealed_segments(&self, peer_id: PeerId) -> Result<(), CommandError> {
+        let DeferredCommands { holder_check, exempt_peers, planning_time, .. } = &self.deferred;
+        let is_current = *planning_time == Some(self.draft.now);
+        let is_asked = is_current && holder_check.as_ref().is_some_and(|check| check.peers.contains(&peer_id));
+        if is_current && !is_asked && exempt_peers.contains(&peer_id) {
+            return Ok(());
+        }
+        let is_unsafe = |&shard: &ShardId| {
+            !is_asked || self.find_needed_holders(shard).is_none_or(|needed_peers| needed_peers.contains(&peer_id))
+        };
+        self.shards.iter_sealed_shards().find(is_unsafe).map_or(Ok(()), |shard| Err(CommandError::ShardQuorum(shard)))
+    }
+
+    /// Returns whether the expired `peer_id` may be decommissioned now. Otherwise a later question names it.
+    pub(super) fn check_expired_peer(&mut self, state: &State, peer_id: PeerId) -> bool {
+        let may_go = !state.may_have_had_storage(&peer_id) || self.check_sealed_segments(peer_id).is_ok();
+        let ExpiredPeers { unasked, retry_times } = &mut self.deferred.expired_peers;
+        if !may_go && unasked.len() < MAX_EXPIRED_PEER_COUNT && !retry_times.contains_key(&peer_id) {
+            unasked.insert(peer_id);
+        }
+        may_go
+    }
+
+    /// Returns whether the answers to a question hold for the entry that is being planned.
+    pub(super) fn has_holder_answers(&self) -> bool {
+        self.deferred.holder_check.is_some() && self.deferred.planning_time == Some(self.draft.now)
+    }
+
+    /// Returns the answer of the current primary of `shard`.
+    fn find_needed_holders(&self, shard: ShardId) -> Option<&[PeerId]> {
+        let (primary, peers) = self.deferred.needed_holders.get(&shard)?;
+        (self.shards.assignments.get(&shard)?.primary == *primary).then_some(peers)
     }
 
     /// Returns the question to each shard with segments that has not answered it.
     fn iter_open_checks(&self) -> impl Iterator<Item = HolderCheck> {
-        let is_open = |shard: &ShardId| !self.deferred.needed_holders.contains_key(shard);
         self.deferred.holder_check.iter().flat_map(move |check| {
-            let shards = self.shards.iter_sealed_shards(self.draft.now).map(|(shard, _)| shard);
-            shards.filter(is_open).map(|shard| HolderCheck { shard, ..check.clone() })
+            let shards = self.shards.iter_sealed_shards().filter(|&shard| self.find_needed_holders(shard).is_none());
+            shards.map(|shard| HolderCheck { shard, ..check.clone() })
         })
     }
 
@@ -90,21 +189,7 @@ impl Leader {
             && directory.has_shard(answer.shard)
             && directory.get_primary(answer.shard) == Some(primary)
         {
-            self.deferred.needed_holders.insert(answer.shard, answer.peers);
-        }
-    }
-
-    fn find_removed_peer(&self, (sender, _, command): &CommandRequest) -> Option<PeerIndex> {
-        let directory = &self.draft.directory;
-        match command {
-            OperatorCommand::Decommission { peer_id } | OperatorCommand::Revoke { peer_id } => {
-                directory.find_index(peer_id)
-            }
-            // The drain of a member cannot end yet.
-            OperatorCommand::FinishDrain => {
-                directory.find_index(&sender.peer_id).filter(|&index| !self.is_shard_member(index))
-            }
-            _ => None,
+            self.deferred.needed_holders.insert(answer.shard, (primary, answer.peers));
         }
     }
 

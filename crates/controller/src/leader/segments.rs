@@ -1,6 +1,6 @@
-//! Keeps the primaries' summaries of their sealed segments, for the status, forced recoveries and removals of peers.
+//! Keeps the primaries' summaries of their sealed segments, for the status and for forced recoveries.
 //!
-//! Only [`Assignment::sealed_since`] is replicated. It tells a new leader whose summaries it must wait for.
+//! Only [`Assignment::sealed_since`] is replicated. It tells a leader which shards it must ask before it removes a peer.
 
 use super::Leader;
 use super::draft::Draft;
@@ -8,7 +8,7 @@ use super::shard_table::ShardTable;
 use crate::state::find_peer;
 use listcast_directory::control::CommandError;
 use listcast_directory::{Assignment, Change, SegmentSummary, ShardId};
-use listcast_wire::{DirectoryVersion, PeerId, PeerIndex, Time};
+use listcast_wire::{DirectoryVersion, PeerId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -37,15 +37,12 @@ impl ShardTable {
         mut summary: Box<SegmentSummary>,
     ) {
         summary.awaited_peers.truncate(SegmentSummary::MAX_PEER_COUNT);
-        summary.needed_peers.truncate(SegmentSummary::MAX_PEER_COUNT);
+        summary.needed_peers = Vec::new();
         let has_segments = summary.totals.segment_count > 0;
         self.segments.reports.insert(assignment.shard, (assignment.epoch, draft.now, summary));
-        if has_segments != assignment.sealed_since.is_some() {
-            assignment.sealed_since = has_segments.then(|| draft.directory.version());
+        if has_segments && assignment.sealed_since.is_none() {
+            assignment.sealed_since = Some(draft.directory.version());
             self.store_assignment(draft.now, assignment, false);
-        } else if !has_segments {
-            // The primary reports for as long as its record has segments.
-            self.send_assignment(assignment.primary.index, assignment.shard);
         }
     }
 
@@ -59,10 +56,9 @@ impl ShardTable {
         self.find_segment_summary(now, shard).is_some_and(|summary| summary.missing_count > 0)
     }
 
-    /// Returns each shard that has segments, with its summary.
-    pub fn iter_sealed_shards(&self, now: Time) -> impl Iterator<Item = (ShardId, Option<&SegmentSummary>)> {
-        let sealed = self.assignments.values().filter(|assignment| assignment.sealed_since.is_some());
-        sealed.map(move |assignment| (assignment.shard, self.find_segment_summary(now, assignment.shard)))
+    /// Returns each shard whose segments may have the only copies of its messages.
+    pub fn iter_sealed_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.assignments.values().filter(|next| next.sealed_since.is_some()).map(|assignment| assignment.shard)
     }
 }
 
@@ -77,26 +73,6 @@ impl Leader {
             return Ok(());
         }
         (current == Some(copy_count)).then_some(()).ok_or(CommandError::Conflict)
-    }
-
-    /// Fails if the peer at `index` may have the last copy of a sealed segment.
-    pub(super) fn check_segment_copies(&self, index: PeerIndex) -> Result<(), CommandError> {
-        let Some(record) = self.draft.directory.get_peer(index).filter(|record| record.is_storage) else {
-            return Ok(());
-        };
-        let is_unsafe = |shard: &ShardId| {
-            self.deferred.needed_holders.get(shard).is_none_or(|peers| peers.contains(&record.peer_id))
-        };
-        let unsafe_shard = self.shards.iter_sealed_shards(self.draft.now).map(|(shard, _)| shard).find(is_unsafe);
-        unsafe_shard.map_or(Ok(()), |shard| Err(CommandError::ShardQuorum(shard)))
-    }
-
-    /// Fails if a summary says that a segment needs `peer_id`, which has been down for too long to be in the directory.
-    pub(super) fn check_removed_holder(&self, peer_id: PeerId) -> Result<(), CommandError> {
-        let mut shards = self.shards.iter_sealed_shards(self.draft.now);
-        let needing =
-            shards.find(|(_, summary)| summary.is_some_and(|summary| summary.needed_peers.contains(&peer_id)));
-        needing.map_or(Ok(()), |(shard, _)| Err(CommandError::ShardQuorum(shard)))
     }
 
     /// Must precede the removal of a live peer, whose copies the summaries still count.

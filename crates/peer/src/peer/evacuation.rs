@@ -96,7 +96,7 @@ impl PeerCore {
     }
 
     pub(super) fn get_drain_progress(&self) -> Option<DrainProgress> {
-        let is_storage = self.cluster.admission_request().is_storage;
+        let may_have_data = self.cluster.admission_request().is_storage || self.may_hold_segments();
         let Some(context) = self.cluster.get_context(Time::default()) else {
             let (remaining_shard_count, reason) =
                 (self.shards.read_host(ShardHost::statistics).replicas as usize, "the peer is not admitted yet");
@@ -106,12 +106,12 @@ impl PeerCore {
                 is_blocked: false,
                 reason: reason.into(),
             };
-            return (is_storage || remaining_shard_count > 0).then_some(progress);
+            return (may_have_data || remaining_shard_count > 0).then_some(progress);
         };
         let EvacuationProgress { remaining_shard_count, required_copy_count, available_host_count } =
             self.shards.read_host(|host| host.get_evacuation_progress(&context));
         let remaining_copy_count = self.count_needed_segment_copies(&context);
-        let may_have_role = is_storage || context.directory.controllers().contains(&context.local.index);
+        let may_have_role = may_have_data || context.directory.controllers().contains(&context.local.index);
         if remaining_shard_count == 0 && (self.evacuation.is_finished || !may_have_role) {
             return None;
         }

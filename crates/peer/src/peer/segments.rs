@@ -35,9 +35,13 @@ impl PeerCore {
 
     /// Returns the number of copies that a drain waits for. Before protocol version 5, the replicas have all their messages.
     pub(super) fn count_needed_segment_copies(&self, context: &Context) -> usize {
-        let is_storage = context.directory.get_peer(context.local.index).is_some_and(|record| record.is_storage);
-        let holder = self.holder.as_ref().filter(|_| is_storage && context.directory.is_version_5_active());
+        let holder = self.holder.as_ref().filter(|_| context.directory.is_version_5_active());
         holder.map_or(0, |holder| holder.count_unreleased_copies())
+    }
+
+    /// Returns whether this process has had a copy, or could not list its copies.
+    pub(super) fn may_hold_segments(&self) -> bool {
+        self.holder.as_ref().is_none_or(|holder| holder.statistics().copies + holder.statistics().release_count > 0)
     }
 
     pub(super) fn dispatch_segment_message(&mut self, now: Time, from: Endpoint, message: SegmentMessage) {

@@ -38,7 +38,7 @@ impl Driver<'_> {
             .map(|volume| volume.open_storage(machine.disk_condition, configuration.storage_size_shift));
         let mut state_machine = Peer::new(self.now + clock_offset, options, shard_storage, controller_storage)
             .or_else(|error| Promise::NoCrash.fail(format!("peer {peer} failed to start: {error}")))?;
-        if machine.is_storage {
+        if machine.is_storage || machine.segment_volume.is_used() {
             state_machine.set_segment_store(machine.segment_volume.open_store(machine.disk_condition));
         }
         state_machine

@@ -22,7 +22,7 @@ fn sum_counters(simulation: &Simulation, peers: impl Iterator<Item = PeerNumber>
 }
 
 #[track_caller]
-fn assert_all_delivered(simulation: &mut Simulation, message_count: usize) -> TestResult {
+pub fn assert_all_delivered(simulation: &mut Simulation, message_count: usize) -> TestResult {
     simulation.apply_fault(Fault::Start(RECEIVER))?;
     simulation.wait_until(SECOND * 60, |simulation| count_messages(simulation, RECEIVER) == message_count)?;
     assert_eq!((count_messages(simulation, RECEIVER), count_gaps(simulation, GapReason::Lost)), (message_count, 0));

@@ -20,6 +20,7 @@ mod network;
 mod partitions;
 mod protocol_hazards;
 mod public_failures;
+mod removals;
 mod replication;
 mod rolling_upgrades;
 mod sealed_keys;

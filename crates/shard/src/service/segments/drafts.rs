@@ -2,6 +2,7 @@
 //!
 //! Whatever fails, the rows or the segments that it was built from stay, and it is built again later.
 
+use super::Segments;
 use super::orders::FillLimit;
 use super::placement::Holder;
 use super::rewrites::Rewrite;
@@ -290,11 +291,14 @@ impl Server<'_> {
         let Some(purpose) = self.service.segments.drafts.current.as_ref().map(|draft| draft.purpose) else { return };
         let (directory, limit) = (self.context.directory, self.get_fill_limit(purpose));
         let mut candidates = self.list_candidates(limit);
-        let Some(Placing { copies, failed_holders, .. }) = self.service.segments.drafts.find_placing(id) else {
-            return;
-        };
-        copies.retain(|(holder, _)| directory.is_live(holder.endpoint));
-        candidates.retain(|holder| failed_holders.len() < MAX_FAILED_ORDER_COUNT && !failed_holders.contains(holder));
+        let Segments { drafts, removals, .. } = &mut self.service.segments;
+        let Some(Placing { copies, failed_holders, .. }) = drafts.find_placing(id) else { return };
+        let is_lasting =
+            |holder: &Holder| directory.is_live(holder.endpoint) && !removals.is_leaving(self.context.now, holder);
+        copies.retain(|(holder, _)| is_lasting(holder));
+        candidates.retain(|holder| {
+            failed_holders.len() < MAX_FAILED_ORDER_COUNT && !failed_holders.contains(holder) && is_lasting(holder)
+        });
         let mut chosen = copies.iter().map(|(holder, _)| *holder).collect_vec();
         let mut sources = chosen.iter().map(|holder| Address::for_holder(holder.endpoint)).collect_vec();
         sources.push(Address { endpoint: self.context.local, role: Role::Primary(self.state.shard) });

@@ -1,7 +1,6 @@
 //! Releases the copies that the shard does not list. Every release waits for the commit of an entry of this epoch, after
 //! which no other primary of this history can list them.
 
-use super::copies::{Status, list_counted_holders};
 use super::placement::Holder;
 use crate::service::Server;
 use crate::state::segments::Placement;
@@ -42,7 +41,7 @@ impl Server<'_> {
             };
             let (own, others): (Vec<_>, Vec<_>) =
                 self.list_copies(segment).into_iter().partition(|copy| copy.placement.peer == holder.peer);
-            if list_counted_holders(&others, &[Status::Intact]).len() < required_count.max(1) {
+            if self.count_lasting_copies(&others) < required_count.max(1) {
                 continue;
             } else if own.iter().any(|copy| copy.placement.get_copy_id(id.segment) == id) {
                 self.set_holders(index, others.iter().map(|copy| copy.placement).collect());

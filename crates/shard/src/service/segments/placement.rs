@@ -11,20 +11,22 @@ const MAX_CANDIDATE_COUNT: usize = 64;
 /// Of this many equally suitable candidates, the oldest process is chosen. With more, the oldest disks would fill first.
 const AGE_CHOICE_COUNT: usize = 2;
 
-/// A live storage process.
+/// A live process that has storage, or may still have copies from a time when it had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Holder {
     pub endpoint: Endpoint,
     pub peer: PeerId,
     pub host: HostId,
     pub site: SiteId,
+    /// Whether it takes no copy, and those that it has only serve as sources. A peer without storage counts as draining.
     pub is_draining: bool,
 }
 
 impl Holder {
     pub fn from_index(directory: &Directory, index: PeerIndex) -> Option<Self> {
-        let record = directory.get_peer(index).filter(|record| record.is_storage && record.is_live())?;
-        let (endpoint, is_draining) = (record.get_endpoint(index), record.state == PeerState::Draining);
+        let record = directory.get_peer(index).filter(|record| record.is_live())?;
+        let (endpoint, is_draining) =
+            (record.get_endpoint(index), record.state == PeerState::Draining || !record.is_storage);
         Some(Self { endpoint, peer: record.peer_id, host: record.host, site: record.site, is_draining })
     }
 

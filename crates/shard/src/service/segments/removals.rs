@@ -1,15 +1,22 @@
-//! Tells the controllers which peers they may decommission or revoke.
+//! Tells the controllers which peers they may remove.
 //!
 //! A failed holder stays live in the directory until the detector's verdict. So another copy counts only if its holder has
 //! answered since the controllers' question.
 
 use super::copies::{ListedCopy, Status, list_counted_holders};
+use super::placement::Holder;
+use crate::outbox::ShardOutput;
 use crate::service::Server;
 use itertools::Itertools;
 use listcast_directory::{HolderCheck, ShardReport};
 use listcast_holder::{Address, Body, CopyId, SegmentId};
-use listcast_wire::{Endpoint, PeerId};
+use listcast_wire::{Endpoint, PeerId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The controllers act on an answer within 2 s, and the directory then shows the removal. Until this time has passed, no
+/// other copy is released, and no row is dropped, because of a copy of a peer that may go.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Removals {
@@ -17,16 +24,31 @@ pub(super) struct Removals {
     token: Option<u64>,
     /// The holders that have not answered since, each with a copy to ask for.
     pub silent_holders: BTreeMap<Endpoint, CopyId>,
+    /// Until when each of these peers may be removed because of an answer.
+    leaving_peers: BTreeMap<PeerId, Time>,
+}
+
+impl Removals {
+    pub fn is_leaving(&self, now: Time, holder: &Holder) -> bool {
+        self.leaving_peers.get(&holder.peer).is_some_and(|&end_time| now < end_time)
+    }
 }
 
 impl Server<'_> {
+    /// Returns the number of hosts that have confirmed one of `copies`, and are neither draining nor about to be removed.
+    pub(super) fn count_lasting_copies(&self, copies: &[ListedCopy]) -> usize {
+        let is_leaving = |holder| self.service.segments.removals.is_leaving(self.context.now, &holder);
+        let copies = copies.iter().copied().filter(|copy| !copy.holder.is_some_and(is_leaving)).collect_vec();
+        list_counted_holders(&copies, &[Status::Intact]).len()
+    }
+
     /// Answers `check`, or asks the silent holders if the answer depends on them. The controllers repeat it.
     pub fn handle_holder_check(&mut self, check: HolderCheck) {
         if self.context.directory.version() < check.version {
             return;
         }
         let peers = BTreeSet::from_iter(&check.peers);
-        let is_affected = |copy: &ListedCopy| copy.status != Status::Gone && peers.contains(&copy.placement.peer);
+        let is_affected = |copy: &ListedCopy| peers.contains(&copy.placement.peer);
         let segments = self.state.segments.iter_segments().map(|(_, segment)| (segment.id, self.list_copies(segment)));
         let segments = segments.filter(|(_, copies)| copies.iter().any(is_affected)).collect_vec();
         let removals = &mut self.service.segments.removals;
@@ -42,8 +64,14 @@ impl Server<'_> {
         };
         let peers = list_needed_peers(&check.peers, &segments, has_answered);
         if peers == list_needed_peers(&check.peers, &segments, |_| true) {
+            let (now, leaving_peers) = (self.context.now, &mut self.service.segments.removals.leaving_peers);
+            leaving_peers.retain(|_, end_time| now < *end_time);
+            let removed_peers = check.peers.iter().filter(|peer| !peers.contains(peer));
+            leaving_peers.extend(removed_peers.map(|&peer| (peer, now + REMOVAL_TIMEOUT)));
+            // A failover could undo the table that has given the answer.
             let answer = HolderCheck { shard: self.state.shard, peers, ..check };
-            return self.environment.send_report(ShardReport::NeededHolders(answer));
+            self.append_barrier();
+            return self.hold_output(ShardOutput::ToController(ShardReport::NeededHolders(answer)), None);
         }
         for (holder, copy) in silent_holders {
             self.send_segment_message(Address::for_holder(holder), Body::Query(vec![copy]));
@@ -52,6 +80,7 @@ impl Server<'_> {
 }
 
 /// Returns those `peers` whose removal, after that of the earlier others, would leave one of `segments` no copy that `is_counted`.
+/// A denied copy is needed too, because it may be on a volume that is not mounted.
 fn list_needed_peers(
     peers: &[PeerId],
     segments: &[(SegmentId, Vec<ListedCopy>)],
@@ -64,7 +93,7 @@ fn list_needed_peers(
         };
         let is_needed = segments.iter().any(|(_, copies)| {
             let remaining = copies.iter().copied().filter(is_remaining).collect_vec();
-            copies.iter().any(|copy| copy.status != Status::Gone && copy.placement.peer == peer)
+            copies.iter().any(|copy| copy.placement.peer == peer)
                 && list_counted_holders(&remaining, &[Status::Intact, Status::Expected]).is_empty()
         });
         removed_peers.extend((!is_needed).then_some(peer));

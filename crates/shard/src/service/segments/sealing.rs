@@ -175,8 +175,13 @@ impl Server<'_> {
             || byte_count >= directory.settings().get_seal_bytes()
             || (byte_count > 0 && self.service.segments.drafts.has_failed(Purpose::Run));
         let min_count = self.get_min_copy_count();
-        let is_safe =
-            |(index, segment)| index > sealing.loss_index && self.count_confirmed_copies(segment) >= min_count;
+        // The controllers ask only such a shard before they remove a holder.
+        let is_announced = self.log.get_assignment().sealed_since.is_some();
+        let is_safe = |(index, segment)| {
+            is_announced
+                && index > sealing.loss_index
+                && self.count_lasting_copies(&self.list_copies(segment)) >= min_count
+        };
         if is_due && directory.is_version_5_active() && segments.all(is_safe) {
             drop(segments);
             self.append_segment_entry(SegmentEntry::DropRows);

@@ -89,7 +89,9 @@ impl Server<'_> {
         let directory = self.context.directory;
         while let Some(search) = self.service.segments.unlisted_search.as_mut().filter(|next| !next.is_finished) {
             if search.queries.len() < MAX_QUERY_COUNT && search.next_peer_index < directory.index_limit() {
-                let holder = Holder::from_index(directory, PeerIndex(search.next_peer_index));
+                let index = PeerIndex(search.next_peer_index);
+                let is_storage = directory.get_peer(index).is_some_and(|record| record.is_storage);
+                let holder = Holder::from_index(directory, index).filter(|_| is_storage);
                 search.next_peer_index += 1;
                 holder.into_iter().for_each(|holder| self.query_segments(holder.endpoint, None));
             } else if search.is_reading || !search.queries.is_empty() {

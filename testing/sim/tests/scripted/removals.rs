@@ -1,0 +1,114 @@
+//! The check that keeps the holder of a last copy through a drain, a decommission, a revocation and an expiry.
+
+use std::time::Duration;
+
+use listcast_directory::control::OperatorCommand;
+use listcast_sim::check::Violation;
+use listcast_sim::history::PeerNumber;
+use listcast_sim::{Fault, Simulation};
+
+use crate::dropped_rows::assert_all_delivered;
+use crate::segments::*;
+use crate::support::*;
+
+/// The time after which the directory no longer has a peer that is down.
+const LONG_ABSENCE: Duration = Duration::from_secs(630);
+
+/// Returns whether the controllers accept a decommission or a revocation of `peer`.
+fn try_removals(simulation: &mut Simulation, peer: PeerNumber) -> Result<bool, Violation> {
+    let peer_id = simulation.get_peer_id(peer);
+    Ok(simulation.complete_command_through(SENDER, OperatorCommand::Decommission { peer_id })?
+        || simulation.complete_command_through(SENDER, OperatorCommand::Revoke { peer_id })?)
+}
+
+fn is_in_directory(simulation: &Simulation, peer: PeerNumber) -> bool {
+    simulation.get_directory(SENDER).unwrap().find_index(&simulation.get_peer_id(peer)).is_some()
+}
+
+fn set_quotas(simulation: &mut Simulation, holders: &[PeerNumber], byte_count: u64) -> TestResult {
+    let others = iter_storage_peers().filter(|peer| !holders.contains(peer));
+    apply_faults(simulation, others.map(|peer| Fault::SetQuota(peer, byte_count)))
+}
+
+/// Returns a cluster with one segment, and its two holders.
+fn start_with_holders() -> Result<(Simulation, Vec<PeerNumber>), Violation> {
+    let simulation = start_with_spare_hosts(1)?;
+    let holders = Vec::from_iter(list_first_holders(&simulation));
+    Ok((simulation, holders))
+}
+
+#[test]
+fn last_copy_on_a_peer_without_storage_is_kept_and_then_drained() -> TestResult {
+    let (mut simulation, holders) = start_with_holders()?;
+    set_quotas(&mut simulation, &holders, 1000)?;
+    simulation.disable_storage(holders[1]);
+    apply_faults(&mut simulation, [Fault::Retire(holders[0]), Fault::Kill(holders[1]), Fault::Start(holders[1])])?;
+    simulation.advance_time(SECOND * 10)?;
+    assert!(!try_removals(&mut simulation, holders[1])?);
+    assert!(simulation.evacuate_peers(&holders[1..], SECOND * 10)?.is_empty());
+    set_quotas(&mut simulation, &holders, 1 << 30)?;
+    assert_eq!(simulation.evacuate_peers(&holders[1..], SECOND * 60)?, holders[1..]);
+    assert_all_delivered(&mut simulation, 1)
+}
+
+#[test]
+fn last_holder_that_has_left_the_directory_is_kept_also_during_a_failover() -> TestResult {
+    let (mut simulation, holders) = start_with_holders()?;
+    apply_faults(&mut simulation, holders.iter().copied().map(Fault::Kill))?;
+    simulation.advance_time(LONG_ABSENCE)?;
+    assert!(!is_in_directory(&simulation, holders[0]) && !try_removals(&mut simulation, holders[0])?);
+    let primary = simulation.find_primary(GROUP).unwrap();
+    simulation.apply_fault(Fault::Pause(primary))?;
+    for _ in 0..10 {
+        simulation.advance_time(MILLISECOND * 300)?;
+        assert!(!try_removals(&mut simulation, holders[0])?);
+    }
+    apply_faults(&mut simulation, [Fault::Resume(primary), Fault::Start(holders[0])])?;
+    assert_all_delivered(&mut simulation, 1)?;
+    assert!(try_removals(&mut simulation, holders[1])?);
+    Ok(())
+}
+
+#[test]
+fn holder_expires_only_once_another_one_has_its_segments() -> TestResult {
+    let (mut simulation, holders) = start_with_holders()?;
+    // Without a subscriber, the message stays retained.
+    simulation.apply_fault(Fault::HangApplication(RECEIVER))?;
+    simulation.apply_fault(Fault::Start(RECEIVER))?;
+    let command = OperatorCommand::SetPeerExpiry { peer_expiry: Some(SECOND * 5), expected_peer_expiry: None };
+    assert!(simulation.complete_command_through(SENDER, command)?);
+    apply_faults(&mut simulation, holders.iter().copied().map(Fault::Kill))?;
+    simulation.advance_time(SECOND * 40)?;
+    assert!(holders.iter().all(|&peer| is_in_directory(&simulation, peer)));
+    simulation.apply_fault(Fault::Start(holders[0]))?;
+    assert!(simulation.wait_until(SECOND * 20, |simulation| !is_in_directory(simulation, holders[1]))?);
+    Ok(())
+}
+
+#[test]
+fn holders_of_a_first_segment_are_not_all_decommissioned_for_its_dropped_rows() -> TestResult {
+    for delay in [0, 100, 300, 1000].map(Duration::from_millis) {
+        let mut simulation = start_sealing_cluster(PAYLOAD_BYTES)?;
+        move_leadership_to_replica(&mut simulation)?;
+        save_messages(&mut simulation, 1)?;
+        assert!(simulation.wait_until(SECOND * 30, |simulation| !simulation.list_sealed_segments().is_empty())?);
+        simulation.advance_time(delay)?;
+        list_first_holders(&simulation).into_iter().for_each(|peer| simulation.start_decommission(SENDER, peer));
+        simulation.advance_time(SECOND * 30)?;
+        assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 0, "after {delay:?}");
+        assert_all_delivered(&mut simulation, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn decommission_counts_no_voter_whose_failure_is_not_detected_yet() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1);
+    })?;
+    let needed_peers = [simulation.find_controller_leader(), simulation.find_primary(GROUP)];
+    let voters = Vec::from_iter(STORAGE_PEERS.filter(|&peer| !needed_peers.contains(&Some(peer))));
+    apply_faults(&mut simulation, [Fault::Pause(voters[0]), Fault::Pause(voters[1])])?;
+    assert!(!try_removals(&mut simulation, voters[2])?);
+    Ok(())
+}
