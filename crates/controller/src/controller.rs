@@ -64,7 +64,8 @@ pub fn create_cluster(storage: &mut dyn Storage, founder: PeerId, cluster_id: [u
 
 /// Like [`create_cluster`], with version 0 of its directory.
 pub fn create_cluster_from(storage: &mut dyn Storage, founder: PeerId, directory: Directory) {
-    listcast_consensus::create_group(storage, founder, State { directory, tables: Tables::default() }, None);
+    let tables = Tables { storage_peers: directory.is_version_6_active().then(Default::default), ..Tables::default() };
+    listcast_consensus::create_group(storage, founder, State { directory, tables }, None);
 }
 
 /// The controller role of one peer. Call [`Controller::flush`] after each batch of inputs, then drain

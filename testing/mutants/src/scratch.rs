@@ -66,6 +66,8 @@ impl Scratch {
             .args([subcommand, "--quiet", "--release", "--target-dir", "target"])
             .arg(format!("--jobs={}", self.job_count))
             .args(arguments)
+            // A check that only prevents the effect of a bug in a release build must still show the bug.
+            .env("CARGO_PROFILE_RELEASE_DEBUG_ASSERTIONS", "true")
             .current_dir(&self.directory)
             .output()
     }
