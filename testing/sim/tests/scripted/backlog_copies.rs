@@ -322,7 +322,9 @@ fn deposed_primary_with_an_uncommitted_tail_supplies_the_backlog_that_no_member_
 /// Returns a cluster and its backup that has just restarted on an empty disk. One uplink copies the backlog in 1.7 s.
 fn start_copy() -> Result<(Simulation, PeerNumber), Violation> {
     let mut simulation = start_with_backlog(8000, |configuration| configuration.uplink_bytes_per_second = 20_000_000)?;
-    let learner = list_replicas(&simulation)[1];
+    // The admission of the controllers' leader would wait for an election, whose duration is random.
+    let leader = simulation.find_controller_leader();
+    let learner = list_replicas(&simulation)[1..].iter().copied().find(|&peer| Some(peer) != leader).unwrap();
     apply_faults(&mut simulation, [Fault::DamageDisk(learner, DiskDamage::Erase), Fault::Start(learner)])?;
     Ok((simulation, learner))
 }
