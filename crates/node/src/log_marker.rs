@@ -26,6 +26,9 @@ const MAX_AGE: Duration = Duration::from_secs(3600);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(300);
 /// Markers of this age are deleted, because their nodes may never start again.
 const DELETION_AGE: Duration = Duration::from_secs(24 * 3600);
+/// Its modification time is that of the last search for such markers, which reads all.
+const CLEANUP_FILE: &str = "last-cleanup";
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(Serialize, Deserialize)]
 struct Marker {
@@ -62,7 +65,7 @@ impl MarkerEvidence {
     /// Returns the marker of the previous process, if it describes a storage with `frame_count` frames.
     fn read_matching_marker(&self, mut file: &File, boot_id: &str, frame_count: u64) -> Option<Marker> {
         let marker: Marker = decode(&read_record(&mut file).ok()?).ok()?;
-        let is_matching = get_age(&self.path)? < MAX_AGE
+        let is_matching = get_marker_age(&self.path)? < MAX_AGE
             && marker.boot_id == boot_id
             && fs::read(&self.chain_path).ok()? == marker.chain_id
             && marker.frame_count <= frame_count;
@@ -81,6 +84,33 @@ fn get_age(path: &Path) -> Option<Duration> {
     Some(time.elapsed().unwrap_or_else(|error| error.duration()))
 }
 
+/// Follows the [`Marker`] in its file. Releases before 0.6.0 ignore it, and leave it in place when they write a later marker.
+#[derive(Serialize, Deserialize)]
+struct WriteTime {
+    frame_count: u64,
+    time_since_boot: Duration,
+}
+
+fn read_boot_id() -> io::Result<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id")
+}
+
+fn read_time_since_boot() -> Duration {
+    Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).unwrap_or_default()
+}
+
+/// Returns the age of the marker at `path`. No step of the wall clock changes that of one with a [`WriteTime`] of this boot.
+fn get_marker_age(path: &Path) -> Option<Duration> {
+    let read_age = || {
+        let mut file = File::open(path).ok()?;
+        let marker: Marker = decode(&read_record(&mut file).ok()?).ok()?;
+        let write_time: WriteTime = decode(&read_record(&mut file).ok()?).ok()?;
+        let is_current = write_time.frame_count == marker.frame_count && marker.boot_id == read_boot_id().ok()?;
+        read_time_since_boot().checked_sub(write_time.time_since_boot).filter(|_| is_current)
+    };
+    read_age().or_else(|| get_age(path))
+}
+
 /// Returns whether a store in `data_directory` was written within [`MAX_AGE`], and since this machine has booted.
 fn has_recent_write(data_directory: &Path) -> bool {
     let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Monotonic)).unwrap_or_default();
@@ -89,7 +119,7 @@ fn has_recent_write(data_directory: &Path) -> bool {
     stores.flatten().flatten().filter_map(|entry| get_age(&entry.path())).any(|age| age < MAX_AGE.min(uptime))
 }
 
-/// Opens the marker at `path`, in a directory that no other user can change, and deletes the abandoned ones there.
+/// Opens the marker at `path`, in a directory that no other user can change.
 fn open_marker_file(path: &Path) -> io::Result<File> {
     let directory = path.parent().expect("the path of a marker has its user's directory");
     DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
@@ -97,9 +127,19 @@ fn open_marker_file(path: &Path) -> io::Result<File> {
     if !metadata.is_dir() || metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
         return Err(io::Error::other("another user can change its directory"));
     }
-    let paths = directory.read_dir()?.flatten().map(|entry| entry.path());
-    paths.filter(|path| get_age(path) > Some(DELETION_AGE)).for_each(|path| drop(fs::remove_file(path)));
+    delete_abandoned_markers(directory)?;
     File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+/// Deletes the markers of [`DELETION_AGE`] in `directory`, unless any node has done that within [`CLEANUP_INTERVAL`].
+fn delete_abandoned_markers(directory: &Path) -> io::Result<()> {
+    let cleanup_path = directory.join(CLEANUP_FILE);
+    if get_age(&cleanup_path).is_none_or(|age| age >= CLEANUP_INTERVAL) {
+        File::create(cleanup_path)?;
+        let paths = directory.read_dir()?.flatten().map(|entry| entry.path());
+        paths.filter(|path| get_marker_age(path) > Some(DELETION_AGE)).for_each(|path| drop(fs::remove_file(path)));
+    }
+    Ok(())
 }
 
 struct MarkerFile {
@@ -112,7 +152,10 @@ struct MarkerFile {
 impl MarkerFile {
     fn write_marker(&mut self) {
         let Some(file) = &mut self.file else { return };
-        if let Err(error) = file.rewind().and_then(|()| write_records(file, [encode(&self.marker)])) {
+        let write_time = WriteTime { frame_count: self.marker.frame_count, time_since_boot: read_time_since_boot() };
+        if let Err(error) =
+            file.rewind().and_then(|()| write_records(file, [encode(&self.marker), encode(&write_time)]))
+        {
             // An out-of-date marker would vouch for an old image.
             drop(fs::remove_file(&self.path));
             self.file = None;
@@ -137,8 +180,7 @@ impl LogMarker {
     /// Checks the previous marker against `storage`, which must be unused, and replaces it before each later sync is reported.
     pub(crate) fn start(evidence: MarkerEvidence, storage: &FileStorage) -> Result<Self, NodeError> {
         let frame_count = storage.get_opened_frame_count();
-        let opened = fs::read_to_string("/proc/sys/kernel/random/boot_id")
-            .and_then(|boot_id| Ok((boot_id, open_marker_file(&evidence.path)?)));
+        let opened = read_boot_id().and_then(|boot_id| Ok((boot_id, open_marker_file(&evidence.path)?)));
         let (boot_id, file) = opened.inspect_err(|error| log_unusable_marker(&evidence.path, error)).ok().unzip();
         let boot_id = boot_id.unwrap_or_default();
         let marker = match file.as_ref().and_then(|file| evidence.read_matching_marker(file, &boot_id, frame_count)) {
@@ -209,9 +251,31 @@ mod tests {
         fs::write(&evidence.chain_path, [1; 16])?;
         open_marker_file(&evidence.path)?.set_modified(SystemTime::now() - MAX_AGE)?;
         assert!(!is_matching("boot", 7));
-        open_marker_file(&evidence.path)?.set_modified(SystemTime::now() - DELETION_AGE * 2)?;
-        open_marker_file(&evidence.path.with_file_name("other"))?;
-        assert!(!evidence.path.exists());
+        Ok(())
+    }
+
+    #[test]
+    fn step_of_the_wall_clock_does_not_age_a_marker() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("user/marker");
+        let marker = Marker { boot_id: read_boot_id()?, chain_id: [1; 16], first_incarnation: None, frame_count: 7 };
+        MarkerFile { path: path.clone(), file: Some(open_marker_file(&path)?), marker }.write_marker();
+        open_marker_file(&path)?.set_modified(SystemTime::now() - DELETION_AGE * 2)?;
+        assert!(get_marker_age(&path).is_some_and(|age| age < MAX_AGE));
+        Ok(())
+    }
+
+    #[test]
+    fn only_one_start_per_cleanup_interval_deletes_abandoned_markers() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let [abandoned_path, path, cleanup_path] =
+            ["abandoned", "marker", CLEANUP_FILE].map(|name| directory.path().join("user").join(name));
+        open_marker_file(&abandoned_path)?.set_modified(SystemTime::now() - DELETION_AGE * 2)?;
+        open_marker_file(&path)?;
+        assert!(abandoned_path.exists());
+        File::open(cleanup_path)?.set_modified(SystemTime::now() - CLEANUP_INTERVAL)?;
+        open_marker_file(&path)?;
+        assert!(!abandoned_path.exists() && path.exists());
         Ok(())
     }
 }
