@@ -9,6 +9,7 @@
 //!   delivered, was reported in a gap, was acknowledged earlier, was not owed, or does not exist.
 
 mod calls;
+mod contact_window;
 mod inbox;
 mod member;
 mod outbox;

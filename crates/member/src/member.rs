@@ -212,6 +212,9 @@ impl Member {
 
     /// Handles a message from a shard.
     pub fn handle_shard_message(&mut self, context: &Context, from: Endpoint, message: ToMember) {
+        if !matches!(message, ToMember::Redirect { .. } | ToMember::NoQuorum { .. }) {
+            self.outbox.contacts.record_answer(from);
+        }
         match message {
             ToMember::Reply { counter, result, fan_out, credit } => {
                 let is_saved = result.is_ok();
@@ -278,6 +281,7 @@ impl Member {
         self.inbox.follow_recoveries(context);
         self.inbox.reroute_fetches(context, &self.outbox, update);
         self.calls.reroute_calls(context, &mut self.outbox);
+        self.calls.expedite_probes(context, &update.shards);
     }
 
     /// Runs due timers and the work that earlier inputs have made possible.

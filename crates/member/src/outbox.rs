@@ -1,6 +1,7 @@
 //! Outgoing messages, and the choice of the primary that receives them.
 
 use crate::MemberStatistics;
+use crate::contact_window::ContactWindow;
 use bytes::Bytes;
 use listcast_directory::{Context, DirectoryUpdate, ShardId};
 use listcast_group::GroupName;
@@ -51,6 +52,7 @@ pub(crate) struct Outbox {
     pub statistics: MemberStatistics,
     /// Until this time, this peer's own calls keep a queue, to which the fetches of saved messages must not yield.
     pub saturated_until: Option<Time>,
+    pub contacts: ContactWindow,
     /// Primaries named by redirects, which are ahead of the directory during a handover.
     hints: FxHashMap<ShardId, (Endpoint, Time)>,
 }

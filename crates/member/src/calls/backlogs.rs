@@ -25,8 +25,10 @@ const OVERLOAD_LIFETIME: Duration = Duration::from_secs(1);
 struct Backlog {
     /// The size of the unresolved sends.
     byte_count: usize,
-    /// Applies while a send from before `late_time` is late.
+    send_count: usize,
+    /// They apply while a send from before `late_time` is late. A pipeline whose payloads grow exceeds only the first.
     max_bytes: usize,
+    max_send_count: usize,
     /// When a send was last found late.
     late_time: Option<Time>,
     /// The submission of the first send that was late, since which others have been late without a break.
@@ -47,11 +49,15 @@ impl Backlogs {
             });
             self.0.reserve(self.0.len() + 1);
         }
-        self.0.entry(caller).or_default().byte_count += byte_count;
+        let backlog = self.0.entry(caller).or_default();
+        backlog.byte_count += byte_count;
+        backlog.send_count += 1;
     }
 
     pub fn remove_send(&mut self, caller: SubscriberId, byte_count: usize) {
-        self.0.get_mut(&caller).expect("the send was added").byte_count -= byte_count;
+        let backlog = self.0.get_mut(&caller).expect("the send was added");
+        backlog.byte_count -= byte_count;
+        backlog.send_count -= 1;
     }
 
     /// Must follow [`Self::remove_send`] for a send that its shard has answered.
@@ -64,6 +70,7 @@ impl Backlogs {
         let backlog = self.0.get_mut(&caller).expect("the send was added");
         if backlog.late_time.replace(now) < Some(submission_time) {
             backlog.max_bytes = MAX_BOUNDED_BYTES.min(backlog.byte_count * 3 / 2);
+            backlog.max_send_count = backlog.send_count * 3 / 2;
             backlog.onset_time = submission_time;
         }
         let is_small = backlog.byte_count <= MAX_SMALL_BACKLOG_BYTES && now - submission_time < SMALL_BACKLOG_WAIT;
@@ -71,7 +78,11 @@ impl Backlogs {
         let is_usual = backlog.byte_count <= backlog.usual_rate.get_max_bytes(now - submission_time);
         if is_usual && now - backlog.onset_time < REPLACEMENT_DURATION {
             backlog.max_bytes = backlog.max_bytes.max(backlog.byte_count).min(MAX_BOUNDED_BYTES);
-        } else if backlog.byte_count > backlog.max_bytes && !is_small {
+            backlog.max_send_count = backlog.max_send_count.max(backlog.send_count);
+        } else if backlog.byte_count > backlog.max_bytes
+            && (backlog.send_count > backlog.max_send_count || backlog.byte_count > MAX_BOUNDED_BYTES)
+            && !is_small
+        {
             backlog.overloaded_until = now + OVERLOAD_LIFETIME;
         }
     }
@@ -83,5 +94,23 @@ impl Backlogs {
 
     pub fn record_refusal(&mut self, now: Time, caller: SubscriberId) {
         self.0.entry(caller).or_default().overloaded_until = now + OVERLOAD_LIFETIME;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backlog_is_an_overload_if_its_sends_multiply_but_not_if_they_grow() {
+        for (send_count, send_bytes, is_overload_expected) in [(1000, 4000, false), (5000, 800, true)] {
+            let (mut backlogs, caller, now) = (Backlogs::default(), SubscriberId::default(), Time(0) + LATE_WAIT);
+            (0..1000).for_each(|_| backlogs.add_send(Time(0), caller, 800));
+            backlogs.record_late_send(now, caller, Time(0));
+            (0..1000).for_each(|_| backlogs.remove_send(caller, 800));
+            (0..send_count).for_each(|_| backlogs.add_send(now, caller, send_bytes));
+            backlogs.record_late_send(now + LATE_WAIT, caller, now);
+            assert_eq!(backlogs.is_overloading(now + LATE_WAIT, caller), is_overload_expected);
+        }
     }
 }

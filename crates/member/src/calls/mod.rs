@@ -1,5 +1,6 @@
 //! The calls in flight: numbering, transmission within each shard's credit, retries, timeouts and the sender's fan-out.
 
+mod abandoned_calls;
 mod backlogs;
 mod base_latency;
 mod errors;
@@ -22,12 +23,14 @@ use listcast_directory::{Context, ShardId};
 use listcast_group::credit::{CALL_OVERHEAD_BYTES, Credit};
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToShard};
-use listcast_group::{ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, Request, Response};
+use listcast_group::{
+    ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, RefusalReason, Request, Response,
+};
 use listcast_wire::{Backoff, Endpoint, HomeIndex, Lane, RoundTripEstimator, Time, Timers};
 use overload_log::{LineLimiter, OverloadRule};
 use pending::PendingCalls;
 use rustc_hash::FxHashMap;
-use silence::{MIN_SILENCE_TIMEOUT, Silence};
+use silence::{MAX_PROBE_INTERVAL, MIN_SILENCE_TIMEOUT, Silence};
 use std::collections::VecDeque;
 use std::time::Duration;
 use window::{MAX_BURST_BYTES, MAX_OVERLOAD_WAIT, ShardWindow};
@@ -44,7 +47,10 @@ const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(1);
 const OVERLOAD_MESSAGE: &str = "the group's shard is offered more operations than it can take";
 
 struct PendingCall {
-    token: u64,
+    /// A fence has none.
+    token: Option<u64>,
+    /// Set from the first transmission on.
+    counter: Option<u64>,
     request: Request,
     page_bytes: usize,
     submission_time: Time,
@@ -56,9 +62,16 @@ struct PendingCall {
     first_home: Option<HomeIndex>,
 }
 
+impl PendingCall {
+    fn new(token: Option<u64>, request: Request, page_bytes: usize, submission_time: Time) -> Self {
+        let (counter, transmit_time, is_repeated, first_home) = Default::default();
+        Self { token, counter, request, page_bytes, submission_time, transmit_time, is_repeated, first_home }
+    }
+}
+
 /// The unresolved calls of one group.
 struct GroupQueue {
-    counters: VecDeque<u64>,
+    ids: VecDeque<u64>,
     shard: ShardId,
     /// The primary that the calls are sent to, or `None` while they wait for a retry.
     primary: Option<Endpoint>,
@@ -82,9 +95,9 @@ struct GroupQueue {
 
 impl GroupQueue {
     fn new(shard: ShardId, primary: Option<Endpoint>, first_call_bytes: usize) -> Self {
-        let (counters, backoff) = Default::default();
+        let (ids, backoff) = Default::default();
         Self {
-            counters,
+            ids,
             shard,
             primary,
             pending_bytes: 0,
@@ -103,7 +116,7 @@ impl GroupQueue {
 
 #[derive(Default)]
 pub(crate) struct Calls {
-    last_counter: u64,
+    last_id: u64,
     pending: PendingCalls,
     pending_bytes: usize,
     queues: FxHashMap<GroupName, GroupQueue>,
@@ -141,47 +154,54 @@ impl Calls {
             self.windows.retain(|_, window| !window.is_obsolete(context.now));
             self.windows.reserve(self.windows.len() + 1);
         }
-        self.last_counter += 1;
-        self.pending_bytes += size;
+        self.last_id += 1;
         if request.operation.as_send().is_some() {
             self.backlogs.add_send(context.now, request.source, size);
         }
         let window = self.windows.entry(shard).or_default();
-        window.pending_bytes += size;
         let page_bytes = estimate_page_size(context, &request, self.queues.contains_key(&group));
         let has_reserve = window.has_reserve(context.now, is_new_load(&request))
             && (window.has_room_for_page() || page_bytes == 0)
-            && !self.fan_out_pauses.is_paused(&group);
+            && !self.fan_out_pauses.is_paused(context.now, &group);
         let (source, is_send) = (request.source, is_new_send(&request));
-        let call = PendingCall {
-            token,
-            request,
-            page_bytes,
-            submission_time: context.now,
-            transmit_time: None,
-            is_repeated: false,
-            first_home: None,
-        };
+        let call = PendingCall::new(Some(token), request, page_bytes, context.now);
         if context.network.may_be_isolated && call.is_new_write() {
             window.silence.get_or_insert_with(|| Silence::new(context.now));
         }
         let is_held = call.is_held(context.now, window.silence.as_ref())
-            || self.transients.holds_call(self.last_counter, &call.request);
-        self.pending.insert_call(self.last_counter, call);
-        let queue = self.queues.entry(group.clone()).or_insert_with(|| {
-            self.first_call_bytes += size;
-            GroupQueue::new(shard, outbox.find_primary(context, &group), size)
-        });
-        queue.counters.push_back(self.last_counter);
-        queue.pending_bytes += size;
-        if queue.counters.len() == 1 && has_reserve && !is_held {
+            || self.transients.holds_call(self.last_id, &call.request);
+        if self.insert_call(context, outbox, (self.last_id, shard), call) == 1 && has_reserve && !is_held {
             return self.transmit_next_call(context, outbox, &group);
         }
         if self.backlogs.is_overloading(context.now, source) && is_send {
-            self.overdue_times.push_back((context.now + MAX_OVERLOAD_WAIT, self.last_counter));
+            self.overdue_times.push_back((context.now + MAX_OVERLOAD_WAIT, self.last_id));
         }
         self.schedule_group(&group);
         self.fill_window(context, outbox, shard);
+    }
+
+    /// Queues `call` in the order of its `id`, and returns the length of its group's queue.
+    fn insert_call(
+        &mut self,
+        context: &Context,
+        outbox: &Outbox,
+        (id, shard): (u64, ShardId),
+        call: PendingCall,
+    ) -> usize {
+        let (group, size) = (&call.request.group, get_request_size(&call.request));
+        self.pending_bytes += size;
+        self.windows.entry(shard).or_default().pending_bytes += size;
+        let queue = self.queues.entry(group.clone()).or_insert_with(|| {
+            self.first_call_bytes += size;
+            GroupQueue::new(shard, outbox.find_primary(context, group), size)
+        });
+        match queue.ids.front() {
+            Some(&first_id) if id < first_id => queue.ids.push_front(id),
+            _ => queue.ids.push_back(id),
+        }
+        queue.pending_bytes += size;
+        self.pending.insert_call(id, call);
+        queue.ids.len()
     }
 
     fn check_request(&mut self, context: &Context, shard: ShardId, request: &Request) -> Result<(), OperationError> {
@@ -232,7 +252,7 @@ impl Calls {
             }
         }
         if were_all_paused && !self.fan_out_pauses.are_all_paused() {
-            let waiting = self.windows.iter().filter(|(_, window)| !window.waiting_groups.is_empty());
+            let waiting = self.windows.iter().filter(|(_, window)| !window.paused_groups.is_empty());
             Vec::from_iter(waiting.map(|(&shard, _)| shard))
                 .into_iter()
                 .for_each(|shard| self.fill_window(context, outbox, shard));
@@ -242,11 +262,16 @@ impl Calls {
     /// Lets `group` wait for credit if it has a call to transmit.
     fn schedule_group(&mut self, group: &GroupName) {
         if let Some(queue) = self.queues.get_mut(group)
-            && queue.sent_count < queue.counters.len()
+            && queue.sent_count < queue.ids.len()
             && queue.primary.is_some()
             && !std::mem::replace(&mut queue.is_waiting, true)
         {
-            self.windows.entry(queue.shard).or_default().waiting_groups.push_back(group.clone());
+            let waiting_groups = &mut self.windows.entry(queue.shard).or_default().waiting_groups;
+            // A repetition goes first, because its shard forgets its counter once enough later ones have passed it.
+            match self.pending[queue.ids[queue.sent_count]].counter {
+                Some(_) => waiting_groups.push_front(group.clone()),
+                None => waiting_groups.push_back(group.clone()),
+            }
         }
     }
 
@@ -255,11 +280,11 @@ impl Calls {
         while let Some(window) = self.windows.get_mut(&shard) {
             let pause_end = window.get_pause_end(context.now);
             pause_end.into_iter().for_each(|time| self.pauses.set(shard, time));
-            let Some(group) = window.pop_next_group() else { return };
+            let Some(group) = window.pop_next_group(self.fan_out_pauses.are_all_paused()) else { return };
             let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.shard == shard) else { continue };
             queue.is_waiting = false;
-            let Some(&counter) = queue.counters.get(queue.sent_count) else { continue };
-            let PendingCall { ref request, page_bytes, submission_time, transmit_time, .. } = self.pending[counter];
+            let Some(&id) = queue.ids.get(queue.sent_count) else { continue };
+            let PendingCall { ref request, page_bytes, submission_time, transmit_time, .. } = self.pending[id];
             // A call that would time out in flight is refused while that is still true.
             let needed_time = (request.timeout / 2).min(2 * self.reply_latency.get_timeout());
             let is_too_late = context.now + needed_time > submission_time + request.timeout;
@@ -271,17 +296,15 @@ impl Calls {
                 && window.is_overdue(context.now, submission_time)
                 && self.backlogs.is_overloading(context.now, request.source);
             match transmit_time {
-                None if is_excess => self.refuse_excess(context, counter),
+                None if is_excess => self.refuse_excess(context, id),
                 None if is_new_load(request) && window.is_pause_too_long(context.now, submission_time) => {
                     self.log_refusal(context, shard, OverloadRule::PrimaryPause);
-                    self.fail_call(counter, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into())
+                    self.fail_call(id, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into())
                 }
-                None if is_too_late => {
-                    self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request))
-                }
+                None if is_too_late => self.fail_call(id, ErrorCode::Unavailable, describe_timeout(context, request)),
                 // The end of those sends schedules the group again.
-                _ if self.transients.holds_call(counter, request) => continue,
-                _ if self.pending[counter].is_held(context.now, window.silence.as_ref()) => {
+                _ if self.transients.holds_call(id, request) => continue,
+                _ if self.pending[id].is_held(context.now, window.silence.as_ref()) => {
                     self.hold_group(context, outbox, group);
                     continue;
                 }
@@ -289,12 +312,13 @@ impl Calls {
                     queue.is_waiting = true;
                     window.reading_groups.push_back(group.clone());
                 }
-                _ if is_send && self.fan_out_pauses.are_all_paused() => {
+                _ if is_send && self.fan_out_pauses.is_paused_with_all(context.now, &group) => {
                     (queue.is_waiting, queue.has_been_paused) = (true, true);
-                    return window.waiting_groups.push_front(group);
+                    window.paused_groups.push_back(group);
+                    continue;
                 }
                 // The end of the pause, or of one of its calls, schedules the group again.
-                _ if is_send && self.fan_out_pauses.is_paused(&group) => {
+                _ if is_send && self.fan_out_pauses.is_paused(context.now, &group) => {
                     queue.has_been_paused = true;
                     continue;
                 }
@@ -313,7 +337,7 @@ impl Calls {
         let reply_timeout = self.get_reply_timeout(context);
         let Some(queue) = self.queues.get_mut(group).filter(|queue| queue.primary.is_some()) else { return };
         let window = self.windows.entry(queue.shard).or_default();
-        let call = self.pending.get_mut(queue.counters[queue.sent_count]).expect("a queued call is pending");
+        let call = self.pending.assign_counter(queue.ids[queue.sent_count]);
         call.is_repeated = call.transmit_time.replace(context.now).is_some();
         if !call.is_repeated {
             call.first_home = context.directory.find_home_index(group);
@@ -356,7 +380,12 @@ impl Calls {
         fan_out: Option<FanOut>,
         credit: Credit,
     ) -> Option<(GroupName, Operation)> {
-        let (PendingCall { token, request, submission_time, transmit_time, .. }, shard) = self.remove_call(counter)?;
+        let id = self.pending.find_id(counter)?;
+        let (PendingCall { token, request, submission_time, transmit_time, .. }, shard) = self.remove_call(id)?;
+        // That refusal may answer a call that is not logged.
+        if !result.as_ref().is_err_and(|refusal| refusal.reason == RefusalReason::SessionExpired) {
+            self.transients.record_logged_call(&request.group, counter);
+        }
         let (size, Request { group, operation, source, .. }) = (get_request_size(&request), request);
         // The replies that one stall has delayed are one sample.
         if let Some(time) = transmit_time.filter(|&time| context.now - self.sample_time >= (context.now - time) / 8) {
@@ -369,7 +398,7 @@ impl Calls {
         self.has_seen_overload = credit.overload_pause_millis.is_some();
         // An earlier call that is still unresolved has lost its reply, so its timer keeps running.
         if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.sent_count > 0)
-            && queue.counters[0] > counter
+            && queue.ids[0] > id
         {
             queue.backoff.reset();
             self.retries.set(group.clone(), context.now + self.get_reply_timeout(context));
@@ -397,6 +426,7 @@ impl Calls {
             if let Some(primary) = fan_out.needs_confirmation.then(|| outbox.find_primary(context, &group)).flatten() {
                 outbox.send_to_shard(primary, Lane::Recoverable, ToShard::ConfirmFanOut(group.clone(), sequence));
             }
+            self.fan_out_pauses.record_multicast(context.now, &group);
             let body = fan_out.encode_message(&group, sequence, operation.get_actor(context.local_id), send);
             outbox.outputs.push_back(MemberOutput::Multicast {
                 destinations: fan_out.destinations,
@@ -404,7 +434,7 @@ impl Calls {
                 body,
             });
         }
-        self.completions.push_back((token, result));
+        self.completions.extend(token.map(|token| (token, result)));
         Some((group, operation))
     }
 
@@ -467,6 +497,9 @@ impl Calls {
 
     /// Repeats the oldest calls of `group`.
     fn repeat_oldest_calls(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
+        if !self.try_charge_repetition(context, outbox, group) {
+            return self.retries.set(group.clone(), context.now + MAX_PROBE_INTERVAL);
+        }
         let reply_timeout = self.get_reply_timeout(context);
         let Some(queue) = self.queues.get_mut(group) else { return };
         if queue.primary.is_none() || queue.primary != outbox.find_primary(context, group) {
@@ -476,10 +509,10 @@ impl Calls {
         // A reliable repetition makes the transport find a detour or report a dead primary. A sample of the senders is
         // enough at first: the retransmissions of thousands would keep a slow primary overloaded.
         let sample_interval = (context.directory.live_peer_count() as u64 / 128).clamp(1, 16);
-        let is_sampled = (self.last_counter + u64::from(context.local.index.0)).is_multiple_of(sample_interval);
+        let is_sampled = (self.last_id + u64::from(context.local.index.0)).is_multiple_of(sample_interval);
         let lane = if is_sampled || queue.backoff.attempt_count() >= 3 { Lane::Data } else { Lane::Recoverable };
         for index in 0..queue.repeated_count {
-            self.pending.get_mut(queue.counters[index]).into_iter().for_each(|call| call.is_repeated = true);
+            self.pending.get_mut(queue.ids[index]).into_iter().for_each(|call| call.is_repeated = true);
             send_call(&self.pending, outbox, (queue, index), lane);
         }
         outbox.statistics.call_retry_count += queue.repeated_count as u64;
@@ -491,18 +524,18 @@ impl Calls {
 
     pub fn run_timers(&mut self, context: &Context, outbox: &mut Outbox) {
         outbox.saturated_until.take_if(|time| *time <= context.now);
-        while let Some((deadline, counter)) = self.pending.get_first_deadline()
+        while let Some((deadline, id)) = self.pending.get_first_deadline()
             && deadline <= context.now
         {
-            let PendingCall { ref request, transmit_time, .. } = self.pending[counter];
+            let PendingCall { ref request, transmit_time, .. } = self.pending[id];
             let shard = self.queues[&request.group].shard;
             transmit_time.into_iter().for_each(|time| self.windows.entry(shard).or_default().handle_timeout(time));
-            self.fail_call(counter, ErrorCode::Unavailable, describe_timeout(context, request));
+            self.fail_call(id, ErrorCode::Unavailable, describe_timeout(context, request));
             self.fill_window(context, outbox, shard);
         }
-        while let Some((_, counter)) = self.overdue_times.pop_front_if(|(time, _)| *time <= context.now) {
-            if self.pending.get(counter).is_some_and(|call| call.transmit_time.is_none()) {
-                self.refuse_excess(context, counter);
+        while let Some((_, id)) = self.overdue_times.pop_front_if(|(time, _)| *time <= context.now) {
+            if self.pending.get(id).is_some_and(|call| call.transmit_time.is_none()) {
+                self.refuse_excess(context, id);
             }
         }
         while let Some(group) = self.retries.pop_due(context.now) {
@@ -518,29 +551,33 @@ impl Calls {
     }
 
     /// Refuses a waiting send of an overloading caller.
-    fn refuse_excess(&mut self, context: &Context, counter: u64) {
-        let request = &self.pending[counter].request;
+    fn refuse_excess(&mut self, context: &Context, id: u64) {
+        let request = &self.pending[id].request;
         self.backlogs.record_refusal(context.now, request.source);
         self.log_refusal(context, self.queues[&request.group].shard, OverloadRule::GrowingBacklog);
-        self.fail_call(counter, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into());
+        self.fail_call(id, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into());
     }
 
     /// Ends a call that its shard has not answered.
-    fn fail_call(&mut self, counter: u64, code: ErrorCode, message: String) {
-        if let Some((PendingCall { token, request, transmit_time, .. }, _)) = self.remove_call(counter) {
+    fn fail_call(&mut self, id: u64, code: ErrorCode, message: String) {
+        if let Some((PendingCall { token: Some(token), counter, request, transmit_time, .. }, _)) = self.remove_call(id)
+        {
+            if let Some(counter) = counter.filter(|_| transmit_time.is_some() && !request.operation.is_read()) {
+                self.transients.abandoned_calls.insert_call(&request.group, counter);
+            }
             let error = create_local_error(&request, transmit_time.is_some(), code, message);
             self.completions.push_back((token, Err(error)));
         }
     }
 
     /// Returns the call and the shard whose window must be filled.
-    fn remove_call(&mut self, counter: u64) -> Option<(PendingCall, ShardId)> {
-        let call = self.pending.remove_call(counter)?;
+    fn remove_call(&mut self, id: u64) -> Option<(PendingCall, ShardId)> {
+        let call = self.pending.remove_call(id)?;
         let (group, size) = (&call.request.group, get_request_size(&call.request));
         let queue = self.queues.get_mut(group).expect("a pending call is queued");
-        let (shard, index) = (queue.shard, queue.counters.partition_point(|&earlier| earlier < counter));
+        let (shard, index) = (queue.shard, queue.ids.partition_point(|&earlier| earlier < id));
         let window = self.windows.entry(shard).or_default();
-        queue.counters.remove(index);
+        queue.ids.remove(index);
         if index < queue.sent_count {
             queue.sent_count -= 1;
             queue.sent_bytes -= size;
@@ -555,7 +592,7 @@ impl Calls {
             self.backlogs.remove_send(call.request.source, size);
         }
         self.transients.wake_group(group);
-        if queue.counters.is_empty() {
+        if queue.ids.is_empty() {
             self.first_call_bytes -= queue.first_call_bytes;
             self.queues.remove(group);
             self.retries.cancel(group);
@@ -587,9 +624,10 @@ impl Calls {
 
 /// Sends the call at `index` of `queue` to the queue's primary.
 fn send_call(pending: &PendingCalls, outbox: &mut Outbox, (queue, index): (&GroupQueue, usize), lane: Lane) {
-    let (counter, previous) = (queue.counters[index], index.checked_sub(1).map(|index| queue.counters[index]));
+    let call = &pending[queue.ids[index]];
+    let counter = call.counter.expect("a transmitted call has a counter");
+    let previous = index.checked_sub(1).and_then(|index| pending[queue.ids[index]].counter);
     let floor = pending.get_lowest_counter().unwrap_or(counter);
-    let call = &pending[counter];
     let Request { mut group, operation, session, is_operator, .. } = call.request.clone();
     group.set_home(call.first_home);
     let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, group, operation });

@@ -1,6 +1,8 @@
 //! Holds new calls back while their shard is silent, so that their timeout ends as `refused`, and probes the shard.
 
+use super::window::ShardWindow;
 use super::{Calls, PendingCall};
+use crate::contact_window::Contact;
 use crate::outbox::Outbox;
 use listcast_directory::{Context, ShardId};
 use listcast_group::GroupName;
@@ -13,7 +15,7 @@ use std::time::Duration;
 /// The queue of an overloaded primary can take almost as long.
 pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// From this attempt on, probes are reliable, so that the transport finds a detour or reports a dead primary.
 const FIRST_RELIABLE_ATTEMPT: u32 = 3;
 
@@ -53,13 +55,36 @@ impl Calls {
         let silence = self.windows.get_mut(&queue.shard).and_then(|window| window.silence.as_mut());
         let Some((silence, primary)) = silence.zip(queue.primary) else { return };
         if silence.probed_primary.replace(primary) != Some(primary) {
-            let is_reliable = silence.backoff.attempt_count() >= FIRST_RELIABLE_ATTEMPT;
-            let lane = if is_reliable { Lane::Data } else { Lane::Recoverable };
-            outbox.send_to_shard(primary, lane, ToShard::Probe(group.clone()));
+            let attempt_count = silence.backoff.attempt_count();
+            let contact = if attempt_count == 0 { Contact::First } else { Contact::Retry };
+            if outbox.contacts.try_record_contact(context.now, primary, contact) {
+                let lane = if attempt_count >= FIRST_RELIABLE_ATTEMPT { Lane::Data } else { Lane::Recoverable };
+                outbox.send_to_shard(primary, lane, ToShard::Probe(group.clone()));
+            }
             let delay = silence.backoff.next_delay(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
             self.probes.set(queue.shard, context.now + delay);
         }
         silence.held_groups.insert(group);
+    }
+
+    /// Probes those of `shards` that are silent at once, because the directory has named their primaries anew.
+    pub fn expedite_probes(&mut self, context: &Context, shards: &[ShardId]) {
+        for shard in shards {
+            if let Some(silence) = self.windows.get_mut(shard).and_then(|window| window.silence.as_mut()) {
+                silence.backoff.reset();
+                self.probes.set(*shard, context.now);
+            }
+        }
+    }
+
+    /// Returns whether the calls of `group` may be repeated now. Those to a silent primary need room in the contact window.
+    pub(super) fn try_charge_repetition(&self, context: &Context, outbox: &mut Outbox, group: &GroupName) -> bool {
+        let window = self.queues.get(group).and_then(|queue| self.windows.get(&queue.shard));
+        let is_silent =
+            |window: &&ShardWindow| window.silence.as_ref().is_some_and(|next| next.start_time <= context.now);
+        let silent_primary = window.filter(is_silent).and_then(|window| window.primary);
+        (silent_primary.filter(|&primary| outbox.find_primary(context, group) == Some(primary)))
+            .is_none_or(|primary| outbox.contacts.try_record_contact(context.now, primary, Contact::Retry))
     }
 
     /// Examines the held groups of `shard` again, which repeats the probe if a call still waits.
@@ -97,7 +122,7 @@ impl Calls {
 
     /// Handles a call that its primary has dropped. If that was its only transmission, it is held like a new call.
     pub fn handle_no_quorum(&mut self, context: &Context, outbox: &mut Outbox, counter: u64) {
-        let Some(call) = self.pending.get_mut(counter) else { return };
+        let Some(call) = self.pending.find_id(counter).and_then(|id| self.pending.get_mut(id)) else { return };
         let group = call.request.group.clone();
         let window = self.windows.entry(self.queues[&group].shard).or_default();
         window.silence.get_or_insert_with(|| Silence::new(context.now)).start_time = context.now;

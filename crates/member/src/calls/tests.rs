@@ -471,12 +471,14 @@ fn pages_in_flight_are_bounded_and_delay_no_send_of_another_group() {
         sender.submit_request(0, Request { operation: operation.clone(), ..create_send(index % 50, 0) })
     });
     (0..2).for_each(|_| sender.submit_request(0, create_send(50, 8)));
-    let mut in_flight: VecDeque<_> = sender.take_calls(0).iter().map(|call| call.counter).collect();
-    assert_eq!(in_flight, [1, 2, 3, 4, 101, 102]);
-    while let Some(counter) = in_flight.pop_front() {
-        sender.acknowledge_send(1, counter, Credit::INITIAL);
-        in_flight.extend(sender.take_calls(1).iter().map(|call| call.counter));
-        assert!(in_flight.iter().filter(|&&counter| counter <= 100).count() <= 4);
+    let mut in_flight: VecDeque<_> = sender.take_calls(0).into();
+    assert!(
+        in_flight.iter().map(|call| &call.group).eq(&[0, 1, 2, 3, 50, 50].map(|number| create_send(number, 0).group))
+    );
+    while let Some(call) = in_flight.pop_front() {
+        sender.acknowledge_send(1, call.counter, Credit::INITIAL);
+        in_flight.extend(sender.take_calls(1));
+        assert!(in_flight.iter().filter(|call| call.operation.is_read()).count() <= 4);
     }
     assert_eq!(sender.calls.get_pending_count(), 0);
 }
@@ -538,4 +540,51 @@ fn overload_by_one_caller_refuses_no_send_of_a_pipelining_one() {
         matches!(results, [[(1000..), (10_000..)], [(1000..), 0]]),
         "saved and refused sends by caller: {results:?}"
     );
+}
+
+#[test]
+fn waiting_call_takes_its_counter_after_the_calls_that_pass_it() {
+    let mut sender = Sender::default();
+    let paused_group = create_send(0, 8).group;
+    sender.calls.fan_out_pauses.pause_group(Time(0), paused_group.clone(), Vec::new(), 1 << 20);
+    sender.submit_request(0, create_send(0, 8));
+    for _ in 0..3 {
+        sender.submit_request(1, create_send(1, 8));
+        let [call] = &sender.take_calls(1)[..] else { panic!("expected one call") };
+        assert_eq!(call.floor, call.counter);
+        sender.acknowledge_send(1, call.counter, Credit::INITIAL);
+    }
+    sender.calls.resume_groups(&create_context(1000), &mut sender.outbox, |_| false);
+    let calls = Vec::from_iter(sender.take_calls(1000).into_iter().map(|call| (call.group, call.counter)));
+    assert_eq!(calls, [(paused_group, 4)]);
+}
+
+#[test]
+fn many_paused_groups_hold_back_only_groups_that_may_share_their_links() {
+    let mut sender = Sender::default();
+    for number in 10..30 {
+        sender.calls.fan_out_pauses.pause_group(Time(0), create_send(number, 8).group, Vec::new(), 1 << 20);
+    }
+    sender.calls.fan_out_pauses.record_multicast(Time(0), &create_send(1, 8).group);
+    [10, 0, 1, 1].into_iter().for_each(|number| sender.submit_request(1, create_send(number, 8)));
+    let groups = Vec::from_iter(sender.take_calls(1).into_iter().map(|call| call.group));
+    assert_eq!(groups, [create_send(1, 8).group, create_send(1, 8).group]);
+}
+
+#[test]
+fn transient_send_after_an_unknown_outcome_waits_for_a_logged_call() {
+    let mut sender = Sender::default();
+    sender.submit_request(0, Request { timeout: Duration::from_millis(50), ..create_send(0, 8) });
+    sender.take_calls(50);
+    assert_eq!(sender.calls.completions.pop_front().unwrap().1.unwrap_err().outcome, Outcome::Unknown);
+    let operation = Operation::SendTransient { payload: PAYLOAD[..8].into() };
+    sender.calls.submit_transient(&create_context(60), 60, Request { operation, ..create_send(0, 8) });
+    // This panics at a query for the members.
+    let [fence] = &sender.take_calls(60)[..] else { panic!("expected one call") };
+    assert!(fence.operation.is_read() && fence.counter == 2);
+    sender.acknowledge_send(70, fence.counter, Credit::INITIAL);
+    sender.calls.run_timers(&create_context(70), &mut sender.outbox);
+    let output = sender.outbox.outputs.pop_front();
+    assert!(matches!(output, Some(MemberOutput::ToShard { message: ToShard::QueryMembers(_), .. })), "{output:?}");
+    assert!(sender.calls.completions.is_empty());
 }

@@ -2,10 +2,14 @@
 //! multicast once. So its outcome is never unknown, and one query serves all waiting sends of a group.
 //!
 //! They use none of the credit and the queues of the calls. A send follows the earlier calls of its group, and holds back the
-//! later ones that change the group.
+//! later ones that change the group. If an earlier call has ended as unknown, the send follows a *fence*: a logged read, after which
+//! the shard drops that call.
 
+use super::abandoned_calls::AbandonedCalls;
 use super::errors::describe_timeout;
-use super::{Calls, MAX_REPLY_TIMEOUT, MIN_REDIRECT_DELAY, MIN_REPLY_TIMEOUT, OVERLOAD_MESSAGE, get_request_size};
+use super::{
+    Calls, MAX_REPLY_TIMEOUT, MIN_REDIRECT_DELAY, MIN_REPLY_TIMEOUT, OVERLOAD_MESSAGE, PendingCall, get_request_size,
+};
 use crate::outbox::{MemberOutput, Outbox};
 use listcast_directory::Context;
 use listcast_group::delivery::Broadcast;
@@ -27,7 +31,7 @@ const MAX_ANSWER_WAIT: Duration = Duration::from_millis(5);
 struct PendingSend {
     token: u64,
     counter: u64,
-    /// The counter of the last call that was submitted before it.
+    /// The ID that is reserved for its fence. It separates the calls that were submitted before it from the later ones.
     previous_call: u64,
     deadline: Time,
     request: Request,
@@ -42,6 +46,8 @@ struct SendQueue {
     query: Option<(u64, Option<Endpoint>, Time)>,
     /// The answer to the latest answered query, and its counter.
     answer: Option<(u64, MemberAnswer)>,
+    /// The highest counter of the group that was logged while this queue existed.
+    logged_counter: u64,
     retry_time: Time,
     backoff: Backoff,
 }
@@ -52,6 +58,7 @@ pub(crate) struct TransientSends {
     pending_bytes: usize,
     last_counter: u64,
     multicast_count: u64,
+    pub(super) abandoned_calls: AbandonedCalls,
     deadlines: BTreeMap<(Time, u64), GroupName>,
     /// When each group must be advanced.
     timers: Timers<GroupName>,
@@ -69,12 +76,19 @@ impl TransientSends {
         Some(self.timers.get_earliest().map_or(deadline, |time| time.min(deadline)))
     }
 
-    /// Returns whether the call `counter` must wait for an earlier send.
-    pub fn holds_call(&self, counter: u64, Request { group, operation, .. }: &Request) -> bool {
+    /// Returns whether the call `id` must wait for an earlier send.
+    pub fn holds_call(&self, id: u64, Request { group, operation, .. }: &Request) -> bool {
         !self.queues.is_empty()
             && operation.as_send().is_none()
             && !operation.is_read()
-            && self.queues.get(group).is_some_and(|queue| queue.sends[0].previous_call < counter)
+            && self.queues.get(group).is_some_and(|queue| queue.sends[0].previous_call < id)
+    }
+
+    pub fn record_logged_call(&mut self, group: &GroupName, counter: u64) {
+        self.abandoned_calls.record_logged_call(group, counter);
+        if let Some(queue) = (!self.queues.is_empty()).then(|| self.queues.get_mut(group)).flatten() {
+            queue.logged_counter = queue.logged_counter.max(counter);
+        }
     }
 
     /// Makes the next flush advance the sends of `group`.
@@ -136,6 +150,7 @@ impl Calls {
             return self.completions.push_back((token, Err(error)));
         }
         let (sends, size) = (&mut self.transients, get_request_size(&request));
+        self.last_id += 1;
         sends.last_counter += 1;
         sends.pending_bytes += size;
         let (counter, deadline) = (sends.last_counter, context.now + request.timeout);
@@ -143,7 +158,7 @@ impl Calls {
         sends.timers.set(request.group.clone(), Time::default());
         let queue = sends.queues.entry(request.group.clone()).or_default();
         queue.pending_bytes += size;
-        queue.sends.push_back(PendingSend { token, counter, previous_call: self.last_counter, deadline, request });
+        queue.sends.push_back(PendingSend { token, counter, previous_call: self.last_id, deadline, request });
     }
 
     pub(super) fn advance_transients(&mut self, context: &Context, outbox: &mut Outbox) {
@@ -192,7 +207,7 @@ impl Calls {
                 MemberAnswer::Confirmed(members) if !members.may_send && !request.is_operator => {
                     Err(Refusal::from(RefusalReason::NotMember).into_error(group))
                 }
-                MemberAnswer::Confirmed(_) if self.fan_out_pauses.is_paused(group) => {
+                MemberAnswer::Confirmed(_) if self.fan_out_pauses.is_paused(context.now, group) => {
                     let message = format!("the saved messages of group {group:?} wait for their fan-out");
                     Err(OperationError::refused(ErrorCode::Overloaded, message))
                 }
@@ -221,7 +236,7 @@ impl Calls {
     fn query_members(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
         let now = context.now;
         let reply_timeout = MIN_REPLY_TIMEOUT.max(2 * self.reply_latency.get_timeout());
-        let first_call = self.queues.get(group).map_or(u64::MAX, |queue| queue.counters[0]);
+        let first_call = self.queues.get(group).map_or(u64::MAX, |queue| queue.ids[0]);
         let Some(queue) = self.transients.queues.get_mut(group) else { return };
         if queue.answer.is_some() {
             // The next flush has room again.
@@ -230,6 +245,10 @@ impl Calls {
         // The end of the earlier call wakes the group.
         let ready_count = queue.sends.partition_point(|send| send.previous_call < first_call);
         let Some(counter) = ready_count.checked_sub(1).map(|index| queue.sends[index].counter) else { return };
+        if self.transients.abandoned_calls.get_highest_counter(group) > queue.logged_counter {
+            let id = queue.sends[0].previous_call;
+            return self.insert_fence(context, outbox, group, id);
+        }
         let primary = outbox.find_primary(context, group);
         let unanswered = queue.query.filter(|query| query.0 >= queue.sends[0].counter && query.1 == primary);
         let mut due_time = match unanswered {
@@ -252,6 +271,16 @@ impl Calls {
             (queue.query, due_time) = (Some((counter, primary, now)), queue.retry_time);
         }
         self.transients.timers.set(group.clone(), due_time);
+    }
+
+    /// Queues a fence before the calls of `group`, unless one of those is transmitted and serves as one. Its end wakes the group.
+    fn insert_fence(&mut self, context: &Context, outbox: &Outbox, group: &GroupName, id: u64) {
+        let queue = self.queues.get(group);
+        if queue.is_none_or(|queue| self.pending[queue.ids[0]].counter.is_none()) {
+            let shard = queue.map_or_else(|| context.directory.find_group_shard(&group), |queue| queue.shard);
+            let call = PendingCall::new(None, Request::new(group.clone(), Operation::Describe), 0, context.now);
+            self.insert_call(context, outbox, (id, shard), call);
+        }
     }
 
     fn finish_transient(&mut self, group: &GroupName, index: usize, result: Result<Response, OperationError>) {

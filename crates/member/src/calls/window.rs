@@ -30,7 +30,7 @@ pub(super) struct ShardWindow {
     credit_bytes: usize,
     latency_window: LatencyWindow,
     /// The primary that `base_latency` applies to.
-    primary: Option<Endpoint>,
+    pub primary: Option<Endpoint>,
     base_latency: Option<BaseLatency>,
     latest_latency: Duration,
     usual_rate: UsualRate,
@@ -50,6 +50,8 @@ pub(super) struct ShardWindow {
     pub page_bytes: usize,
     /// The groups whose next call waits for `page_bytes` to fall. They do not delay `waiting_groups`.
     pub reading_groups: VecDeque<GroupName>,
+    /// The groups whose next send waits for the sender's fan-out as a whole. They do not delay `waiting_groups` either.
+    pub paused_groups: VecDeque<GroupName>,
     pub silence: Option<Silence>,
 }
 
@@ -72,6 +74,7 @@ impl Default for ShardWindow {
             waiting_groups: VecDeque::new(),
             page_bytes: 0,
             reading_groups: VecDeque::new(),
+            paused_groups: VecDeque::new(),
             silence: None,
         }
     }
@@ -187,9 +190,11 @@ impl ShardWindow {
         self.page_bytes < MAX_PAGE_BYTES_IN_FLIGHT
     }
 
-    pub fn pop_next_group(&mut self) -> Option<GroupName> {
+    pub fn pop_next_group(&mut self, are_all_paused: bool) -> Option<GroupName> {
         let has_room = self.has_room_for_page();
-        self.reading_groups.pop_front_if(|_| has_room).or_else(|| self.waiting_groups.pop_front())
+        (self.reading_groups.pop_front_if(|_| has_room))
+            .or_else(|| self.paused_groups.pop_front_if(|_| !are_all_paused))
+            .or_else(|| self.waiting_groups.pop_front())
     }
 
     /// Returns the end of the present pause.
@@ -237,7 +242,9 @@ impl ShardWindow {
             waiting_bytes as f32 > in_flight_bytes as f32 * QUEUE_DURATION.div_duration_f32(self.latest_latency)
         };
         // The groups take turns, so each other one precedes the call with at most as much as its own.
-        let turn_bytes = (group_bytes + call_bytes) * self.waiting_groups.len();
+        let turn_bytes = (group_bytes + call_bytes)
+            * (self.waiting_groups.len()
+                + queue.filter(|queue| queue.has_been_paused).map_or(0, |_| self.paused_groups.len()));
         (group_bytes > 0 && exceeds_duration(group_bytes, sent_bytes.max(call_bytes)))
             || exceeds_duration(turn_bytes.min(self.pending_bytes - self.in_flight_bytes), self.in_flight_bytes)
     }
