@@ -21,14 +21,14 @@ const RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(64);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The limit on the backoff while other controllers name a leader that does not answer, which suggests overload.
 const MAX_OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// The backoff starts here if the leader may be overloaded. Its answer takes a commit, and each repetition goes to several
-/// controllers. It doubles only with every second attempt, or the unlucky peers of a start would wait far longer than the
+/// The backoff starts here if the controllers may be overloaded. Their answer takes an election and a commit, which
+/// repetitions delay. It doubles only with every second attempt, or the unlucky peers of a start would wait far longer than the
 /// others. See `journal/moving-roles.md`.
 const FIRST_OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A storage peer reaches [`MAX_OVERLOAD_RETRY_DELAY`] only in a directory of 150,000 peers.
 const OVERLOAD_RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(200);
 /// A directory of fewer peers has no overloaded leader.
-const MIN_OVERLOAD_PEER_COUNT: u32 = 256;
+pub(crate) const MIN_OVERLOAD_PEER_COUNT: u32 = 256;
 
 /// Why this process must exit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -268,7 +268,7 @@ impl Admission {
         random: &mut SmallRng,
     ) -> Option<(u32, ToController)> {
         let peer_count = directory.map(Directory::index_limit).or(self.reported_peer_count);
-        let may_be_overloaded = self.is_leader_known && peer_count >= Some(MIN_OVERLOAD_PEER_COUNT);
+        let may_be_overloaded = peer_count >= Some(MIN_OVERLOAD_PEER_COUNT);
         let max_delay = self.get_max_retry_delay(peer_count);
         let get_delay = |attempt| match may_be_overloaded {
             true => Backoff::compute_delay(FIRST_OVERLOAD_RETRY_DELAY, max_delay, attempt / 2),

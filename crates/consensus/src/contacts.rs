@@ -72,6 +72,11 @@ impl Contacts {
         self.0.get(peer_id)?.report.filter(|&(time, _)| now - time < REPORT_LIFETIME).map(|(_, report)| report)
     }
 
+    /// Iterates over the last report of each node, whatever its age.
+    pub fn iter_last_reports(&self) -> impl Iterator<Item = (PeerId, Report)> {
+        self.0.iter().filter_map(|(&peer_id, contact)| Some((peer_id, contact.report?.1)))
+    }
+
     /// Iterates over the recent reports.
     pub fn iter_reports(&self, now: Time) -> impl Iterator<Item = (Origin, Report)> {
         self.0.iter().filter_map(move |(peer_id, contact)| Some((contact.origin, self.get_report(now, peer_id)?)))

@@ -23,7 +23,7 @@ impl Cluster {
         let source = Recipient::from(from);
         match message {
             ClusterMessage::Ping { timestamp, version, is_reliable } => {
-                let (is_listed, is_isolated) = (from.endpoint.is_some(), self.network.is_isolated);
+                let (is_listed, is_isolated) = (from.endpoint.is_some(), self.reachability.has_failed());
                 let pong = ClusterMessage::Pong {
                     timestamp,
                     version: self.follower.version(),
@@ -88,7 +88,7 @@ impl Cluster {
             FromController::Redirect { leader, controllers, peer_count } => {
                 let is_informed = from.peer_id != self.peer_id || !controllers.is_empty();
                 self.admission.handle_redirect(is_informed, leader.is_some(), peer_count);
-                self.leader.handle_redirect(now, leader, controllers);
+                self.leader.handle_redirect(now, (from.address, peer_count), leader, controllers);
                 if from.peer_id != self.peer_id {
                     self.leader.responder = Some(from.address);
                 }

@@ -166,7 +166,7 @@ impl Cluster {
         let is_live =
             self.local.zip(self.follower.directory()).is_some_and(|(local, directory)| directory.is_live(local));
         is_live
-            && !self.network.is_isolated
+            && !self.reachability.has_failed()
             && !self.reachability.is_address_unconfirmed()
             && self.get_fatal_error().is_none()
     }
@@ -177,7 +177,7 @@ impl Cluster {
             (Some(error), ..) => error.to_string(),
             (None, None, _) => self.obstacles.extend_reason(self.admission.describe_progress(&self.leader)),
             (None, Some(_), None) => "admitted, and fetching the directory".into(),
-            _ if self.network.is_isolated => self.obstacles.extend_reason(ISOLATION_REASON.into()),
+            _ if self.reachability.has_failed() => self.obstacles.extend_reason(ISOLATION_REASON.into()),
             _ if self.reachability.is_address_unconfirmed() => "no peer has reached its advertised address yet".into(),
             (None, Some(_), Some(_)) => "marked down by the controllers".into(),
         })

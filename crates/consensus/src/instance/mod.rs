@@ -54,9 +54,11 @@ impl<M: StateMachine> Instance<M> {
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let waiting_peer_count =
+            if log.get_last_configuration().generation.number > 1 { environment.view.peer_count } else { 0 };
         let mut instance = Box::new(Self {
             node: RawNode::new(&config, log, &logger).map_err(ConsensusError::from_cause)?,
-            timers: Timers::new(now, environment.random.random()),
+            timers: Timers::new(now, waiting_peer_count, environment.random.random()),
             leadership: Leadership::default(),
             unnamed_senders: BTreeMap::new(),
             pending_writes: VecDeque::new(),

@@ -28,6 +28,7 @@ mod rebalance;
 mod removals;
 mod repair;
 mod reports;
+mod roll_call;
 mod segments;
 mod shard_table;
 mod slowness;
@@ -60,6 +61,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use removals::DeferredCommands;
+use roll_call::RollCall;
 use shard_table::ShardTable;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -93,6 +95,7 @@ pub(crate) struct Leader {
     group: GroupPlanner,
     survey: SiteSurvey,
     sweep: SiteSweep,
+    roll_call: RollCall,
     /// Admissions have their own queue, so that a cold start delays nothing else.
     admissions: AdmissionQueue,
     peer_requests: VecDeque<(Sender, ToController)>,
@@ -147,6 +150,7 @@ impl Leader {
             group: GroupPlanner::default(),
             survey: SiteSurvey::default(),
             sweep: SiteSweep::default(),
+            roll_call: RollCall::new(&state.directory),
             admissions: AdmissionQueue::default(),
             peer_requests: VecDeque::new(),
             shard_reports: VecDeque::new(),
@@ -177,6 +181,11 @@ impl Leader {
     ) -> bool {
         self.detect_pause(now);
         let endpoint = self.draft.find_endpoint(&sender).ok();
+        match endpoint {
+            Some(endpoint) => self.roll_call.confirm_process(endpoint),
+            None => (self.draft.directory.find_live_endpoint(&sender.peer_id).into_iter())
+                .for_each(|predecessor| self.roll_call.record_successor(now, predecessor)),
+        }
         let answering_peer = endpoint.and_then(|endpoint| match request {
             ToController::Alive { .. } => Some(endpoint),
             ToController::ProbeResult { target, round_trip_time: Some(_), .. } => Some(target),
@@ -232,7 +241,8 @@ impl Leader {
                 }
             }
             (ToController::Suspect { endpoints, answer_delay }, Some(reporter)) => {
-                for suspect in endpoints {
+                for suspect in endpoints.into_iter().filter(|&suspect| !self.roll_call.expects_successor(now, suspect))
+                {
                     self.detector.add_suspicion(now, &self.draft.directory, reporter, suspect, answer_delay);
                 }
             }
@@ -326,6 +336,7 @@ impl Leader {
     ) -> Result<bool, DeltaError> {
         self.detect_pause(now);
         self.detector.run_timers(now);
+        self.roll_call.send_pings(now, &self.draft.directory, &self.shards, outputs);
         self.send_probes(now, outputs);
         if consensus.is_idle_leader() {
             self.draft.release_messages(outputs);
@@ -356,7 +367,8 @@ impl Leader {
         if self.status_queries.is_empty() {
             return;
         }
-        let mut status = status::create_leader_status(self.draft.now, state, &self.shards, members, self.peer_id);
+        let mut status =
+            status::create_leader_status(self.draft.now, state, (&self.shards, &self.roll_call), members, self.peer_id);
         status.diverged_peers = self.roster.diverged_peers.iter().copied().collect();
         self.expiries.complete_status(state, &mut status);
         for (sender, token) in take_batch(&mut self.status_queries) {
@@ -498,6 +510,6 @@ impl Leader {
             self.get_roster_deadline(),
         ];
         let planning_deadline = planning_deadlines.into_iter().flatten().min().filter(|_| can_propose);
-        planning_deadline.into_iter().chain(self.detector.poll_timeout()).min()
+        planning_deadline.into_iter().chain(self.detector.poll_timeout()).chain(self.roll_call.poll_timeout()).min()
     }
 }

@@ -1,5 +1,6 @@
 //! The answer to a status query. It scans every peer and shard, which takes a few milliseconds for 150,000 peers.
 
+use super::roll_call::RollCall;
 use super::shard_table::{ShardTable, is_settled};
 use super::tolerance::Tolerance;
 use crate::state::{State, find_peer};
@@ -22,6 +23,7 @@ enum ShardOutage {
     NoQuorum,
     Recovering,
     NoController,
+    Unconfirmed,
 }
 
 struct StatusBuilder<'a> {
@@ -30,13 +32,14 @@ struct StatusBuilder<'a> {
     directory: &'a Directory,
     /// Only a leader has one.
     shards: Option<&'a ShardTable>,
+    roll_call: &'a RollCall,
     awaited_peers: BTreeSet<PeerId>,
 }
 
 pub(super) fn create_leader_status(
     now: Time,
     state: &State,
-    shards: &ShardTable,
+    (shards, roll_call): (&ShardTable, &RollCall),
     members: &[Member],
     local_id: PeerId,
 ) -> ClusterStatus {
@@ -51,7 +54,7 @@ pub(super) fn create_leader_status(
     let full_peers = state.tables.full_peers.iter().filter_map(|&index| Some(directory.get_peer(index)?.peer_id));
     ClusterStatus {
         storage_full_peers: full_peers.take(ClusterStatus::MAX_LISTED_SHARDS).collect(),
-        ..StatusBuilder { now, state, directory, shards, awaited_peers }.build_status(controllers.collect())
+        ..StatusBuilder { now, state, directory, shards, roll_call, awaited_peers }.build_status(controllers.collect())
     }
 }
 
@@ -94,7 +97,14 @@ pub(crate) fn create_outage_status(now: Time, state: &State, outage: &Outage, lo
         reason += &format!("; the disk of {peer_id} has yet to store the recovery (if it has failed, stop that node)");
         awaited_peers.insert(peer_id);
     }
-    let builder = StatusBuilder { now, state, directory: &directory, shards: None, awaited_peers };
+    let builder = StatusBuilder {
+        now,
+        state,
+        directory: &directory,
+        shards: None,
+        roll_call: &RollCall::default(),
+        awaited_peers,
+    };
     ClusterStatus {
         directory_version: version,
         outage: Some(ControllerOutage {
@@ -110,8 +120,8 @@ impl<'a> StatusBuilder<'a> {
     fn build_status(mut self, mut controllers: Vec<ControllerStatus>) -> ClusterStatus {
         let directory = self.directory;
         let (mut storage_hosts, mut peer_counts) = (FxHashMap::default(), vec![0; directory.site_count()]);
-        for (_, peer) in directory.iter_peers().filter(|(_, peer)| peer.is_live()) {
-            peer_counts[usize::from(peer.site.0)] += 1;
+        for (index, peer) in directory.iter_peers().filter(|(_, peer)| peer.is_live()) {
+            peer_counts[usize::from(peer.site.0)] += usize::from(self.roll_call.is_confirmed(peer.get_endpoint(index)));
             storage_hosts.extend((peer.is_storage && peer.state == PeerState::Up).then_some((peer.host, peer.site)));
         }
         let mut tolerance = Tolerance::new();
@@ -130,7 +140,7 @@ impl<'a> StatusBuilder<'a> {
             .filter_map(|&site| Some((get_site_name(site)?, directory.get_home_site_status(site))));
         let mut status = ClusterStatus {
             directory_version: directory.version(),
-            live_peer_count: directory.live_peer_count(),
+            live_peer_count: peer_counts.iter().sum(),
             shard_count: directory.shard_count(),
             controllers,
             live_peers_by_site: site_names.zip(peer_counts).filter(|&(_, count)| count > 0).collect(),
@@ -217,6 +227,13 @@ impl<'a> StatusBuilder<'a> {
         let write_quorum = directory.settings().get_write_quorum(assignment.get_members().len());
         let is_primary_live = directory.is_live(assignment.primary);
         if assignment.is_activated() && is_primary_live && live_count >= write_quorum {
+            let is_confirmed =
+                |member: &&Endpoint| directory.is_live(**member) && self.roll_call.is_confirmed(**member);
+            if !is_confirmed(&&assignment.primary)
+                || assignment.get_members().iter().filter(is_confirmed).count() < write_quorum
+            {
+                return Some(ShardOutage::Unconfirmed);
+            }
             let missing_backlog =
                 self.shards?.find_blockage(self.now, assignment.shard).map(|_| ShardOutage::BacklogMissing);
             let has_missing_segments = self.shards?.has_missing_segments(self.now, assignment.shard);
@@ -258,6 +275,7 @@ impl<'a> StatusBuilder<'a> {
             ShardOutage::BacklogMissing => "a part of its backlog is on no live peer".to_owned(),
             ShardOutage::SegmentsMissing => "a sealed segment of its backlog is intact on no live peer".to_owned(),
             ShardOutage::NoProgress => "the disks or links of its replicas make no progress".to_owned(),
+            ShardOutage::Unconfirmed => "its replicas have not answered since the controllers' recovery".to_owned(),
             ShardOutage::NoQuorum => "too few live replicas for the write quorum".to_owned(),
             ShardOutage::Recovering => "its new primary is recovering".to_owned(),
             ShardOutage::NoController => "needs a new configuration, and the controllers have no leader".to_owned(),

@@ -272,3 +272,14 @@ fn group_that_grows_to_four_tolerates_an_empty_disk_as_soon_as_a_status_lists_fo
     }
     assert_eq!(Vec::from_iter(outcomes), [(false, false), (false, true), (true, false)]);
 }
+
+#[test]
+fn leader_keeps_its_term_beside_late_followers() {
+    let mut cluster = Cluster::start_settled(1, 3, 1);
+    let (leader, term) = (cluster.find_leader().unwrap(), cluster.monitor.leader_term);
+    for pause in [700, 1500, 2500, 2500].map(Duration::from_millis) {
+        (0..3).filter(|&node| node != leader).for_each(|node| cluster.nodes[node].pause_deadline = cluster.now + pause);
+        cluster.run_for(pause + Duration::from_millis(200));
+        assert_eq!((cluster.find_leader(), cluster.monitor.leader_term), (Some(leader), term), "after {pause:?}");
+    }
+}

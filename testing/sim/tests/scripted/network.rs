@@ -156,6 +156,23 @@ fn restarts_and_joins_under_loss_take_under_half_a_second_on_average() -> TestRe
     Ok(())
 }
 
+/// What a check that has ended a peer's readiness needs to go on for, before the peer refuses sends.
+const ISOLATION_DELAY: std::time::Duration = std::time::Duration::from_secs(11);
+
+#[test]
+fn partition_of_six_seconds_only_delays_sends() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    simulation.apply_fault(cut_links([SENDER], STORAGE_PEERS.chain([RECEIVER])))?;
+    for _ in 0..12 {
+        start_sends(&mut simulation, 1);
+        simulation.advance_time(MILLISECOND * 500)?;
+    }
+    simulation.heal_faults()?;
+    simulation.advance_time(SECOND * 4)?;
+    assert!(simulation.get_history().calls.iter().all(|call| matches!(call.get_result(), CallResult::Acknowledged(_))));
+    simulation.check_convergence()
+}
+
 #[test]
 fn cut_off_primary_refuses_new_sends_to_its_own_shard_at_once() -> TestResult {
     let mut simulation = start_cluster(1, 2, |_| {})?;
@@ -163,7 +180,7 @@ fn cut_off_primary_refuses_new_sends_to_its_own_shard_at_once() -> TestResult {
     acknowledge_call(&mut simulation, primary, Action::Join { peer: primary })?;
     let others = STORAGE_PEERS.chain([SENDER, RECEIVER]).filter(|&peer| peer != primary);
     simulation.apply_fault(cut_links([primary], others))?;
-    simulation.advance_time(SECOND * 5)?;
+    simulation.advance_time(SECOND * 5 + ISOLATION_DELAY)?;
     let (send, start_time) = (simulation.create_send(primary, 100, false), simulation.get_time());
     assert_eq!(simulation.complete_call(primary, GROUP, send)?, CallResult::Refused(ErrorCode::Unavailable));
     assert!(simulation.get_time() - start_time < MILLISECOND * 20);
@@ -175,7 +192,7 @@ fn cut_off_peer_refuses_new_sends_at_once_until_it_is_reconnected() -> TestResul
     let mut simulation = start_cluster(1, 2, |_| {})?;
     simulation.apply_fault(cut_links([SENDER], STORAGE_PEERS.chain([RECEIVER])))?;
     start_sends(&mut simulation, 1);
-    simulation.advance_time(SECOND * 3)?;
+    simulation.advance_time(SECOND * 3 + ISOLATION_DELAY)?;
     let (send, start_time) = (simulation.create_send(SENDER, 100, false), simulation.get_time());
     assert_eq!(simulation.complete_call(SENDER, GROUP, send)?, CallResult::Refused(ErrorCode::Unavailable));
     assert!(simulation.get_time() - start_time < MILLISECOND * 20);

@@ -1,7 +1,9 @@
-//! Peers that have missed directory versions, and that no later multicast reaches.
+//! Peers that have missed directory versions, and directories that still list ended processes.
 
 use std::ops::Range;
 
+use listcast_sim::check::Violation;
+use listcast_sim::history::Action;
 use listcast_sim::{Fault, Partition, RunConfiguration, Simulation};
 
 use crate::support::*;
@@ -76,5 +78,74 @@ fn peers_that_miss_the_batch_of_their_admission_catch_up_within_two_seconds() ->
     let delta_count = count_deltas(&simulation);
     simulation.advance_time(SECOND * 10)?;
     assert_eq!(count_deltas(&simulation), delta_count);
+    Ok(())
+}
+
+/// Returns the datagrams a second that a peer with a call in each of its groups, and one that verifies them after a restart,
+/// send while all storage peers are down.
+fn measure_outage_traffic(adjust: fn(&mut RunConfiguration), group_count: usize) -> Result<[u64; 2], Violation> {
+    const MEASURED_SECONDS: u32 = 20;
+    let mut simulation = start_cluster(1, 2, adjust)?;
+    let groups = (1..=group_count).map(|group| group as _);
+    for group in groups.clone() {
+        simulation.complete_call(SENDER, group, Action::Create { members: vec![SENDER, RECEIVER], is_open: true })?;
+        let send = simulation.create_send(SENDER, 10, false);
+        simulation.complete_call(SENDER, group, send)?;
+    }
+    simulation.advance_time(SECOND)?;
+    apply_faults(&mut simulation, [Fault::Kill(RECEIVER), Fault::Start(RECEIVER)])?;
+    while !simulation.is_ready(RECEIVER) {
+        simulation.advance_time(MILLISECOND / 10)?;
+    }
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Kill))?;
+    for group in groups {
+        let send = simulation.create_send(SENDER, 10, false);
+        simulation.start_call(SENDER, group, send, SECOND * 60).unwrap();
+    }
+    simulation.advance_time(SECOND * 5)?;
+    let count_datagrams = |simulation: &Simulation, peer| simulation.get_counter(peer, "transport_datagrams_sent");
+    let start_counts = [SENDER, RECEIVER].map(|peer| (peer, count_datagrams(&simulation, peer)));
+    simulation.advance_time(SECOND * MEASURED_SECONDS)?;
+    let rates =
+        start_counts.map(|(peer, count)| (count_datagrams(&simulation, peer) - count) / u64::from(MEASURED_SECONDS));
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Start))?;
+    simulation.check_convergence()?;
+    Ok(rates)
+}
+
+#[test]
+fn traffic_during_an_outage_does_not_grow_with_shards_and_groups() -> TestResult {
+    fn set_shard_count<const SHARD_COUNT: u32>(configuration: &mut RunConfiguration) {
+        configuration.settings.initial_shard_count = SHARD_COUNT;
+    }
+    let small_rates = measure_outage_traffic(set_shard_count::<8>, 20)?;
+    let large_rates = measure_outage_traffic(set_shard_count::<128>, 600)?;
+    for (small_rate, large_rate) in small_rates.into_iter().zip(large_rates) {
+        assert!(large_rate <= small_rate * 3 / 2, "datagrams a second: {small_rates:?}, and then {large_rates:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn status_after_a_restart_of_all_nodes_counts_no_ended_process() -> TestResult {
+    const RELAY_COUNT: usize = 50;
+    let mut simulation = start_cluster(1, RELAY_COUNT, |_| {})?;
+    apply_faults(&mut simulation, (0..SENDER + RELAY_COUNT).map(Fault::Kill))?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Start))?;
+    assert!(
+        simulation
+            .wait_until(SECOND * 10, |simulation| STORAGE_PEERS.into_iter().all(|peer| simulation.is_ready(peer)))?
+    );
+    assert_eq!(simulation.query_cluster_status(0)?.unwrap().live_peer_count, STORAGE_PEERS.len());
+    Ok(())
+}
+
+#[test]
+fn status_after_a_restart_of_the_controllers_counts_the_surviving_processes() -> TestResult {
+    const RELAY_COUNT: usize = 200;
+    let mut simulation = start_cluster(1, RELAY_COUNT, |_| {})?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Kill).chain(STORAGE_PEERS.map(Fault::Start)))?;
+    simulation.advance_time(SECOND * 3)?;
+    assert_eq!(simulation.query_cluster_status(0)?.unwrap().live_peer_count, STORAGE_PEERS.len() + RELAY_COUNT);
     Ok(())
 }

@@ -1,0 +1,13 @@
+# 1001: After a restart of all nodes, the cluster served nothing for a minute
+
+**Found by.** A tester, which is a model.
+
+**How it showed.** A fleet of 15,000 needed over two minutes to recover, even at 1% of its load. `status` meanwhile counted the killed processes as live.
+
+**Cause.** The peers' own recovery traffic saturated their hosts, and so starved the controllers' leader, which alone could end it. Fetches had no limit across primaries, admission requests went to up to eight addresses, and the reachability check pinged every primary.
+
+**Fix.** One contact window per peer, one recipient per repeated admission request, a check of constant size, consensus timeouts that follow the measured lateness, and a roll call after a recovery. [The design entry](../recovery-traffic.md) has the measurements, and what is left.
+
+**Cost.** A new process contacts 4 primaries at once, and doubles that with each round trip. A silent shard is probed less often when many are silent. No format changes.
+
+**Test.** The last three of testing/sim/tests/scripted/stale_directory.rs, and the tests of crates/member/src/contact_window.rs.
