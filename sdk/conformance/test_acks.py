@@ -8,7 +8,7 @@ import pytest
 
 from conftest import Environment
 from harness import DRIVER_COMMANDS, TIMEOUT, Proxy, get_error, get_result, start_host_cluster, wait_until
-from test_consumers import start_consumer
+from test_consumers import receive_types, start_consumer
 from test_scenarios import receive_sequences, send_messages
 
 
@@ -205,6 +205,63 @@ def test_cursor_of_the_processed_messages_repeats_those_of_running_handlers(envi
     assert environment.get_cursor() == 3
 
 
+@pytest.mark.parametrize("cursors", [None, 0, 3])
+@pytest.mark.parametrize("op", ["ack", "ack_durably", "ack_message"])
+def test_ack_passes_no_message_that_only_an_earlier_cursor_has_skipped(environment, op, cursors):
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 10)
+    client.call("subscribe", cursors={group: 8})
+    assert receive_sequences(client, 1) == [9]
+    client.call("unsubscribe")
+    client.call("subscribe", cursors={} if cursors is None else {group: cursors})
+    sequence = (cursors or 0) + 1
+    events = client.call("receive", count=1 if cursors else 2)
+    assert events[-1]["sequence"] == sequence
+    client.call(op, **{"index": len(events)} if op == "ack_message" else {"group": group, "sequence": sequence})
+    ack_messages(client, 0)
+    client.call("close")
+    assert environment.get_cursor() == sequence
+
+
+def test_cursor_counts_only_once_the_next_message_is_acknowledged(environment):
+    client, group = start_consumer(environment, 1), environment.group
+    send_messages(client, group, 4)
+    client.call("subscribe", cursors={group: 4}, takeover=True)
+    assert receive_sequences(client, 1) == [5]
+    ack_messages(client, 1)
+    client.call("close")
+    assert environment.get_cursor() == 1
+
+
+@pytest.mark.parametrize(
+    ("indexes", "expected_types"),
+    [
+        ((1, 4), ["joined", "message", "left", "joined", "message"]),
+        ((0, 1, 4), ["left", "joined", "message"]),
+        ((0, 1, 3, 4), ["left", "joined", "message"]),
+        ((4, 2, 1, 0), ["joined", "message"]),
+        ((4, 3, 2, 1, 0), []),
+    ],
+)
+def test_ack_passes_no_unprocessed_membership_event(environment, indexes, expected_types):
+    client, group = environment.connect_member(acks_membership_events=False), environment.group
+    for op in ("leave", "join"):
+        send_messages(client, group, 1)
+        client.call(op, group=group)
+    send_messages(client, group, 1)
+    client.call("subscribe")
+    assert receive_types(client, 5) == ["joined", "message", "left", "joined", "message"]
+    ack_messages(client, *indexes)
+    client.call("close")
+    successor = environment.connect_client()
+    successor.call("leave", group=group)
+    successor.call("subscribe")
+    types = receive_types(successor, 1)
+    while types.count("left") <= expected_types.count("left") and len(types) <= len(expected_types):
+        types += receive_types(successor, 1)
+    assert types == [*expected_types, "left"]
+
+
 def test_ack_durably_lets_a_shared_group_move(environment):
     first, second = environment.connect_client(), environment.connect_client()
     groups = [environment.group, f"{environment.group}-other"]
@@ -299,7 +356,10 @@ def test_shared_group_moves_after_the_ack_of_its_joined_or_of_a_later_message(en
     second.call("subscribe", shared=True)
     first.call("unsubscribe")
     send_messages(first, environment.group, 1)
-    ack_messages(first, message_count)
+    if message_count:
+        first.call("ack", group=environment.group, sequence=message_count)
+    else:
+        ack_messages(first, 0)
     assert second.start_call("receive", count=1).result(45)["result"][0].get("sequence") == message_count + 1
 
 

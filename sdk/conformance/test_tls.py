@@ -8,10 +8,12 @@ import socket
 import ssl
 import subprocess
 import time
+from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
-from harness import DRIVER_COMMANDS, Driver, get_result, wait_until
+from harness import DRIVER_COMMANDS, TIMEOUT, Driver, Proxy, get_result, wait_until
 from harness.certificates import create_certificate
 
 
@@ -96,6 +98,31 @@ def test_unverified_certificate_is_refused_at_once(tls_node, driver, defect):
     assert "certificate" in error["message"]
     result = tls_node.run_status(*([] if defect == "no CA" else ["--ca-file", other_file]))
     assert result.returncode != 0 and "certificate" in result.stderr
+
+
+def test_empty_ca_file_does_not_select_the_certificates_of_the_system(tls_node, monkeypatch):
+    for name in ("SSL_CERT_FILE", "NODE_EXTRA_CA_CERTS"):
+        monkeypatch.setenv(name, str(tls_node.ca_file))
+    (empty_file := tls_node.directory / "empty.pem").touch()
+    for language, command in DRIVER_COMMANDS.items():
+        driver = Driver(command)
+        answer = start_connect(driver, tls_node, empty_file).result(TIMEOUT)
+        driver.kill()
+        assert "empty.pem" in answer.get("error", {}).get("message", ""), (language, answer)
+
+
+def test_client_reconnects_after_its_ca_file_was_absent(tls_node, driver):
+    client_file = tls_node.directory / "client.pem"
+    client_file.write_bytes(tls_node.ca_file.read_bytes())
+    with closing(Proxy(SimpleNamespace(api_address=tls_node.address))) as proxy:
+        tls_node.address = proxy.address
+        get_result(start_connect(driver, tls_node, client_file))
+        client_file.unlink()
+        proxy.disconnect()
+        wait_until(lambda: driver.call("connection_state") != "connected", "the disconnect")
+        time.sleep(1)
+        client_file.write_bytes(tls_node.ca_file.read_bytes())
+        assert driver.start_send(tls_node.group, "payload").result(TIMEOUT).get("result") == 1
 
 
 def test_new_certificate_is_loaded_and_open_connections_stay(tls_node, driver):

@@ -121,7 +121,7 @@ impl Client {
                 state.record_processed(group, *first_sequence, *last_sequence)
             }
             Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } => {
-                state.record_ack(group, 0, *event_id)
+                state.record_processed_event(group, *event_id)
             }
             Event::LongAbsence => state.ack_absence(),
             Event::Transient { .. } => {}

@@ -2,7 +2,7 @@
 
 use crate::acks::AckTable;
 use listcast_frames::{Command, Subscribe, compute_event_cost, get_event_cost};
-use listcast_group::{ErrorCode, Event, GapReason, GroupName, OperationError, SessionId};
+use listcast_group::{ErrorCode, Event, GapReason, GroupName, OperationError, Position, SessionId};
 use std::{collections::VecDeque, task::Waker};
 
 const PAGE_CURSOR_COUNT: usize = 512;
@@ -190,11 +190,14 @@ fn record_event(acks: &mut AckTable, event: &mut Event) -> bool {
             *first_sequence = (cursor + 1).max(*first_sequence);
             progress.record_delivery(*first_sequence, last_sequence);
             if reason == GapReason::Acknowledged {
-                progress.remove_range(0, last_sequence);
+                progress.mark_range(0, last_sequence);
             }
         }
-        Event::Joined { event_id, .. } | Event::Left { event_id, .. } if event_id > progress.event_id => {
-            (progress.event_id, progress.unprocessed_event_id) = (event_id, event_id);
+        Event::Joined { first_sequence, event_id, .. } if event_id > progress.event_id => {
+            progress.record_event(Position { sequence: first_sequence.saturating_sub(1), event_id })
+        }
+        Event::Left { last_sequence, event_id, .. } if event_id > progress.event_id => {
+            progress.record_event(Position { sequence: last_sequence, event_id })
         }
         _ => return false,
     }

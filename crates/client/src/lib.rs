@@ -36,6 +36,7 @@ mod driver;
 mod inbox;
 mod liveness;
 mod options;
+mod progress;
 mod socket;
 mod state;
 mod subscription;

@@ -4,7 +4,7 @@ use crate::requests::{LOCAL_ID, Recipient, create_client_gone_error, is_change, 
 use crate::{Callback, ClientProbe, ConnectionId, Dispatcher, EventQueue, Identity, Stream};
 use listcast_auth::Role;
 use listcast_frames::{Command, Subscribe};
-use listcast_group::{OperationError, Request};
+use listcast_group::{OperationError, Request, get_absence_ack_group};
 use listcast_peer::Peer;
 use listcast_session::{Ack, Caller, Progress};
 use listcast_wire::Time;
@@ -88,6 +88,12 @@ impl<S: Stream> Dispatcher<S> {
     pub fn ack_locally(&mut self, peer: &mut Peer, now: Time, (group, sequence, event_id): Ack) {
         let progress = self.submit_as_application(peer, now, LOCAL_ID, Command::Ack { group, sequence, event_id });
         progress.expect("an application may acknowledge");
+    }
+
+    /// Applies the ack of the `long_absence` that the embedded application's subscription `id` has read.
+    pub fn ack_absence_locally(&mut self, peer: &mut Peer, now: Time, id: ConnectionId) {
+        let command = Command::Ack { group: get_absence_ack_group(), sequence: 0, event_id: 0 };
+        self.submit_as_application(peer, now, id, command).expect("an application may acknowledge");
     }
 
     /// Calls `callback` once every earlier ack is replicated, or with an error.

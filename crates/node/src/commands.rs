@@ -90,6 +90,9 @@ impl EventLoop<'_> {
             Command::Unsubscribe(state) => {
                 state.id.get().into_iter().for_each(|&id| dispatcher.unsubscribe_locally(peer, now, id))
             }
+            Command::AckAbsence(state) => {
+                state.id.get().into_iter().for_each(|&id| dispatcher.ack_absence_locally(peer, now, id))
+            }
             Command::AddConnection(connection) => self.add_connection(now, connection),
             Command::CloseRevokedConnections => dispatcher.close_revoked_connections(peer, now),
             Command::SetHooks(hooks) => {

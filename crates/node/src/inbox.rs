@@ -38,6 +38,7 @@ pub(crate) enum Command {
     FlushAcks(Duration, Callback),
     Subscribe(Box<Subscribe>, SubscriptionQueue, Reply<()>),
     Unsubscribe(Arc<SubscriptionState>),
+    AckAbsence(Arc<SubscriptionState>),
     SetHooks(ConnectionHooks),
     AddConnection(UpgradedConnection),
     CloseRevokedConnections,
@@ -79,7 +80,9 @@ impl Command {
     fn get_queue_limit(&self) -> usize {
         match self {
             // Each of these ends something that was within a limit when it began.
-            Self::Unsubscribe(_) | Self::CompleteQuery(..) | Self::SetAddresses { .. } => usize::MAX,
+            Self::Unsubscribe(_) | Self::AckAbsence(_) | Self::CompleteQuery(..) | Self::SetAddresses { .. } => {
+                usize::MAX
+            }
             Self::Device(request) if !request.is_refusable() => usize::MAX,
             _ => MAX_QUEUED_BYTES,
         }
@@ -90,7 +93,7 @@ impl Command {
             Self::Submit(request, callback) => callback(Err(reject_request(&request, error))),
             Self::SubmitForClient(request, callback, _) => callback(Err(reject_request(&request.1, error))),
             Self::FlushAcks(_, callback) => callback(Err(error)),
-            Self::Unsubscribe(_) | Self::SetAddresses { .. } => {}
+            Self::Unsubscribe(_) | Self::AckAbsence(_) | Self::SetAddresses { .. } => {}
             Self::SetHooks(_) | Self::CloseRevokedConnections | Self::AddConnection(_) | Self::CompleteQuery(..) => {}
             Self::Subscribe(_, _, reply) | Self::Operate(_, reply) => drop(reply.send(Err(error))),
             Self::CreateSession(reply) => drop(reply.send(Err(error))),

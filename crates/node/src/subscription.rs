@@ -91,7 +91,7 @@ impl Subscription {
             if let Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } = &event {
                 self.node.record_ack(group, 0, *event_id);
             } else if event == Event::LongAbsence {
-                self.node.record_ack(&listcast_group::get_absence_ack_group(), 0, 0);
+                self.node.push_command(Command::AckAbsence(self.state.clone()));
             }
             accept(event);
         }

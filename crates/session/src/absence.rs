@@ -7,7 +7,7 @@ use listcast_group::{Event, EventId, EventRef, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::{DirectoryVersion, Time};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::SystemTime;
 
 /// Shards drop an ended membership after seven retention periods. The last one is a margin for an inexact mark.
@@ -15,6 +15,9 @@ const SAFE_PERIOD_COUNT: u32 = 6;
 
 /// Further prefixes get the event at each subscription.
 const MAX_CONFIRMED_PREFIX_COUNT: usize = 4096;
+
+/// A subscriber that has more unacknowledged events, or a node whose subscribers have, gets the event again.
+const MAX_DELIVERY_COUNT: usize = 4096;
 
 /// What a node stores for its next process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,6 +96,29 @@ pub(crate) struct AbsenceNotice {
     prefixes: BTreeSet<String>,
 }
 
+/// One event that was written to one subscriber.
+struct Delivery {
+    caller: CallerId,
+    client_id: Option<u64>,
+    prefix: String,
+    notice_number: u64,
+}
+
+/// An ack names no event, so it covers the oldest unacknowledged one of its own subscriber.
+#[derive(Default)]
+pub(crate) struct AbsenceDeliveries {
+    /// Counts the events that stood for further drops.
+    notice_number: u64,
+    unacknowledged: VecDeque<Delivery>,
+    /// The callers whose acks have matched no event. They may resume the subscription of an earlier connection.
+    early_acks: VecDeque<CallerId>,
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
+    queue.drain(..usize::from(queue.len() == MAX_DELIVERY_COUNT));
+    queue.push_back(item);
+}
+
 impl AbsenceNotice {
     /// The ack of an earlier event proves nothing.
     pub fn is_confirmed_by(&self, group: &str, sequence: Sequence, event_id: EventId) -> bool {
@@ -102,14 +128,14 @@ impl AbsenceNotice {
         })
     }
 
-    /// A library repeats its acks of membership events after a reconnect, without reading those again.
+    /// Takes an event of a subscriber that processes its events in order.
     #[cold]
-    pub fn observe_event(&mut self, event: EventRef<'_>, is_library: bool) {
+    pub fn observe_event(&mut self, event: EventRef<'_>) {
         match event {
             EventRef::Message { group, sequence, .. } | EventRef::Gap { group, last_sequence: sequence, .. } => {
                 self.later_acks.entry(group.into()).or_default().0.get_or_insert(sequence);
             }
-            EventRef::Joined { group, event_id, .. } | EventRef::Left { group, event_id, .. } if !is_library => {
+            EventRef::Joined { group, event_id, .. } | EventRef::Left { group, event_id, .. } => {
                 self.later_acks.entry(group.into()).or_default().1.get_or_insert(event_id);
             }
             _ => {}
@@ -138,7 +164,15 @@ impl Sessions {
         now: Time,
         adapter: &mut impl Adapter,
         id: CallerId,
+        client_id: Option<u64>,
     ) {
+        let AbsenceDeliveries { unacknowledged, early_acks, .. } = &mut self.absence_deliveries;
+        for delivery in unacknowledged.iter_mut().filter(|next| client_id.is_some() && next.client_id == client_id) {
+            delivery.caller = id;
+        }
+        let early_ack_count = early_acks.iter().filter(|caller| **caller == id).count();
+        (0..early_ack_count).for_each(|_| self.ack_absence_notice(peer, id));
+        self.absence_deliveries.early_acks.retain(|caller| *caller != id);
         let prefix = self.find_prefix(id).unwrap_or_default();
         let lacks_prefix = |confirmed: &BTreeSet<String>| !confirmed.iter().any(|other| prefix.starts_with(other));
         if peer.is_absence_notice_due() && !self.has_other_subscriber(id) {
@@ -161,13 +195,13 @@ impl Sessions {
     }
 
     /// Returns the prefix of the subscription of `id`.
-    pub(crate) fn find_prefix(&self, id: CallerId) -> Option<String> {
+    fn find_prefix(&self, id: CallerId) -> Option<String> {
         let mut subscriptions = self.subscriptions.0.iter();
         subscriptions.find(|next| next.workers.iter().any(|worker| worker.id == id)).map(|next| next.prefix.clone())
     }
 
     fn start_absence_notice(&mut self, peer: &mut Peer, now: Time, adapter: &mut impl Adapter) {
-        peer.get_absence_state().record_event(now);
+        self.absence_deliveries.notice_number += u64::from(peer.get_absence_state().record_event(now));
         (self.absence_notice, self.confirmed_absence_prefixes) = (None, Some(BTreeSet::new()));
         self.are_absence_prefixes_unstored = true;
         self.write_absence_notice(adapter, |_| true);
@@ -179,20 +213,40 @@ impl Sessions {
                 worker.credit -= get_event_cost(&Event::LongAbsence) as i64;
                 adapter.write_output(worker.id, Output::LongAbsence);
                 self.absence_notice.get_or_insert_default().prefixes.insert(subscription.prefix.clone());
+                let AbsenceDeliveries { notice_number, ref mut unacknowledged, .. } = self.absence_deliveries;
+                let (caller, client_id, prefix) = (worker.id, worker.client_id, subscription.prefix.clone());
+                push_bounded(unacknowledged, Delivery { caller, client_id, prefix, notice_number });
             }
         }
     }
 
-    /// Confirms the event for the peer, and for the prefixes for which `is_selected` holds.
+    /// Takes the ack of `long_absence` from `id`.
     #[cold]
-    pub(crate) fn confirm_absence_notice(&mut self, peer: &mut Peer, is_selected: impl Fn(&str) -> bool) {
+    pub(crate) fn ack_absence_notice(&mut self, peer: &mut Peer, id: CallerId) {
+        let AbsenceDeliveries { notice_number, unacknowledged, early_acks } = &mut self.absence_deliveries;
+        match unacknowledged.iter().position(|next| next.caller == id).and_then(|index| unacknowledged.remove(index)) {
+            Some(delivery) if delivery.notice_number == *notice_number => self.confirm_prefix(peer, delivery.prefix),
+            Some(_) => {}
+            None => push_bounded(early_acks, id),
+        }
+    }
+
+    /// Confirms the event for the prefix of `group`, after an ack of a later event.
+    #[cold]
+    pub(crate) fn confirm_absence_notice(&mut self, peer: &mut Peer, group: &str) {
+        let prefixes = self.absence_notice.iter().flat_map(|notice| &notice.prefixes);
+        if let Some(prefix) = prefixes.filter(|prefix| group.starts_with(*prefix)).max().cloned() {
+            self.confirm_prefix(peer, prefix);
+        }
+    }
+
+    fn confirm_prefix(&mut self, peer: &mut Peer, prefix: String) {
         peer.get_absence_state().confirm_event();
-        if let Some((notice, confirmed)) = self.absence_notice.as_mut().zip(self.confirmed_absence_prefixes.as_mut()) {
-            for prefix in notice.prefixes.extract_if(.., |prefix| is_selected(prefix)) {
-                if confirmed.len() < MAX_CONFIRMED_PREFIX_COUNT {
-                    self.are_absence_prefixes_unstored |= confirmed.insert(prefix);
-                }
-            }
+        self.absence_notice.iter_mut().for_each(|notice| _ = notice.prefixes.remove(&prefix));
+        if let Some(confirmed) = &mut self.confirmed_absence_prefixes
+            && confirmed.len() < MAX_CONFIRMED_PREFIX_COUNT
+        {
+            self.are_absence_prefixes_unstored |= confirmed.insert(prefix);
         }
     }
 }
@@ -208,12 +262,14 @@ mod tests {
             (AbsenceNotice::default(), Vec::from_iter((0..100).map(|number| number.to_string())));
         groups
             .iter()
-            .for_each(|group| notice.observe_event(EventRef::Joined { group, first_sequence: 5, event_id: 9 }, false));
+            .for_each(|group| notice.observe_event(EventRef::Joined { group, first_sequence: 5, event_id: 9 }));
         for group in &groups {
-            notice.observe_event(
-                EventRef::Gap { group, first_sequence: 5, last_sequence: 6, reason: GapReason::Expired },
-                false,
-            );
+            notice.observe_event(EventRef::Gap {
+                group,
+                first_sequence: 5,
+                last_sequence: 6,
+                reason: GapReason::Expired,
+            });
             let confirmations =
                 [(6, 0), (0, 9), (5, 8)].map(|(sequence, event_id)| notice.is_confirmed_by(group, sequence, event_id));
             assert_eq!(confirmations, [true, true, false]);

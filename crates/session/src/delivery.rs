@@ -92,8 +92,9 @@ impl Sessions {
         worker.credit -= cost as i64;
         worker.lag.record_event(payload.map_or(0, |_| cost as usize));
         self.event_count += 1;
-        if let Some(notice) = &mut self.absence_notice {
-            notice.observe_event(event, worker.client_id.is_some());
+        // The handlers of a library end in any order, so its ack of a later event proves nothing.
+        if let Some(notice) = self.absence_notice.as_mut().filter(|_| worker.client_id.is_none()) {
+            notice.observe_event(event);
         }
         true
     }

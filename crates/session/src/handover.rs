@@ -45,7 +45,7 @@ impl Handover {
 
     /// Takes the unsaved acks of a peer that has stopped, and the `holders` of its groups.
     pub fn take_over(&mut self, peer: &mut Peer, holders: Vec<(GroupName, u64)>) {
-        if self.is_empty() {
+        if self.is_empty() || self.owner.is_none() {
             self.owner = format_cluster_id(peer).map(|cluster_id| (peer.peer_id(), cluster_id)).or(self.owner.take());
         }
         for (group, sequence, event_id) in peer.list_unsaved_acks() {

@@ -5,6 +5,8 @@ use listcast_group::{EventId, GroupName, Sequence};
 use listcast_peer::Peer;
 use listcast_wire::{Time, Timers};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::time::Duration;
 
 /// A worker has this time to answer a release, and again to acknowledge what it had read.
@@ -23,8 +25,8 @@ enum Hold {
 
 /// A disconnected worker.
 struct Absence {
-    /// One of its groups, which identifies its subscription.
-    group: GroupName,
+    /// The names of the groups that were reserved for it.
+    groups: BTreeSet<String>,
     remaining: Duration,
     /// When `remaining` was last updated, if it counts down.
     update_time: Option<Time>,
@@ -37,6 +39,14 @@ pub(crate) struct Holds {
     deadlines: Timers<GroupName>,
     /// By `subscriber_id`.
     absences: FxHashMap<u64, Absence>,
+}
+
+/// Returns whether one of `groups` starts with `prefix`.
+pub(crate) fn has_prefix(groups: &BTreeSet<String>, prefix: &str) -> bool {
+    groups
+        .range::<str, _>((Bound::Included(prefix), Bound::Unbounded))
+        .next()
+        .is_some_and(|next| next.starts_with(prefix))
 }
 
 impl Holds {
@@ -90,8 +100,8 @@ impl Holds {
 
     /// Keeps `group` for the return of `client_id`.
     pub fn reserve_group(&mut self, group: GroupName, client_id: u64) {
-        let create_absence = || Absence { group: group.clone(), remaining: RESERVATION_TIMEOUT, update_time: None };
-        self.absences.entry(client_id).or_insert_with(create_absence);
+        let create_absence = || Absence { groups: BTreeSet::new(), remaining: RESERVATION_TIMEOUT, update_time: None };
+        self.absences.entry(client_id).or_insert_with(create_absence).groups.insert(group.as_str().into());
         let was_released = matches!(self.groups.get(&group), Some(Hold::Released { .. }));
         self.groups.insert(group, Hold::Reserved { client_id, was_released });
     }
@@ -135,14 +145,14 @@ impl Holds {
     pub fn remove_prefix(&mut self, prefix: &str) {
         let groups = self.groups.extract_if(|group, _| group.as_str().starts_with(prefix));
         groups.for_each(|(group, _)| self.deadlines.cancel(&group));
-        self.absences.retain(|client_id, absence| {
-            let is_own = |hold: &Hold| matches!(hold, Hold::Reserved { client_id: owner, .. } if owner == client_id);
-            !absence.group.as_str().starts_with(prefix) || self.groups.values().any(is_own)
+        self.absences.retain(|_, absence| {
+            absence.groups.retain(|group| !group.starts_with(prefix));
+            !absence.groups.is_empty()
         });
     }
 
-    /// Ends the holds that are overdue. `has_worker` returns whether a worker can take a group from `now` on.
-    pub fn end_overdue_holds(&mut self, peer: &mut Peer, now: Time, has_worker: impl Fn(&GroupName) -> bool) {
+    /// Ends the holds that are overdue. `has_worker` returns whether a worker can take one of some groups from `now` on.
+    pub fn end_overdue_holds(&mut self, peer: &mut Peer, now: Time, has_worker: impl Fn(&BTreeSet<String>) -> bool) {
         while let Some(group) = self.deadlines.pop_due(now) {
             self.groups.remove(&group);
             peer.rewind_group(&group);
@@ -150,7 +160,7 @@ impl Holds {
         for absence in self.absences.values_mut() {
             let elapsed = absence.update_time.map_or(Duration::ZERO, |time| now - time);
             absence.remaining = absence.remaining.saturating_sub(elapsed);
-            absence.update_time = has_worker(&absence.group).then_some(now);
+            absence.update_time = has_worker(&absence.groups).then_some(now);
         }
         while let Some((&client_id, _)) = self.absences.iter().find(|(_, absence)| absence.remaining.is_zero()) {
             self.take_reserved_groups(peer, client_id);
@@ -177,7 +187,9 @@ impl Holds {
             match hold {
                 Hold::Released { ack, .. } => assert_ne!(*ack, (0, 0), "the group {group:?} waits for no ack"),
                 Hold::Reserved { client_id, .. } => {
-                    assert!(self.absences.contains_key(client_id), "the reservation of {group:?} cannot end")
+                    let is_listed =
+                        self.absences.get(client_id).is_some_and(|next| next.groups.contains(group.as_str()));
+                    assert!(is_listed, "the reservation of {group:?} cannot end")
                 }
             }
         }

@@ -1,8 +1,8 @@
 //! The entry point of all commands, and the steps of one iteration.
 
-use crate::absence::AbsenceNotice;
+use crate::absence::{AbsenceDeliveries, AbsenceNotice};
 use crate::handover::{Handover, format_cluster_id};
-use crate::holds::Holds;
+use crate::holds::{Holds, has_prefix};
 use crate::subscriptions::{SINK_ID, Subscriptions};
 use crate::{Adapter, Caller, CallerId, Output, Progress};
 use listcast_frames::{Command, MAX_FLUSH_GROUP_COUNT, Reply, refuse_invalid};
@@ -57,6 +57,7 @@ pub struct Sessions {
     pub(crate) subscriptions: Subscriptions,
     pub(crate) event_count: u64,
     pub(crate) absence_notice: Option<AbsenceNotice>,
+    pub(crate) absence_deliveries: AbsenceDeliveries,
     /// The prefixes that have confirmed the last `long_absence`, if this node has written one.
     pub(crate) confirmed_absence_prefixes: Option<BTreeSet<String>>,
     /// Whether those have changed since the driver last took them.
@@ -177,9 +178,7 @@ impl Sessions {
         event_id: EventId,
     ) {
         if is_absence_ack(group, (sequence, event_id)) {
-            // A caller without a subscription may be the reader of any prefix.
-            let own_prefix = self.find_prefix(id);
-            self.confirm_absence_notice(peer, |prefix| own_prefix.as_ref().is_none_or(|own| own == prefix));
+            self.ack_absence_notice(peer, id);
         } else if peer.is_admitted() {
             peer.record_ack(now, id, group, sequence, event_id);
             self.observe_ack(peer, group, sequence, event_id);
@@ -194,7 +193,7 @@ impl Sessions {
         // This is for a subscriber that sends no ack of its own for the notice.
         if self.absence_notice.as_ref().is_some_and(|notice| notice.is_confirmed_by(group.as_str(), sequence, event_id))
         {
-            self.confirm_absence_notice(peer, |prefix| group.as_str().starts_with(prefix));
+            self.confirm_absence_notice(peer, group.as_str());
         }
         self.holds.observe_ack(peer, group, sequence, event_id);
     }
@@ -226,8 +225,8 @@ impl Sessions {
             sharing.end_overdue_releases(peer, now);
         }
         let is_draining = matches!(self.lifecycle, Lifecycle::Draining { .. });
-        self.holds.end_overdue_holds(peer, now, |group| {
-            !is_draining && self.subscriptions.find_index(group.as_str()).is_some()
+        self.holds.end_overdue_holds(peer, now, |groups| {
+            !is_draining && self.subscriptions.0.iter().any(|subscription| has_prefix(groups, &subscription.prefix))
         });
     }
 

@@ -186,7 +186,7 @@ impl Sessions {
                 sharing.request_releases(now, adapter, |_, _| true);
             }
         }
-        self.write_initial_absence_notice(peer, now, adapter, id);
+        self.write_initial_absence_notice(peer, now, adapter, id, client_id);
         Ok(())
     }
 

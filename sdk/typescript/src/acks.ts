@@ -16,7 +16,7 @@ export class AckTable {
   isFlushDue = false;
   #unsentGroups = new Set<string>();
   #unsentReleases = new Set<string>();
-  #isAbsenceAckDue = false;
+  #unsentAbsenceAckCount = 0;
   /** The acks beyond what the client has read. They may be invalid, so they count only once they are answered. */
   readonly #unsentRequests = new Map<string, number>();
   readonly #requests = new Map<number, [string, number]>();
@@ -56,10 +56,8 @@ export class AckTable {
   markProcessed(group: string, firstSequence: number, lastSequence: number): boolean {
     const progress = this.groups.get(group);
     if (progress === undefined || lastSequence < 1 || lastSequence > progress.lastSequence) return false;
-    progress.removeRange(firstSequence, lastSequence);
-    const sequence = (progress.unprocessed[0]?.first ?? progress.lastSequence + 1) - 1;
-    if (sequence >= lastSequence && sequence > progress.ackedSequence) {
-      progress.ackedSequence = sequence;
+    progress.markRange(firstSequence, lastSequence);
+    if (progress.advanceAck(lastSequence)) {
       this.#unsentGroups.add(group);
       this.#version++;
     }
@@ -69,12 +67,14 @@ export class AckTable {
   /** `long_absence` has no group. Its ack is never repeated, because it could confirm a later notice. */
   ackEvent(group: string | undefined, eventId: number): void {
     this.#version++;
-    this.#isAbsenceAckDue ||= group === undefined;
-    if (group === undefined) return;
+    if (group === undefined) {
+      this.#unsentAbsenceAckCount++;
+      return;
+    }
     const progress = this.getProgress(group);
-    progress.ackedEventId = Math.max(progress.ackedEventId, eventId);
-    if (eventId >= progress.unprocessedEventId) progress.unprocessedEventId = 0;
-    this.#unsentGroups.add(group);
+    progress.markEvent(eventId);
+    if (progress.advanceAck(progress.lastSequence + 1) || eventId <= progress.ackedEventId)
+      this.#unsentGroups.add(group);
   }
 
   requestAck(group: string, sequence: number): void {
@@ -119,7 +119,8 @@ export class AckTable {
       if (progress)
         writeCommand({ op: "ack", group, sequence: progress.ackedSequence, event_id: progress.ackedEventId });
     }
-    if (this.#isAbsenceAckDue) writeCommand({ op: "ack", group: "long_absence", sequence: 0, event_id: 0 });
+    for (; this.#unsentAbsenceAckCount > 0; this.#unsentAbsenceAckCount--)
+      writeCommand({ op: "ack", group: "long_absence", sequence: 0, event_id: 0 });
     for (const [group, sequence] of this.#unsentRequests) {
       const id = this.#allocateId();
       this.#requests.set(id, [group, sequence]);
@@ -127,12 +128,14 @@ export class AckTable {
     }
     for (const group of this.#unsentReleases) {
       const progress = this.groups.get(group);
-      const position = { sequence: progress?.unprocessed.at(-1)?.last, event_id: progress?.unprocessedEventId };
+      const position = {
+        sequence: progress?.unprocessed.at(-1)?.last,
+        event_id: progress?.pendingEvents.at(-1)?.eventId ?? 0,
+      };
       writeCommand({ op: "release", group, ...position, subscriber_id: this.subscriberId });
     }
     for (const unsent of [this.#unsentGroups, this.#unsentRequests, this.#unsentReleases])
       if (unsent.size) unsent.clear();
-    this.#isAbsenceAckDue = false;
     if (!this.isFlushDue || this.#flush !== undefined) return;
     this.isFlushDue = false;
     if (this.#savedVersion === this.#version) return;

@@ -46,7 +46,7 @@ export async function openNextConnection(
       return await openConnection(target, connectTimeoutMs, signal);
     } catch (error) {
       if (!(error instanceof RefusedError) || signal.aborted) throw error;
-      if (error.code !== "unavailable") {
+      if (error.code === "unauthorized") {
         // A node reads a replaced token file only when it restarts.
         tokenDeadline ??= performance.now() + connectTimeoutMs;
         if (!("dataDirectory" in target) || performance.now() >= tokenDeadline) throw error;

@@ -183,13 +183,13 @@ export class Inbox {
       if (event.lastSequence <= cursor) return undefined;
       Object.assign(event, { firstSequence: Math.max(event.firstSequence, cursor + 1) });
       progress.recordDelivery(event.firstSequence, event.lastSequence);
-      if (event.reason === "acknowledged") progress.removeRange(0, event.lastSequence);
+      if (event.reason === "acknowledged") progress.markRange(0, event.lastSequence);
     } else if (event.type === "left_confirmed") {
       if (progress.eventId <= event.event_id) this.#acks.groups.delete(event.group);
       return undefined;
     } else {
       if (event.eventId <= progress.eventId) return undefined;
-      progress.eventId = progress.unprocessedEventId = event.eventId;
+      progress.recordEvent(event.eventId, event.type === "joined" ? event.firstSequence - 1 : event.lastSequence);
       if (this.#limits.acksMembershipEvents) this.#acks.ackEvent(event.group, event.eventId);
     }
     progress.isReleased = false;

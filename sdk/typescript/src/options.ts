@@ -1,3 +1,4 @@
+import { X509Certificate } from "node:crypto";
 import { readFile, stat } from "node:fs/promises";
 import { join } from "node:path";
 import { convertOptions } from "./arguments.js";
@@ -89,16 +90,20 @@ export async function loadCredentials(target: Target): Promise<Credentials> {
     const message = "address must be HOST:PORT or an http://, https://, ws:// or wss:// URL with a port";
     throw new RefusedError("invalid_request", `${message}, got ${JSON.stringify(address)}`);
   }
-  if (caFile && !tlsSuffix) {
+  if (caFile !== undefined && !tlsSuffix) {
     const message = `caFile needs an https:// or wss:// address, got ${JSON.stringify(address)}`;
     throw new RefusedError("invalid_request", message);
   }
-  return { address: url, token: token.trim(), trustedCertificates: caFile ? await readCaFile(caFile) : undefined };
+  const trustedCertificates = caFile === undefined ? undefined : await readCaFile(caFile);
+  return { address: url, token: token.trim(), trustedCertificates };
 }
 
 async function readCaFile(path: string): Promise<string> {
   try {
-    return await readFile(path, "utf8");
+    const text = await readFile(path, "utf8");
+    // It throws unless the text has a certificate. Node.js would replace an empty one with its default roots.
+    new X509Certificate(text);
+    return text;
   } catch (error) {
     throw new RefusedError("invalid_request", `cannot read the CA file ${path}: ${describeError(error)}`);
   }

@@ -86,7 +86,9 @@ async fn print_events(
         for event in events {
             if arguments.groups.is_empty() || event.group().is_none_or(|group| arguments.groups.contains(group)) {
                 remaining_count -= usize::from(matches!(event, Event::Message { .. } | Event::Transient { .. }));
-                printer.push_line(&format_event(&event, output), (!arguments.no_ack).then_some(event));
+                // `long_absence` also stands for the groups that are not printed.
+                let needs_ack = !arguments.no_ack && (arguments.groups.is_empty() || event.group().is_some());
+                printer.push_line(&format_event(&event, output), needs_ack.then_some(event));
                 if remaining_count == 0 {
                     printer.defer_last_line_break()?;
                 }

@@ -99,6 +99,71 @@ fn groups_of_a_disconnected_worker_wait_for_a_successor_of_its_own_prefix() {
 }
 
 #[test]
+fn groups_of_a_disconnected_worker_move_to_a_worker_of_any_narrower_prefix() {
+    for (prefix, expected_count) in [("a/", 4), ("b/", 2), ("c", 2)] {
+        let mut node = start_node();
+        let worker = node.subscribe(json!({"shared": true, "subscriber_id": 1}));
+        node.run_for(SECOND);
+        assert_eq!(take_messages(&worker).len(), 8);
+        worker.socket.borrow_mut().has_ended = true;
+        node.run_for(10 * SECOND);
+        let successor = node.subscribe(json!({"prefix": prefix, "shared": true}));
+        node.run_for(3 * SECOND);
+        assert_eq!(take_messages(&successor).len(), expected_count, "{prefix}");
+    }
+}
+
+fn gets_long_absence(node: &mut Node, prefix: &str) -> bool {
+    node.run_step();
+    !node.subscribe(json!({"prefix": prefix, "takeover": true})).take_fields("long_absence", "type").is_empty()
+}
+
+#[test]
+fn ack_of_long_absence_without_a_subscription_covers_only_its_own_prefix() {
+    for reconnects in [false, true] {
+        let mut node = start_node();
+        node.peer.get_absence_state().raise_notice(node.now);
+        let _other_service = node.subscribe(json!({"prefix": "b/"}));
+        let subscribe = json!({"op": "subscribe", "prefix": "a/", "subscriber_id": 1});
+        let mut client = node.connect();
+        node.call(&client, subscribe.clone());
+        if reconnects {
+            client.socket.borrow_mut().has_ended = true;
+            client = node.connect();
+        }
+        client.write_command(json!({"op": "unsubscribe"}));
+        client.write_command(create_ack("long_absence", 0));
+        node.call(&client, subscribe);
+        assert_eq!(["a/", "b/"].map(|prefix| gets_long_absence(&mut node, prefix)), [false, true]);
+    }
+}
+
+#[test]
+fn each_long_absence_needs_its_own_ack() {
+    for ack_count in [1, 2] {
+        let mut node = start_node();
+        let [prompt, slow] = ["a/", "b/"].map(|prefix| node.subscribe(json!({"prefix": prefix})));
+        for _ in 0..2 {
+            node.peer.get_absence_state().raise_notice(node.now);
+            node.run_for(SECOND);
+            prompt.write_command(create_ack("long_absence", 0));
+            node.run_for(SECOND);
+        }
+        assert_eq!(slow.take_fields("long_absence", "type").len(), 2);
+        (0..ack_count).for_each(|_| slow.write_command(create_ack("long_absence", 0)));
+        assert_eq!(gets_long_absence(&mut node, "b/"), ack_count == 1);
+    }
+}
+
+#[test]
+fn library_does_not_confirm_long_absence_with_the_ack_of_a_later_message() {
+    let mut node = start_node();
+    node.peer.get_absence_state().raise_notice(node.now);
+    node.subscribe(json!({"prefix": "b/", "subscriber_id": 1})).write_command(create_ack("b/1", 2));
+    assert!(gets_long_absence(&mut node, "b/"));
+}
+
+#[test]
 fn long_absence_reaches_each_service_until_that_one_confirms_it() {
     let mut node = start_node();
     node.peer.get_absence_state().raise_notice(node.now);

@@ -46,9 +46,9 @@ impl AbsenceState {
             && self.written_time.is_none_or(|time| self.confirmed_time == Some(time) || now - time >= retention)
     }
 
-    /// Records that every current subscriber has been given the event.
-    pub fn record_event(&mut self, now: Time) {
-        self.written_time = Some(now);
+    /// Records that every current subscriber has been given the event. Returns whether it stands for more than the last.
+    pub fn record_event(&mut self, now: Time) -> bool {
+        self.written_time.replace(now) < self.due_time
     }
 
     /// Records that the application has read the last event.

@@ -1,69 +1,17 @@
-"""What the application has read and processed of each group. It outlives subscriptions, as their handlers do."""
+"""The acks of all groups, and the commands that save them."""
 
 import logging
 import secrets
-from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
-from operator import itemgetter
 
 from ._connection import Connection
 from ._errors import RefusedError
 from ._frames import ErrorFrame, encode_command
+from ._progress import GroupProgress
 
 LOGGER = logging.getLogger("listcast")
 MAX_FLUSH_GROUP_COUNT = 10_000
-get_last = itemgetter(1)
-
-
-@dataclass(slots=True)
-class GroupProgress:
-    # The last message or gap that the current subscription has read, or the cursor that it was given.
-    cursor: int | None = None
-    # The last membership event that it has read, and that event while it is unacknowledged and the last one.
-    event_id: int = 0
-    unprocessed_event_id: int = 0
-    # Whether the group has left a shared subscription, and has not returned.
-    is_released: bool = False
-    # The highest sequence that an event or a result has shown to exist.
-    last_sequence: int = 0
-    # The sorted ranges of the sequences that were read and are not processed.
-    unprocessed: list[tuple[int, int]] = field(default_factory=list)
-    # The highest ack. Its event ID is always repeated, because a node saves that only with the messages before it.
-    acked_sequence: int = 0
-    acked_event_id: int = 0
-
-    @property
-    def has_handlers(self) -> bool:
-        return bool(self.unprocessed or self.unprocessed_event_id)
-
-    def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
-        ranges, cursor = self.unprocessed, self.cursor or 0
-        if ranges and ranges[-1][1] > cursor:
-            # The subscription has passed these sequences, so a handler of an earlier one need not finish them.
-            self.remove_range(cursor + 1, last_sequence)
-        self.cursor, self.unprocessed_event_id = last_sequence, 0
-        self.last_sequence = max(self.last_sequence, last_sequence)
-        if last_sequence > self.acked_sequence:
-            first_sequence = max(first_sequence, self.acked_sequence + 1)
-            index = bisect_left(ranges, first_sequence, key=get_last)
-            if index and ranges[index - 1][1] + 1 == first_sequence:
-                ranges[index - 1] = ranges[index - 1][0], last_sequence
-            else:
-                ranges.insert(index, (first_sequence, last_sequence))
-
-    def remove_range(self, first_sequence: int, last_sequence: int) -> None:
-        """Marks a range as processed."""
-        ranges = self.unprocessed
-        index = bisect_left(ranges, first_sequence, key=get_last)
-        while index < len(ranges) and ranges[index][0] <= last_sequence:
-            first, last = ranges.pop(index)
-            if first < first_sequence:
-                ranges.insert(index, (first, first_sequence - 1))
-                index += 1
-            if last > last_sequence:
-                ranges.insert(index, (last_sequence + 1, last))
 
 
 class AckTable:
@@ -79,7 +27,7 @@ class AckTable:
         self.unsent_releases: set[str] = set()
         self._ids = ids
         self._unsent_groups: set[str] = set()
-        self._is_absence_ack_due = False
+        self._unsent_absence_ack_count = 0
         # The acks beyond what the client has read. They may be invalid, so they count only once they are answered.
         self._unsent_requests: dict[str, int] = {}
         self._requests: dict[int, tuple[str, int]] = {}
@@ -100,10 +48,8 @@ class AckTable:
         progress = self.groups.get(group)
         if progress is None or not 0 < last_sequence <= progress.last_sequence:
             return False
-        progress.remove_range(first_sequence, last_sequence)
-        sequence = progress.unprocessed[0][0] - 1 if progress.unprocessed else progress.last_sequence
-        if sequence >= last_sequence and sequence > progress.acked_sequence:
-            progress.acked_sequence = sequence
+        progress.mark_range(first_sequence, last_sequence)
+        if progress.advance_ack(last_sequence):
             self._unsent_groups.add(group)
             self._version += 1
         return True
@@ -112,13 +58,12 @@ class AckTable:
         """The group of `long_absence` is None. Its ack is never repeated, because it could confirm a later notice."""
         self._version += 1
         if group is None:
-            self._is_absence_ack_due = True
+            self._unsent_absence_ack_count += 1
             return
         progress = self.groups[group]
-        progress.acked_event_id = max(progress.acked_event_id, event_id)
-        if event_id >= progress.unprocessed_event_id:
-            progress.unprocessed_event_id = 0
-        self._unsent_groups.add(group)
+        progress.mark_event(event_id)
+        if progress.advance_ack(progress.last_sequence + 1) or event_id <= progress.acked_event_id:
+            self._unsent_groups.add(group)
 
     def request_ack(self, group: str, sequence: int) -> None:
         self._unsent_requests[group] = max(sequence, self._unsent_requests.get(group, 0))
@@ -162,18 +107,16 @@ class AckTable:
         while self._unsent_groups:
             if progress := self.groups.get(group := self._unsent_groups.pop()):
                 write_command("ack", group=group, sequence=progress.acked_sequence, event_id=progress.acked_event_id)
-        if self._is_absence_ack_due:
+        for _ in range(self._unsent_absence_ack_count):
             write_command("ack", group="long_absence", sequence=0, event_id=0)
         for group, sequence in self._unsent_requests.items():
             self._requests[request_id := next(self._ids)] = group, sequence
             write_command("ack", id=request_id, group=group, sequence=sequence)
-        self._is_absence_ack_due, self._unsent_requests = False, {}
+        self._unsent_absence_ack_count, self._unsent_requests = 0, {}
         while self.unsent_releases:
             progress = self.groups.get(group := self.unsent_releases.pop()) or GroupProgress()
-            sequence, event_id = (
-                progress.unprocessed[-1][1] if progress.unprocessed else 0,
-                progress.unprocessed_event_id,
-            )
+            sequence = progress.unprocessed[-1][1] if progress.unprocessed else 0
+            event_id = progress.pending_events[-1].event_id if progress.pending_events else 0
             write_command(
                 "release", group=group, sequence=sequence, event_id=event_id, subscriber_id=self.subscriber_id
             )

@@ -52,7 +52,7 @@ async def open_next_connection(
             connection = await open_connection(target, limits.connect_timeout)
             break
         except RefusedError as error:
-            if error.code != "unavailable":
+            if error.code == "unauthorized":
                 # A node reads a replaced token file only when it restarts.
                 token_deadline = token_deadline or loop.time() + limits.connect_timeout
                 if not isinstance(target, Path) or loop.time() >= token_deadline:

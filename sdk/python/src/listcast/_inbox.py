@@ -12,7 +12,7 @@ from ._connection import Connection
 from ._errors import RefusedError
 from ._frames import LeftConfirmed, encode_command
 from ._options import Limits
-from ._types import Event, Gap, LongAbsence, Message, Transient
+from ._types import Event, Gap, Joined, LongAbsence, Message, Transient
 
 # The credit that an event consumes in addition to its payload and group name.
 EVENT_OVERHEAD_BYTES = 64
@@ -144,7 +144,7 @@ class Inbox:
             event = replace(event, first_sequence=max(event.first_sequence, cursor + 1))
             progress.record_delivery(event.first_sequence, event.last_sequence)
             if event.reason == "acknowledged":
-                progress.remove_range(0, event.last_sequence)
+                progress.mark_range(0, event.last_sequence)
         elif isinstance(event, LeftConfirmed):
             if progress.event_id <= event.event_id:
                 del self._acks.groups[event.group]
@@ -152,7 +152,8 @@ class Inbox:
         elif event.event_id <= progress.event_id:
             return None
         else:
-            progress.event_id = progress.unprocessed_event_id = event.event_id
+            sequence = event.first_sequence - 1 if isinstance(event, Joined) else event.last_sequence
+            progress.record_event(event.event_id, sequence)
             if self._acks_membership_events:
                 self._acks.ack_event(event.group, event.event_id)
         progress.is_released = False
