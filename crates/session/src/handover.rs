@@ -23,7 +23,7 @@ pub struct HandoverRecord {
 /// What waits for the admission of a peer.
 #[derive(Default)]
 pub(crate) struct Handover {
-    /// The peer and the cluster that it belongs to, unless no peer has had a directory yet.
+    /// The peer and the cluster that it belongs to. The cluster's ID is empty if no peer has had a directory yet.
     owner: Option<(PeerId, String)>,
     acks: AckTable,
     holders: Vec<(GroupName, u64)>,
@@ -46,7 +46,8 @@ impl Handover {
     /// Takes the unsaved acks of a peer that has stopped, and the `holders` of its groups.
     pub fn take_over(&mut self, peer: &mut Peer, holders: Vec<(GroupName, u64)>) {
         if self.is_empty() || self.owner.is_none() {
-            self.owner = format_cluster_id(peer).map(|cluster_id| (peer.peer_id(), cluster_id)).or(self.owner.take());
+            let owner = format_cluster_id(peer).map(|cluster_id| (peer.peer_id(), cluster_id)).or(self.owner.take());
+            self.owner = Some(owner.unwrap_or((peer.peer_id(), String::new())));
         }
         for (group, sequence, event_id) in peer.list_unsaved_acks() {
             self.record_ack(&group, sequence, event_id);
@@ -92,8 +93,9 @@ impl Sessions {
             return;
         }
         let Handover { owner, mut acks, holders, has_own_acks, has_lost_acks } = std::mem::take(&mut self.handover);
-        let is_owner =
-            owner.is_none_or(|(id, cluster_id)| (id, Some(cluster_id)) == (peer.peer_id(), format_cluster_id(peer)));
+        let is_owner = owner.is_none_or(|(id, cluster_id)| {
+            id == peer.peer_id() && (cluster_id.is_empty() || Some(cluster_id) == format_cluster_id(peer))
+        });
         self.handover.has_lost_acks = has_lost_acks || (has_own_acks && !is_owner);
         if is_owner {
             // Nobody in this process waits for the refusal of an earlier process's ack.

@@ -48,7 +48,7 @@ fn later_drop_repeats_an_unacknowledged_event_after_one_retention_period() {
     let mut harness = Harness::new();
     harness.advance_time(RETENTION);
     deliver_notice(&mut harness, 1, 0);
-    harness.call_member(|member, context, _| member.get_absence_state().record_event(context.now));
+    harness.call_member(|member, context, _| _ = member.get_absence_state().record_event(context.now));
     harness.advance_time(RETENTION / 2);
     deliver_notice(&mut harness, 2, 0);
     for expected in [false, true] {
