@@ -33,16 +33,22 @@ impl Role {
         }
     }
 
-    /// Returns the lowest role that may use a route. `path` is percent-encoded, and may have a query.
+    /// Returns the lowest role that may use a route, which is the operator unless a rule lists it. `path` is percent-encoded, and may have a query.
     pub fn required_for(method: &str, path: &str) -> Self {
         let segments: Vec<_> = path.split('?').next().unwrap_or(path).split('/').skip(1).take(4).collect();
         match (matches!(method, "GET" | "HEAD"), segments.as_slice()) {
             (true, ["v1", "groups", _, "messages" | "state" | "receipts"])
             | (false, ["v1", "groups", ..] | ["v1", "unread-counts"]) => Self::Application,
-            (true, ["v1", "groups", _, "members" | "trace"]) => Self::Dashboard,
-            (true, ["v1", "tokens", ..]) => Self::Operator,
-            (true, _) => Self::Monitor,
-            (false, _) => Self::Operator,
+            (true, ["v1", "groups", _, "members" | "trace"] | ["v1", "namespaces"]) => Self::Dashboard,
+            (
+                true,
+                ["healthz" | "livez" | "metrics"]
+                | ["v1", "status" | "stream" | "openapi.json" | "cluster" | "peers" | "absent-peers" | "groups"]
+                | ["v1", "cluster", "settings" | "upgrade"]
+                | ["v1", "groups", _]
+                | ["v1", "groups", _, "backlog"],
+            ) => Self::Monitor,
+            _ => Self::Operator,
         }
     }
 

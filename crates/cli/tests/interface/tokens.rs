@@ -23,6 +23,10 @@ async fn each_token_has_only_its_own_rights() {
         assert_eq!(monitor.build_request(&format!("GET {path}")).send().await.unwrap().status(), 200, "{path}");
     }
 
+    for path in ["/v1/kicks", "/v1/tokens", "/v1/namespaces"] {
+        assert_eq!(monitor.call(&format!("GET {path}"), "").await.0, 403, "{path}");
+    }
+
     let description = monitor.call_ok("GET /v1/openapi.json", "").await;
     let mut operator_route_count = 0;
     for (path, methods) in description["paths"].as_object().unwrap() {
