@@ -155,13 +155,13 @@ impl Listener {
                     let resolved = CancellationToken::new();
                     let presence = Arc::new(ClientPresence::new(duplicate));
                     let connection = ConnectionState { presence, resolved: resolved.clone(), permit: OnceLock::new() };
-                    let task = state.tasks.spawn(serve_connection(
+                    let task = state.tasks.spawn(listcast_node::isolate_panics(serve_connection(
                         socket,
                         self.get_tls_acceptor(),
                         router.clone(),
                         connection.into(),
                         state.stopped.clone(),
-                    ));
+                    )));
                     new_connections.retain(|connection| !connection.resolved.is_cancelled());
                     new_connections.push_back(NewConnection {
                         accept_time: Instant::now(),

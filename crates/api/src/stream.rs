@@ -29,7 +29,12 @@ pub(crate) async fn open_stream(
     };
     let (name, protocol) = Protocol::SUBPROTOCOLS.into_iter().find(|(name, _)| is_offered(name)).unzip();
     let upgrade = hyper::upgrade::on(request);
-    state.tasks.spawn(hand_over_socket(state.node.clone(), upgrade, protocol.unwrap_or(Protocol::Json), identity));
+    state.tasks.spawn(listcast_node::isolate_panics(hand_over_socket(
+        state.node.clone(),
+        upgrade,
+        protocol.unwrap_or(Protocol::Json),
+        identity,
+    )));
     let peer_id = state.node.peer_id().to_string();
     Ok((name.map(|name| [(SEC_WEBSOCKET_PROTOCOL, name)]), [(PEER_ID_HEADER, peer_id)], response).into_response())
 }

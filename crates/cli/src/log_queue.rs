@@ -1,6 +1,7 @@
 //! A node's path to standard error. It drops lines instead of blocking, so a full pipe stops nothing.
 
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,6 +10,12 @@ const MAX_LINE_COUNT: usize = 1024;
 const MAX_LINE_BYTES: usize = 8 << 10;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+
+/// That of a Rust program whose main thread panics.
+const PANIC_EXIT_CODE: i32 = 101;
+
+/// Once it is set, the runtime may end before the threads that use it.
+pub static IS_NODE_STOPPED: AtomicBool = AtomicBool::new(false);
 
 enum Entry {
     Line(Vec<u8>),
@@ -21,7 +28,7 @@ enum Entry {
 pub struct LogQueue(SyncSender<Entry>);
 
 impl LogQueue {
-    /// Starts the thread that writes the lines, and makes panics use the log.
+    /// Starts the thread that writes the lines, and makes panics use the log. One outside a connection ends the process.
     pub fn start() -> Self {
         let (sender, receiver) = sync_channel(MAX_LINE_COUNT);
         let write_entry = |entry| match entry {
@@ -34,6 +41,10 @@ impl LogQueue {
         let panic_queue = queue.clone();
         std::panic::set_hook(Box::new(move |panic| {
             drop(panic_queue.clone().write(format!("{panic}\n{}\n", std::backtrace::Backtrace::capture()).as_bytes()));
+            if !listcast_node::is_panic_isolated() && !IS_NODE_STOPPED.load(Ordering::Relaxed) {
+                panic_queue.clone().finish_with(|| ());
+                std::process::exit(PANIC_EXIT_CODE);
+            }
         }));
         queue
     }
@@ -63,5 +74,34 @@ impl Write for LogQueue {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::process::Command;
+
+    const LOCATION_VARIABLE: &str = "LISTCAST_TEST_PANIC_LOCATION";
+
+    /// The hook belongs to the process, so each case runs this test in a child.
+    #[tokio::test]
+    async fn only_a_panic_outside_a_connection_ends_the_process() {
+        if let Ok(location) = std::env::var(LOCATION_VARIABLE) {
+            let queue = LogQueue::start();
+            match location.as_str() {
+                "thread" => drop(thread::spawn(|| panic!("planted")).join()),
+                "task" => drop(tokio::spawn(async { panic!("planted") }).await),
+                _ => drop(tokio::spawn(listcast_node::isolate_panics(async { panic!("planted") })).await),
+            }
+            queue.finish_with(|| ());
+            return;
+        }
+        for (location, expected_code) in [("thread", PANIC_EXIT_CODE), ("task", PANIC_EXIT_CODE), ("connection", 0)] {
+            let mut command = Command::new(std::env::current_exe().unwrap());
+            let output = command.arg("only_a_panic_outside").env(LOCATION_VARIABLE, location).output().unwrap();
+            assert_eq!(output.status.code(), Some(expected_code), "{location}");
+            assert!(String::from_utf8_lossy(&output.stderr).contains("planted"), "{location}");
+        }
     }
 }

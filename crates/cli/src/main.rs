@@ -199,7 +199,11 @@ fn start_logging(filter: Targets, is_json: bool, queue: Option<LogQueue>) {
 fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => run_on_current_thread(init::run_init(arguments, output)),
-        Command::Node(arguments) => run_on_current_thread(node::run_node(arguments)),
+        Command::Node(arguments) => run_on_current_thread(async {
+            let result = node::run_node(arguments).await;
+            log_queue::IS_NODE_STOPPED.store(true, std::sync::atomic::Ordering::Relaxed);
+            result
+        }),
         Command::Cluster(command) => run_on_current_thread(cluster::run_cluster(command, output)),
         Command::Demo(arguments) => run_on_current_thread(demo::run_demo(arguments, output)),
         Command::Group(command) => ignore_broken_pipe(run_on_current_thread(group::run_group(command, output))),

@@ -106,6 +106,14 @@ fn list_refusals() -> Vec<(OperatorCommand, CommandError)> {
         (OperatorCommand::BeginDrain, CommandError::TooFewRemainingHosts { required_count: 2, available_count: 1 }),
         (OperatorCommand::ChangeTenancy { revision: 8, change: list_tenancy_changes()[0] }, CommandError::Conflict),
         (OperatorCommand::SetSegmentCopyCount { copy_count: 6, expected_copy_count: Some(5) }, CommandError::Conflict),
+        (
+            OperatorCommand::SetSettings(listcast_directory::control::SettingsChange {
+                segment_copy_count: Some((6, Some(5))),
+                peer_expiry: Some((Some(retention), None)),
+                retention: Some((retention, expected_retention)),
+            }),
+            CommandError::Conflict,
+        ),
         (OperatorCommand::FinishDrain, CommandError::RolesRemain),
         (OperatorCommand::LowerReplicaTarget { version: 7 }, CommandError::Conflict),
         (

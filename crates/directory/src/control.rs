@@ -290,6 +290,19 @@ pub enum OperatorCommand {
         /// The current value of the setting.
         expected_copy_count: Option<u8>,
     },
+    /// Replaces all of these settings or none. It needs protocol version 6.
+    SetSettings(SettingsChange),
+}
+
+/// The settings that an operator replaces, each as its new and its expected value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsChange {
+    /// See [`OperatorCommand::SetSegmentCopyCount`].
+    pub segment_copy_count: Option<(u8, Option<u8>)>,
+    /// See [`OperatorCommand::SetPeerExpiry`].
+    pub peer_expiry: Option<(Option<Duration>, Option<Duration>)>,
+    /// See [`OperatorCommand::SetRetention`].
+    pub retention: Option<(Duration, Duration)>,
 }
 
 /// Why an [`OperatorCommand`] was refused.

@@ -172,7 +172,9 @@ impl EventLoop<'_> {
         while let Some((token, query)) = self.supervisor.dispatcher.poll_query() {
             let handler = self.supervisor.query_handler.as_ref().expect("a connection is added only after the hooks");
             let (answer, inbox) = (handler(query), self.supervisor.inbox.clone());
-            tokio::spawn(async move { inbox.push_command(Command::CompleteQuery(token, answer.await)) });
+            tokio::spawn(crate::isolate_panics(async move {
+                inbox.push_command(Command::CompleteQuery(token, answer.await))
+            }));
         }
     }
 

@@ -54,6 +54,7 @@ mod log_marker;
 mod moderation;
 mod operator;
 mod options;
+mod panics;
 mod poller;
 mod port_check;
 mod receive_batch;
@@ -62,6 +63,7 @@ mod rotation;
 mod scheduler_statistics;
 mod secret;
 mod seed_check;
+mod settings;
 mod shard_thread;
 mod socket;
 mod spool;
@@ -99,10 +101,12 @@ pub use load::ThreadMode;
 pub use log_marker::read_chain_id;
 pub use moderation::MIN_MODERATED_PEER_COUNT;
 pub use options::{DEFAULT_RUNTIME_DIRECTORY, DEFAULT_SITE, DEFAULT_SPOOL_BYTES, InitOptions, NodeOptions};
+pub use panics::{is_panic_isolated, isolate_panics};
 pub use restore::RestoredDirectory;
 pub use rotation::SecretFingerprints;
 pub use secret::{create_successor_secret, load_api_token, load_tokens, read_api_token};
 pub use seed_check::find_seed_in_cluster;
+pub use settings::SettingsUpdate;
 pub use stream::{
     ConnectionHooks, QueryFuture, UpgradedConnection, count_unacknowledged_bytes, had_slow_handshake,
     measure_input_ages,

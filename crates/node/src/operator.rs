@@ -3,7 +3,7 @@
 use crate::Node;
 use crate::inbox::Command;
 use listcast_directory::control::{ClusterStatus, OperatorCommand};
-use listcast_directory::{AbsentPeerPage, Epoch, MIN_EXPIRY_PERIOD, ProtocolVersion, ShardId};
+use listcast_directory::{AbsentPeerPage, Epoch, ProtocolVersion, ShardId};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_peer::{ExportRequest, ExportResponse};
 use listcast_wire::PeerId;
@@ -49,41 +49,6 @@ impl Node {
         self.submit_command(OperatorCommand::Decommission { peer_id }).await
     }
 
-    /// Replaces the cluster's retention period.
-    pub async fn set_retention(&self, retention: Duration) -> Result<(), OperationError> {
-        if retention.is_zero() {
-            return Err(refuse_invalid("retention must be a positive duration, got 0"));
-        }
-        let expected_retention = self.get_cluster_status().await?.settings.retention;
-        self.submit_command(OperatorCommand::SetRetention { retention, expected_retention }).await
-    }
-
-    /// Replaces the number of hosts that hold each sealed segment.
-    pub async fn set_segment_copy_count(&self, copy_count: u8) -> Result<(), OperationError> {
-        self.check_version_5("a change of the segment copies").await?;
-        let settings = self.get_cluster_status().await?.settings;
-        let (min_count, max_count) = settings.get_segment_copy_range().into_inner();
-        if !(min_count..=max_count).contains(&copy_count) {
-            return Err(refuse_invalid(format!(
-                "the segment copies must be {min_count} (the write quorum) to {max_count}, got {copy_count}"
-            )));
-        }
-        let expected_copy_count = settings.segment_copy_count;
-        self.submit_command(OperatorCommand::SetSegmentCopyCount { copy_count, expected_copy_count }).await
-    }
-
-    /// Replaces the time after which an absent peer without a lease is decommissioned. With `None`, it never is.
-    pub async fn set_peer_expiry(&self, peer_expiry: Option<Duration>) -> Result<(), OperationError> {
-        if let Some(period) = peer_expiry.filter(|&period| period < MIN_EXPIRY_PERIOD) {
-            return Err(refuse_invalid(format!(
-                "the peer expiry must be at least {MIN_EXPIRY_PERIOD:?}, got {period:?}"
-            )));
-        }
-        self.check_version_5("a peer expiry").await?;
-        let expected_peer_expiry = self.get_cluster_status().await?.peer_expiry;
-        self.submit_command(OperatorCommand::SetPeerExpiry { peer_expiry, expected_peer_expiry }).await
-    }
-
     /// Asks the controllers for one page of the peers that are down or were removed, and are not decommissioned.
     pub async fn list_absent_peers(&self, after: Option<PeerId>) -> Result<AbsentPeerPage, OperationError> {
         self.check_version_5("the list of absent peers").await?;
@@ -95,7 +60,7 @@ impl Node {
         self.call(|reply| Command::ReadExport(request.into(), reply)).await
     }
 
-    async fn check_version_5(&self, feature: &str) -> Result<(), OperationError> {
+    pub(crate) async fn check_version_5(&self, feature: &str) -> Result<(), OperationError> {
         let create_error =
             || refuse_invalid(format!("{feature} needs protocol version 5; see `listcast cluster upgrade`"));
         self.get_directory().await?.is_version_5_active().then_some(()).ok_or_else(create_error)

@@ -125,8 +125,8 @@ impl Node {
         if let Some(site) = namespace.site {
             let deadline = Instant::now() + HOME_MOVE_TIMEOUT;
             self.wait_for_proposal(&namespace).await?;
-            self.wait_for_directory(deadline, |directory| directory.get_home_site_status(site).away_shard_count == 0)
-                .await?;
+            let has_moved = |directory: &Directory| directory.get_home_site_status(site).away_shard_count == 0;
+            drop(self.wait_for_directory(deadline, has_moved).await);
         }
         Ok(namespace)
     }
@@ -136,7 +136,7 @@ impl Node {
         let has_ended = |directory: &Directory| {
             directory.tenancy().revision() >= id && directory.tenancy().proposal().is_none_or(|other| other.id != id)
         };
-        let directory = self.wait_for_directory(Instant::now() + DEFAULT_TIMEOUT, has_ended).await?;
+        let directory = self.wait_for_directory(Instant::now() + DEFAULT_TIMEOUT, has_ended).await.ok().flatten();
         let tenancy = directory.as_ref().map(Directory::tenancy);
         let is_created =
             tenancy.and_then(|tenancy| tenancy.namespaces().get(&prefix)).is_some_and(|next| next.id == id);

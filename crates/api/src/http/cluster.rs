@@ -35,8 +35,11 @@ struct RecoveryQuery {
 #[utoipa::path(get, path = "/v1/cluster/settings",
     responses((status = OK, body = SettingsBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn get_settings(state: SharedState) -> Result<Json<SettingsBody>, ApiError> {
-    let ClusterStatus { settings, shard_count, peer_expiry, .. } = state.node.get_cluster_status().await?;
-    Ok(Json(SettingsBody {
+    Ok(describe_settings(state.node.get_cluster_status().await?))
+}
+
+fn describe_settings(ClusterStatus { settings, shard_count, peer_expiry, .. }: ClusterStatus) -> Json<SettingsBody> {
+    Json(SettingsBody {
         replica_count: settings.replica_count,
         write_quorum: settings.write_quorum,
         retention_ms: convert_to_millis(settings.retention),
@@ -44,7 +47,7 @@ pub(super) async fn get_settings(state: SharedState) -> Result<Json<SettingsBody
         max_payload_bytes: settings.max_payload_bytes,
         segment_copy_count: settings.get_segment_copy_count(),
         shard_count,
-    }))
+    })
 }
 
 /// Changes the cluster's settings, and returns all of them.
@@ -52,19 +55,14 @@ pub(super) async fn get_settings(state: SharedState) -> Result<Json<SettingsBody
     responses((status = OK, body = SettingsBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn update_settings(state: SharedState, body: Body) -> Result<Json<SettingsBody>, ApiError> {
     let SettingsUpdate { retention_ms, peer_expiry_ms, segment_copy_count } = read_json_body(body).await?;
-    if let Some(copy_count) = segment_copy_count {
-        state.node.set_segment_copy_count(copy_count).await?;
-        tracing::warn!(copy_count, "changed the cluster's segment copies");
-    }
-    if let Some(peer_expiry) = peer_expiry_ms.map(|millis| (millis > 0).then(|| Duration::from_millis(millis))) {
-        state.node.set_peer_expiry(peer_expiry).await?;
-        tracing::warn!(?peer_expiry, "changed the cluster's peer expiry");
-    }
-    if let Some(retention) = retention_ms.map(Duration::from_millis) {
-        state.node.set_retention(retention).await?;
-        tracing::warn!(?retention, "changed the cluster's retention");
-    }
-    get_settings(state).await
+    let update = listcast_node::SettingsUpdate {
+        retention: retention_ms.map(Duration::from_millis),
+        peer_expiry: peer_expiry_ms.map(|millis| (millis > 0).then(|| Duration::from_millis(millis))),
+        segment_copy_count,
+    };
+    let status = state.node.update_settings(update).await?;
+    tracing::warn!(retention_ms, peer_expiry_ms, segment_copy_count, "changed the cluster's settings");
+    Ok(describe_settings(status))
 }
 
 /// Makes one read for `listcast cluster backup`. The bodies are binary, and may change with each protocol version.

@@ -86,6 +86,12 @@ fn describe_namespace(directory: &Directory, namespace: &Namespace) -> Namespace
     NamespaceBody { prefix: prefix.to_string(), max_bytes, group_levels, site }
 }
 
+async fn describe_changed_namespace(node: &Node, namespace: &Namespace) -> Result<Json<NamespaceBody>, ApiError> {
+    // The change has taken effect, so a failure is no refusal.
+    let directory = node.get_directory().await.map_err(|error| OperationError::unknown(error.code, error.message))?;
+    Ok(Json(describe_namespace(&directory, namespace)))
+}
+
 /// Creates a token that every node accepts. Only this answer has its text.
 #[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest,
     responses((status = OK, body = TokenBody), (status = "default", body = ErrorBody)))]
@@ -141,7 +147,7 @@ pub(super) async fn create_namespace(
     let mut namespace = Namespace { prefix: parse_prefix(&prefix)?, ..Namespace::default() };
     read_update(&state.node, body).await?(&mut namespace);
     let namespace = state.node.create_namespace(namespace).await?;
-    Ok(Json(describe_namespace(&state.node.get_directory().await?, &namespace)))
+    describe_changed_namespace(&state.node, &namespace).await
 }
 
 /// Changes the settings of a namespace.
@@ -154,7 +160,7 @@ pub(super) async fn update_namespace(
     body: Body,
 ) -> Result<Json<NamespaceBody>, ApiError> {
     let namespace = state.node.update_namespace(parse_prefix(&prefix)?, read_update(&state.node, body).await?).await?;
-    Ok(Json(describe_namespace(&state.node.get_directory().await?, &namespace)))
+    describe_changed_namespace(&state.node, &namespace).await
 }
 
 /// Deletes a namespace. Its groups stay.

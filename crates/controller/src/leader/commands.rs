@@ -3,7 +3,7 @@
 use super::drains::RemainingHosts;
 use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::state::{State, find_peer};
-use listcast_directory::control::{CommandError, FromController, OperatorCommand};
+use listcast_directory::control::{CommandError, FromController, OperatorCommand, SettingsChange};
 use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState, ProtocolVersion};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerId, PeerIndex};
 use rand::RngExt;
@@ -27,6 +27,7 @@ impl Leader {
             let request = (sender.exchange_key, token, command);
             let mut refusals = state.tables.refused_commands.iter().chain(&self.draft.batch.refused_commands);
             let earlier_error = refusals.find(|(refused, _)| *refused == request).map(|&(_, error)| error);
+            let no_change = SettingsChange::default();
             let result = match command {
                 _ if let Some(error) = earlier_error => Err(error),
                 _ if self.draft.directory.is_revoked(&sender.peer_id) => Err(CommandError::SenderRevoked),
@@ -34,19 +35,18 @@ impl Leader {
                 OperatorCommand::Decommission { peer_id } => self.decommission_peer(peer_id, voters),
                 OperatorCommand::BeginDrain => self.begin_drain(&sender),
                 OperatorCommand::FinishDrain => self.finish_drain(&sender, voters),
-                OperatorCommand::SetRetention { retention, expected_retention } => {
-                    let current_retention = self.draft.directory.settings().retention;
-                    let is_expected = current_retention == expected_retention;
-                    self.draft.changes.extend(is_expected.then_some(Change::SetRetention { retention }));
-                    (is_expected || current_retention == retention).then_some(()).ok_or(CommandError::Conflict)
-                }
+                OperatorCommand::SetRetention { retention, expected_retention } => self
+                    .change_settings(SettingsChange { retention: Some((retention, expected_retention)), ..no_change }),
                 OperatorCommand::SetSegmentCopyCount { copy_count, expected_copy_count } => {
-                    self.set_segment_copy_count(copy_count, expected_copy_count)
+                    let segment_copy_count = Some((copy_count, expected_copy_count));
+                    self.change_settings(SettingsChange { segment_copy_count, ..no_change })
                 }
-                OperatorCommand::ActivateVersion { version } => self.activate_version(version),
                 OperatorCommand::SetPeerExpiry { peer_expiry, expected_peer_expiry } => {
-                    self.expiries.set_peer_expiry(peer_expiry, expected_peer_expiry)
+                    let peer_expiry = Some((peer_expiry, expected_peer_expiry));
+                    self.change_settings(SettingsChange { peer_expiry, ..no_change })
                 }
+                OperatorCommand::SetSettings(change) => self.change_settings(change),
+                OperatorCommand::ActivateVersion { version } => self.activate_version(version),
                 OperatorCommand::ChangeTenancy { revision, change } => {
                     super::tenancy::change_tenancy(&mut self.draft, revision, change)
                 }
@@ -74,6 +74,28 @@ impl Leader {
         }
         self.decommissions.forget_removals(state, &mut self.draft);
         self.draft.apply_changes()
+    }
+
+    /// Fails, without an effect, if a setting has neither its expected nor its new value.
+    fn change_settings(&mut self, change: SettingsChange) -> Result<(), CommandError> {
+        let (directory, settings) = (&self.draft.directory, self.draft.directory.settings());
+        let copy_count = change.segment_copy_count.filter(|&(new, _)| Some(new) != settings.segment_copy_count);
+        let peer_expiry = change.peer_expiry.filter(|&(new, _)| new != self.expiries.peer_expiry);
+        let retention = change.retention.filter(|&(new, _)| new != settings.retention);
+        let is_valid = |count| directory.is_version_5_active() && settings.get_segment_copy_range().contains(&count);
+        if copy_count.is_some_and(|(new, expected)| !is_valid(new) || expected != settings.segment_copy_count)
+            || peer_expiry.is_some_and(|(_, expected)| expected != self.expiries.peer_expiry)
+            || retention.is_some_and(|(_, expected)| expected != settings.retention)
+        {
+            return Err(CommandError::Conflict);
+        }
+        if let Some((copy_count, _)) = copy_count {
+            self.shards.segments.change_version = directory.version() + 1;
+            self.draft.changes.push(Change::SetSegmentCopyCount { copy_count });
+        }
+        self.expiries.peer_expiry = peer_expiry.map_or(self.expiries.peer_expiry, |(new, _)| new);
+        self.draft.changes.extend(retention.map(|(retention, _)| Change::SetRetention { retention }));
+        Ok(())
     }
 
     /// A peer that is down does not prevent it. Such a peer is refused until it runs a release that supports `version`.

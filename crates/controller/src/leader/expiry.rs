@@ -5,7 +5,7 @@ use super::draft::Draft;
 use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::lifecycle::{LifecycleUpdate, Lifecycles, has_returned};
 use crate::state::{Batch, State};
-use listcast_directory::control::{ClusterStatus, CommandError};
+use listcast_directory::control::ClusterStatus;
 use listcast_directory::{Change, ShardId};
 use listcast_wire::{DirectoryVersion, Threshold, ThresholdKind, Time};
 use rustc_hash::FxHashMap;
@@ -32,7 +32,7 @@ const MAX_EXPIRED_PEER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::C
 
 pub(super) struct Expiries {
     pub clock: Duration,
-    peer_expiry: Option<Duration>,
+    pub peer_expiry: Option<Duration>,
     last_time: Time,
     /// Since when this leader has planned batches without an interruption.
     available_time: Time,
@@ -89,13 +89,6 @@ impl Expiries {
             draft.batch.lifecycle =
                 Some(LifecycleUpdate { clock: self.clock, peer_expiry: self.peer_expiry, ..update });
         }
-    }
-
-    pub fn set_peer_expiry(&mut self, new: Option<Duration>, expected: Option<Duration>) -> Result<(), CommandError> {
-        if self.peer_expiry == expected {
-            self.peer_expiry = new;
-        }
-        (self.peer_expiry == new).then_some(()).ok_or(CommandError::Conflict)
     }
 
     pub fn record_retained_bytes(&mut self, shard: ShardId, byte_count: u64) {

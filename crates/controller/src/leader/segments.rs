@@ -6,8 +6,7 @@ use super::Leader;
 use super::draft::Draft;
 use super::shard_table::ShardTable;
 use crate::state::find_peer;
-use listcast_directory::control::CommandError;
-use listcast_directory::{Assignment, Change, SegmentSummary, ShardId};
+use listcast_directory::{Assignment, SegmentSummary, ShardId};
 use listcast_wire::{DirectoryVersion, PeerId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -63,18 +62,6 @@ impl ShardTable {
 }
 
 impl Leader {
-    pub(super) fn set_segment_copy_count(&mut self, copy_count: u8, expected: Option<u8>) -> Result<(), CommandError> {
-        let (directory, current) = (&self.draft.directory, self.draft.directory.settings().segment_copy_count);
-        let is_valid =
-            directory.is_version_5_active() && directory.settings().get_segment_copy_range().contains(&copy_count);
-        if is_valid && current == expected {
-            self.shards.segments.change_version = directory.version() + 1;
-            self.draft.changes.push(Change::SetSegmentCopyCount { copy_count });
-            return Ok(());
-        }
-        (current == Some(copy_count)).then_some(()).ok_or(CommandError::Conflict)
-    }
-
     /// Must precede the removal of a live peer, whose copies the summaries still count.
     pub(super) fn record_holder_removal(&mut self, peer_id: PeerId) {
         let (directory, segments) = (&self.draft.directory, &mut self.shards.segments);

@@ -147,6 +147,20 @@ fn delayed_change_of_the_retention_does_not_undo_a_later_one() {
     assert_eq!(cluster.directory.settings().retention, Duration::from_hours(2));
 }
 
+#[test]
+fn change_of_several_settings_applies_all_or_none() {
+    let mut cluster = Cluster::start_settled(1, 3, 1);
+    for (expected_hours, outcome) in [(5, (None, 24)), (24, (Some(4), 1))] {
+        let retention = Some((Duration::from_hours(1), Duration::from_hours(expected_hours)));
+        let segment_copy_count = Some((4, None));
+        let change = listcast_directory::control::SettingsChange { segment_copy_count, retention, peer_expiry: None };
+        send_command(&mut cluster, OperatorCommand::SetSettings(change));
+        cluster.run_for(Duration::from_secs(1));
+        let settings = cluster.directory.settings();
+        assert_eq!((settings.segment_copy_count, settings.retention.as_secs() / 3600), outcome);
+    }
+}
+
 /// The three replacements are promoted by a joint change, whose outgoing voters have no majority without the leader.
 #[test]
 fn decommissioning_the_leader_while_three_voters_are_replaced_leaves_a_quorum() {

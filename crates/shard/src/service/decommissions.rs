@@ -135,6 +135,8 @@ impl Server<'_> {
         if version > 0 || !groups.is_empty() {
             self.append_lazy_entry(Entry::RemovePeers { version, groups: groups.clone() });
         }
+        let device_groups = groups.iter().filter(|(_, found)| found.iter().any(|peer| peer.is_device()));
+        device_groups.for_each(|(name, _)| self.raise_status_floor(name));
         groups.iter().for_each(|(name, found)| self.handle_recipient_change(name, Some(found[0])));
         groups.iter().for_each(|(name, _)| self.remove_leased_keys(name));
     }
