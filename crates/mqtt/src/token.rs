@@ -2,14 +2,15 @@
 
 use crate::refusal::{Reason, Refusal};
 use crate::topic::{covers_filter, is_valid_filter, is_valid_text};
-use jsonwebtoken::jwk::{Jwk, JwkSet, PublicKeyUse};
+use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation, errors::ErrorKind};
 use listcast_directory::Tenancy;
 use serde::Deserialize;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 const AUDIENCE: &str = "listcast";
-/// The clocks of an issuer and a node may differ by this much, for `nbf`. `exp` is exact.
+/// The clocks of an issuer and a node may differ by this much, for `nbf` and `iat`. `exp` is exact.
 const CLOCK_TOLERANCE_SECONDS: u64 = 60;
 const MAX_KEY_COUNT: usize = 64;
 const MAX_USER_BYTES: usize = Tenancy::MAX_USER_BYTES;
@@ -23,6 +24,7 @@ pub struct Grant {
     pub(crate) user: Box<str>,
     #[serde(rename = "exp")]
     pub(crate) expiry_seconds: Option<f64>,
+    /// After the verification, it is the time by the node's clock.
     #[serde(rename = "iat", default)]
     issue_seconds: f64,
     #[serde(default)]
@@ -68,6 +70,21 @@ pub struct VerificationKey {
     id: Option<String>,
     key: DecodingKey,
     validation: Validation,
+    /// The most by which the `iat` of one of its tokens has been ahead of the node's clock.
+    clock_lead_ms: AtomicU64,
+}
+
+#[derive(Deserialize)]
+struct KeySet {
+    keys: Vec<serde_json::Value>,
+}
+
+/// Identity providers list their keys for encryption beside the others.
+fn is_signature_key(jwk: &Jwk) -> bool {
+    jwk.common.public_key_use != Some(PublicKeyUse::Encryption)
+        && jwk.common.key_operations.as_ref().is_none_or(|operations| {
+            operations.iter().any(|operation| matches!(operation, KeyOperations::Verify | KeyOperations::Sign))
+        })
 }
 
 impl VerificationKey {
@@ -81,7 +98,14 @@ impl VerificationKey {
         validation.set_audience(&[AUDIENCE]);
         validation.set_required_spec_claims(&["sub", "aud", "exp"]);
         (validation.validate_nbf, validation.leeway) = (true, CLOCK_TOLERANCE_SECONDS);
-        Ok(Self { id: jwk.common.key_id.clone(), key, validation })
+        Ok(Self { id: jwk.common.key_id.clone(), key, validation, clock_lead_ms: AtomicU64::new(0) })
+    }
+
+    /// Converts the `iat` of `grant` to the node's clock, which a kick uses. The result is at most `time_ms`.
+    fn correct_issue_time(&self, mut grant: Grant, time_ms: u64) -> Grant {
+        let lead_ms = grant.get_issue_time_ms().saturating_sub(time_ms);
+        grant.issue_seconds -= self.clock_lead_ms.fetch_max(lead_ms, Ordering::Relaxed).max(lead_ms) as f64 / 1000.0;
+        grant
     }
 }
 
@@ -94,18 +118,30 @@ pub enum Authenticator {
 }
 
 impl Authenticator {
-    /// Parses a JSON Web Key Set. It skips the keys for encryption, which identity providers list beside the others.
+    /// Parses a JSON Web Key Set. It skips the keys that it cannot use, as RFC 7517 asks in section 5.
     pub fn parse_key_set(json: &[u8]) -> io::Result<Self> {
-        let JwkSet { mut keys } = serde_json::from_slice(json)?;
-        keys.retain(|jwk| jwk.common.public_key_use != Some(PublicKeyUse::Encryption));
+        let mut keys = Vec::new();
+        for (index, value) in serde_json::from_slice::<KeySet>(json)?.keys.into_iter().enumerate() {
+            let jwk = serde_json::from_value::<Jwk>(value).map_err(jsonwebtoken::errors::Error::from);
+            match jwk.and_then(|jwk| is_signature_key(&jwk).then(|| VerificationKey::convert_jwk(&jwk)).transpose()) {
+                Ok(key) => keys.extend(key),
+                Err(error) => tracing::warn!(index, error = ?error.to_string(), "skipping a key of the MQTT key set"),
+            }
+        }
         if keys.len() > MAX_KEY_COUNT {
             return Err(io::Error::other(format!("it has {} keys, and the limit is {MAX_KEY_COUNT}", keys.len())));
         }
-        let keys = keys.iter().enumerate().map(|(index, jwk)| {
-            VerificationKey::convert_jwk(jwk)
-                .map_err(|error| io::Error::other(format!("signature key {index}: {error}")))
-        });
-        keys.collect::<Result<_, _>>().map(Self::Keys)
+        Ok(Self::Keys(keys))
+    }
+
+    /// Takes over what the previous key set has learned of its issuers' clocks.
+    pub(crate) fn inherit_clock_leads(&self, previous: &Self) {
+        let (Self::Keys(keys), Self::Keys(previous_keys)) = (self, previous) else { return };
+        for key in keys {
+            let leads = previous_keys.iter().filter(|other| other.id == key.id);
+            let lead_ms = leads.map(|other| other.clock_lead_ms.load(Ordering::Relaxed)).max();
+            key.clock_lead_ms.store(lead_ms.unwrap_or(0), Ordering::Relaxed);
+        }
     }
 
     /// Returns the rights of the client with `password` at the Unix time `time_ms`.
@@ -124,7 +160,7 @@ impl Authenticator {
         Reason::NotAuthorized.require(!keys.is_empty(), format_args!("the node has no key; see --mqtt-jwks"))?;
         let token = password.ok_or_else(|| Reason::NotAuthorized.with_message("the password must be a JWT"))?;
         let refuse = |cause: &str| Reason::BadPassword.with_message(format!("the token is refused: {cause}"));
-        let grant = verify_token(keys, token.trim_ascii()).map_err(|error| match error.kind() {
+        let (grant, key) = verify_token(keys, token.trim_ascii()).map_err(|error| match error.kind() {
             ErrorKind::ExpiredSignature => refuse("it has expired"),
             ErrorKind::ImmatureSignature => refuse("its `nbf` is in the future"),
             ErrorKind::InvalidSignature => refuse("no key of this node has signed it"),
@@ -138,22 +174,28 @@ impl Authenticator {
             Err(refuse(&format!("its `sub` must have 1 to {MAX_USER_BYTES} bytes without control characters")))
         } else if !grant.publish.iter().chain(&grant.subscribe).all(|filter| is_valid_filter(filter)) {
             Err(refuse("its `publish` and `subscribe` must be lists of topic filters"))
+        } else if grant.get_issue_time_ms() > time_ms + CLOCK_TOLERANCE_SECONDS * 1000 {
+            Err(refuse("its `iat` is in the future; expected seconds since 1970"))
         } else if grant.max_rate == 0 {
             Err(refuse("its `max_rate` must be at least 1"))
         } else {
-            Ok(grant)
+            Ok(key.correct_issue_time(grant, time_ms))
         }
     }
 }
 
-fn verify_token(keys: &[VerificationKey], token: &[u8]) -> jsonwebtoken::errors::Result<Grant> {
+fn verify_token<'a>(
+    keys: &'a [VerificationKey],
+    token: &[u8],
+) -> jsonwebtoken::errors::Result<(Grant, &'a VerificationKey)> {
     let header = jsonwebtoken::decode_header(token)?;
     let candidates = keys.iter().filter(|key| {
         key.validation.algorithms.contains(&header.alg)
             && (key.id.is_none() || header.kid.is_none() || key.id == header.kid)
     });
-    let mut results = candidates.map(|key| jsonwebtoken::decode(token, &key.key, &key.validation));
+    let mut results =
+        candidates.map(|key| jsonwebtoken::decode(token, &key.key, &key.validation).map(|data| (data.claims, key)));
     let result =
         results.find(|result| !result.as_ref().is_err_and(|error| *error.kind() == ErrorKind::InvalidSignature));
-    Ok(result.unwrap_or_else(|| Err(ErrorKind::InvalidSignature.into()))?.claims)
+    result.unwrap_or_else(|| Err(ErrorKind::InvalidSignature.into()))
 }

@@ -1,6 +1,7 @@
 //! The listeners and the threads.
 
 mod client;
+mod key_file;
 mod registry;
 mod transport;
 mod websocket;
@@ -9,18 +10,19 @@ use crate::connection::Policy;
 use crate::refusal::Refusal;
 use crate::token::Authenticator;
 use crate::topic::{RESERVED_PREFIX, is_valid_topic};
-use listcast_node::Node;
+use key_file::KeyFile;
+use listcast_node::{Node, isolate_panics};
 use listcast_tls::TlsAcceptor;
 use parking_lot::RwLock;
 use registry::Registry;
 use rustix::process::{Resource, getrlimit};
-use std::io::{self, Read};
+use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs::File, thread};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
@@ -32,7 +34,6 @@ const MAX_THREAD_COUNT: usize = 4;
 const MAX_HANDSHAKE_COUNT: u64 = 4096;
 /// If none of them ends within this time, they count as stalled.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_KEY_FILE_BYTES: u64 = 1 << 20;
 /// The interval at which the key file and the cluster's settings are read.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
@@ -60,6 +61,7 @@ pub struct MqttListeners {
     /// Each has whether it is for WebSocket.
     listeners: Vec<(std::net::TcpListener, bool)>,
     authenticator: Authenticator,
+    key_file: Option<KeyFile>,
     options: MqttOptions,
 }
 
@@ -85,18 +87,6 @@ struct ServerState {
     eviction: Notify,
 }
 
-fn read_key_file(path: &Path) -> io::Result<Vec<u8>> {
-    let mut json = Vec::new();
-    File::open(path)?.take(MAX_KEY_FILE_BYTES + 1).read_to_end(&mut json)?;
-    let is_within_limit = json.len() as u64 <= MAX_KEY_FILE_BYTES;
-    is_within_limit.then_some(json).ok_or_else(|| io::Error::other(format!("it exceeds {MAX_KEY_FILE_BYTES} bytes")))
-}
-
-fn load_keys(path: &Path) -> io::Result<Authenticator> {
-    let result = read_key_file(path).and_then(|json| Authenticator::parse_key_set(&json));
-    result.map_err(|error| io::Error::other(format!("cannot read the JSON Web Key Set {path:?}: {error}")))
-}
-
 fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let listener = std::net::TcpListener::bind(address)?;
     listener.set_nonblocking(true)?;
@@ -113,9 +103,13 @@ impl MqttListeners {
         {
             return Err(io::Error::other(format!("the MQTT prefix must be a topic that ends with /, got {prefix:?}")));
         }
+        let mut key_file = None;
         let authenticator = match (&options.key_file, options.is_anonymous) {
             (Some(_), true) => return Err(io::Error::other("--mqtt-jwks and --mqtt-anonymous exclude each other")),
-            (Some(path), false) => load_keys(path)?,
+            (Some(path), false) => KeyFile::open(path.clone()).map(|(file, keys)| {
+                key_file = Some(file);
+                keys
+            })?,
             (None, true) => Authenticator::Anonymous,
             (None, false) => {
                 tracing::warn!("every MQTT client is refused; pass --mqtt-jwks, or --mqtt-anonymous for development");
@@ -128,7 +122,7 @@ impl MqttListeners {
             let describe_error = |error| io::Error::other(format!("cannot bind the MQTT address {address}: {error}"));
             Some(bind_listener(address).map(|listener| (listener, is_websocket)).map_err(describe_error))
         });
-        Ok(Self { listeners: listeners.collect::<Result<_, _>>()?, authenticator, options })
+        Ok(Self { listeners: listeners.collect::<Result<_, _>>()?, authenticator, key_file, options })
     }
 
     /// Returns the bound address for WebSocket or for TCP.
@@ -138,8 +132,8 @@ impl MqttListeners {
 
     /// Serves the devices of `node`. With `tls_acceptor`, both listeners serve only TLS.
     pub fn start_server(self, node: Node, tls_acceptor: Option<TlsAcceptor>) -> io::Result<MqttServer> {
-        let Self { listeners, authenticator, options } = self;
-        let MqttOptions { topic_prefix, max_keep_alive_seconds, key_file, .. } = options;
+        let Self { listeners, authenticator, key_file, options } = self;
+        let MqttOptions { topic_prefix, max_keep_alive_seconds, .. } = options;
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let state = Arc::new(ServerState {
             node,
@@ -164,7 +158,8 @@ impl MqttListeners {
             let listener = (workers[0].enter(), TcpListener::from_std(listener)?).1;
             workers[0].spawn(accept_clients(state.clone(), listener, is_websocket, workers.clone()));
         }
-        workers[0].spawn(follow_settings(state.clone(), key_file));
+        key_file.map(|file| file.follow_changes(Arc::downgrade(&state))).transpose()?;
+        workers[0].spawn(follow_settings(state.clone()));
         workers[0].spawn(async move {
             loop {
                 sleep(CLEANUP_INTERVAL).await;
@@ -193,7 +188,11 @@ async fn accept_clients(state: Arc<ServerState>, listener: TcpListener, is_webso
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
                 let permit = state.reserve_handshake().await;
-                worker.spawn(client::serve_client(state.clone(), Socket { stream, is_websocket }, permit));
+                worker.spawn(isolate_panics(client::serve_client(
+                    state.clone(),
+                    Socket { stream, is_websocket },
+                    permit,
+                )));
             }
             Err(error) => {
                 error_count += 1;
@@ -206,19 +205,10 @@ async fn accept_clients(state: Arc<ServerState>, listener: TcpListener, is_webso
     }
 }
 
-async fn follow_settings(state: Arc<ServerState>, key_file: Option<PathBuf>) {
-    let mut last_error = None;
+async fn follow_settings(state: Arc<ServerState>) {
     loop {
         sleep(REFRESH_INTERVAL).await;
         drop(state.refresh_policy().await);
-        let Some(path) = key_file.clone() else { continue };
-        match tokio::task::spawn_blocking(move || load_keys(&path)).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok(authenticator) => (*state.authenticator.write(), last_error) = (authenticator.into(), None),
-            Err(error) if last_error.replace(error.to_string()) != last_error => {
-                tracing::warn!(%error, "keeping the previous keys for MQTT");
-            }
-            Err(_) => {}
-        }
     }
 }
 

@@ -1,0 +1,100 @@
+"""A change of the key set, a kick and a revocation take effect."""
+
+import json
+import time
+
+import jwt
+import pytest
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
+
+from harness import build_shim, poll_until, require, wait_until
+from harness.mqtt import Issuer, MqttClient, add_edge
+
+# While the file exists, `pthread_create` fails as it does at systemd's `TasksMax`, `pids.max` or `RLIMIT_NPROC`.
+THREAD_LIMIT_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <unistd.h>
+int pthread_create(void *thread, const void *attributes, void *(*function)(void *), void *argument) {
+    int (*next)(void *, const void *, void *(*)(void *), void *) = dlsym(RTLD_NEXT, "pthread_create");
+    return access(getenv("THREAD_LIMIT_FILE"), F_OK) == 0 ? EAGAIN : next(thread, attributes, function, argument);
+}
+"""
+
+
+@pytest.fixture
+def issuer(tmp_path):
+    return Issuer(tmp_path / "keys.json")
+
+
+@pytest.fixture
+def edge(start_cluster, issuer):
+    return add_edge(start_cluster(init_arguments=["--replicas", "1"]), "--mqtt-jwks", issuer.key_file)
+
+
+def rotate_keys(issuer, other_keys=()):
+    next_issuer = Issuer(issuer.key_file.with_name("next.json"))
+    keys = [*other_keys, *json.loads(next_issuer.key_file.read_text())["keys"]]
+    next_issuer.key_file.write_text(json.dumps({"keys": keys}))
+    next_issuer.key_file.replace(issuer.key_file)
+    return next_issuer
+
+
+def assert_rotation(edge, issuer, next_issuer):
+    assert poll_until(lambda: MqttClient(edge, "a", next_issuer.create_token("bob")).code == 0, 20, 0.5)
+    assert MqttClient(edge, "a", issuer.create_token("bob")).code == 0x86
+
+
+def test_key_set_applies_without_its_unsupported_keys(edge, issuer):
+    rsa_key = jwt.algorithms.RSAAlgorithm.to_jwk(rsa.generate_private_key(65537, 2048).public_key(), as_dict=True)
+    ec_key = jwt.algorithms.ECAlgorithm.to_jwk(ec.generate_private_key(ec.SECP521R1()).public_key(), as_dict=True)
+    other_keys = [rsa_key | {"alg": "RSA-OAEP", "key_ops": ["wrapKey"]}, ec_key | {"alg": "ES512"}, {"kty": "new"}, 1]
+    next_issuer = rotate_keys(issuer, other_keys)
+    assert_rotation(edge, issuer, next_issuer)
+    edge.cluster.restart_nodes([edge])
+    assert_rotation(edge, issuer, next_issuer)
+
+
+def test_keys_and_kicks_apply_after_a_thread_limit(start_cluster, issuer):
+    cluster = start_cluster(3)
+    limit_file = cluster.directory / "thread-limit"
+    cluster.environment = build_shim(THREAD_LIMIT_SOURCE) | {"THREAD_LIMIT_FILE": str(limit_file)}
+    edge = add_edge(cluster, "--mqtt-jwks", issuer.key_file, is_storage=False)
+    limit_file.touch()
+    time.sleep(3)
+    limit_file.unlink()
+    device = MqttClient(edge, "phone", issuer.create_token("alice"))
+    require(device.code == 0, "the node does not serve")
+    cluster.nodes[0].run_command("user", "kick", "alice")
+    assert_rotation(edge, issuer, rotate_keys(issuer))
+    assert device.wait_for_disconnect() == 0x87
+
+
+def test_kick_covers_the_tokens_of_an_issuer_whose_clock_is_ahead(edge, issuer):
+    def create_token(lead_s=5):
+        return issuer.create_token("alice", iat=time.time() + lead_s)
+
+    client = MqttClient(edge, "phone", token := create_token())
+    require(client.code == 0, "the token is refused")
+    edge.run_command("user", "kick", "alice")
+    assert poll_until(lambda: client.paho.socket() is None, 20)
+    time.sleep(5)
+    codes = [MqttClient(edge, "laptop", next_token).code for next_token in (token, create_token(), create_token(600))]
+    assert codes == [0x87, 0, 0x86]
+
+
+@pytest.mark.parametrize("command", ["revoke", "decommission"])
+def test_removed_device_receives_no_later_message(edge, issuer, command):
+    edge.create_group("room", [])
+    device = MqttClient(edge, "phone", issuer.create_token())
+    require([device.subscribe(topic) for topic in ["room", "$listcast/gap"]] == [1, 1], "a subscription was refused")
+    edge.save_message("room", "before")
+    device.assert_messages([("room", "before")])
+    (device_id,) = edge.get_cursors("room")
+    edge.run_command("peer", command, device_id)
+    wait_until(lambda: not edge.get_cursors("room"), "the removal of the device from the member list")
+    edge.save_message("room", "after")
+    time.sleep(3)
+    assert [message.payload for message in device.messages.queue if message.topic == "room"] == []
