@@ -262,6 +262,22 @@ def test_ack_passes_no_unprocessed_membership_event(environment, indexes, expect
     assert types == [*expected_types, "left"]
 
 
+@pytest.mark.parametrize("op", ["send", "receipts"])
+def test_later_call_waits_for_ack_durably(environment, op):
+    client, group = environment.connect_client(), environment.group
+    # A message counts as its payload plus 32 bytes.
+    environment.node.create_group(group, [environment.node], max_bytes=3 * 33)
+    for _ in range(3):
+        get_result(client.start_send(group, "x"))
+    with environment.proxy.request_lock:
+        ack = client.start_call("ack_durably", group=group, sequence=3)
+        call = client.start_send(group, "x") if op == "send" else client.start_call(op, group=group, sequence=3)
+        client.call("connection_state")
+    get_result(ack)
+    result = get_result(call)
+    assert result == 4 if op == "send" else result["pending"] == []
+
+
 def test_ack_durably_lets_a_shared_group_move(environment):
     first, second = environment.connect_client(), environment.connect_client()
     groups = [environment.group, f"{environment.group}-other"]

@@ -95,7 +95,11 @@ impl Member {
         self.outbox.statistics.call_count += 1;
         if let Operation::Ack { sequence, event_id } = request.operation {
             let deadline = context.now + request.timeout;
-            return self.inbox.ack_durably(context, token, deadline, &request.group, (sequence, event_id));
+            self.inbox.ack_durably(context, token, deadline, &request.group, (sequence, event_id));
+            if self.inbox.is_ack_waiting(token) {
+                self.calls.add_ack_barrier(token, request);
+            }
+            return;
         }
         if let Operation::SendTransient { .. } = request.operation {
             return self.calls.submit_transient(context, token, request);
@@ -292,6 +296,9 @@ impl Member {
             self.calls.submit_request(context, &mut self.outbox, token, request);
         }
         self.inbox.flush(context, &mut self.outbox, sink);
+        while let Some(token) = self.inbox.poll_ended_ack() {
+            self.calls.remove_ack_barrier(context, &mut self.outbox, token);
+        }
         while let Some((_, token, group)) = self.destination_requests.pop_front_if(|request| request.0 <= context.now) {
             let message = format!("the shard of group {group:?} did not answer within {DESTINATIONS_TIMEOUT:?}");
             self.destination_results.push_back((token, Err(OperationError::refused(ErrorCode::Unavailable, message))));

@@ -1,6 +1,7 @@
 //! The calls in flight: numbering, transmission within each shard's credit, retries, timeouts and the sender's fan-out.
 
 mod abandoned_calls;
+mod ack_barriers;
 mod backlogs;
 mod base_latency;
 mod errors;
@@ -137,6 +138,7 @@ pub(crate) struct Calls {
     refusal_lines: LineLimiter,
     slow_call_lines: LineLimiter,
     session_counters: session_counters::SessionCounters,
+    ack_barriers: ack_barriers::AckBarriers,
     pub transients: transients::TransientSends,
     pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
 }
@@ -169,7 +171,8 @@ impl Calls {
             window.silence.get_or_insert_with(|| Silence::new(context.now));
         }
         let is_held = call.is_held(context.now, window.silence.as_ref())
-            || self.transients.holds_call(self.last_id, &call.request);
+            || self.transients.holds_call(self.last_id, &call.request)
+            || self.ack_barriers.holds_call(self.last_id, &call.request);
         if self.insert_call(context, outbox, (self.last_id, shard), call) == 1 && has_reserve && !is_held {
             return self.transmit_next_call(context, outbox, &group);
         }
@@ -302,8 +305,8 @@ impl Calls {
                     self.fail_call(id, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into())
                 }
                 None if is_too_late => self.fail_call(id, ErrorCode::Unavailable, describe_timeout(context, request)),
-                // The end of those sends schedules the group again.
-                _ if self.transients.holds_call(id, request) => continue,
+                // The end of those sends or acks schedules the group again.
+                _ if self.transients.holds_call(id, request) || self.ack_barriers.holds_call(id, request) => continue,
                 _ if self.pending[id].is_held(context.now, window.silence.as_ref()) => {
                     self.hold_group(context, outbox, group);
                     continue;

@@ -182,8 +182,8 @@ impl Calls {
         }
     }
 
-    /// Transmits the calls of `group` that no send holds back any more.
-    fn release_calls(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
+    /// Transmits the calls of `group` that no send or ack holds back any more.
+    pub(super) fn release_calls(&mut self, context: &Context, outbox: &mut Outbox, group: &GroupName) {
         if let Some(shard) = self.queues.get(group).map(|queue| queue.shard) {
             self.schedule_group(group);
             self.fill_window(context, outbox, shard);

@@ -44,6 +44,8 @@ pub(super) struct AckWaits {
     round_keys: Vec<Key>,
     deadlines: Timers<u64>,
     results: VecDeque<(u64, Result<Response, OperationError>)>,
+    /// The tokens that have left `durable_acks`.
+    ended_tokens: Vec<u64>,
     /// The durable acks of groups in which this peer is owed nothing. They change no cursor, and the shard names the cause.
     void_acks: Vec<(u64, Request)>,
 }
@@ -75,6 +77,7 @@ impl AckWaits {
         let ack = self.durable_acks.remove(&token)?;
         self.targets.remove(&(ack.key, token));
         self.deadlines.cancel(&token);
+        self.ended_tokens.push(token);
         Some(ack)
     }
 }
@@ -191,6 +194,7 @@ impl Inbox {
         for ((_, token), _) in self.waits.targets.extract_if((key, 0)..=(key, u64::MAX), is_saved) {
             if let Some(DurableAck { ack, .. }) = self.waits.durable_acks.remove(&token) {
                 self.waits.deadlines.cancel(&token);
+                self.waits.ended_tokens.push(token);
                 let sequence = membership.find_skipped_range(ack.0).map_or(ack.0, |range| range.0.saturating_sub(1));
                 self.waits.results.push_back((token, Ok(Response::Acked { sequence })));
             }
@@ -252,6 +256,16 @@ impl Inbox {
     /// Returns the next result of [`Self::ack_durably`].
     pub fn poll_ack_result(&mut self) -> Option<(u64, Result<Response, OperationError>)> {
         self.waits.results.pop_front()
+    }
+
+    /// Returns whether the durable ack `token` has neither a result nor a call yet.
+    pub fn is_ack_waiting(&self, token: u64) -> bool {
+        self.waits.durable_acks.contains_key(&token)
+    }
+
+    /// Returns a token for which [`Self::is_ack_waiting`] has ceased to hold.
+    pub fn poll_ended_ack(&mut self) -> Option<u64> {
+        self.waits.ended_tokens.pop()
     }
 
     /// Returns a durable ack whose result has to come from its shard.
