@@ -34,17 +34,23 @@ struct Query {
 /// Requests that are repeated until they yield a `T` or time out.
 pub(crate) struct Queries<T> {
     pending: Vec<Query>,
+    command_count: u64,
     results: VecDeque<(u64, Result<T, QueryError>)>,
 }
 
 impl<T: Clone> Queries<T> {
     pub fn new() -> Self {
-        Self { pending: Vec::new(), results: VecDeque::new() }
+        Self { pending: Vec::new(), command_count: 0, results: VecDeque::new() }
     }
 
-    pub fn start_query(&mut self, now: Time, token: u64, request: ToController) {
+    pub fn start_query(&mut self, now: Time, token: u64, mut request: ToController) {
         if self.pending.len() == MAX_PENDING_COUNT {
             return self.results.push_back((token, Err(QueryError::TooManyPending)));
+        }
+        // The controllers need growing numbers to tell a late copy from a new command, and callers choose their tokens freely.
+        if let ToController::Command { token: number, .. } = &mut request {
+            self.command_count += 1;
+            *number = self.command_count;
         }
         self.pending.push(Query { token, request, retry: Retry::new(now), deadline: now + QUERY_TIMEOUT });
     }

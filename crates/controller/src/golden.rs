@@ -185,6 +185,7 @@ fn create_lines() -> Vec<Line> {
         site_distances: [((SiteId(0), SiteId(1)), 80)].into(),
         host_names: vec![(PeerIndex(6), "host".into())],
         refused_commands: refusals.collect(),
+        accepted_commands: vec![([9; 32], 44)],
         recently_slow_hosts: Some(vec![listcast_directory::HostId(43)]),
         creates_storage_peers: Some(true),
         lifecycle: Some(crate::lifecycle::LifecycleUpdate {

@@ -19,10 +19,15 @@ use std::sync::Arc;
 const MAX_COUNTER: u64 = 1 << 63;
 
 const MAX_REFUSED_COMMAND_COUNT: usize = 4096;
+const MAX_ACCEPTED_COMMAND_COUNT: usize = 4096;
+const MAX_COMMAND_FLOOR_COUNT: usize = 16_384;
 
 /// Refusals, oldest first, by the exchange key of the sender's process, its token and its command. A retransmission must
 /// not take effect after its sender has reported the refusal, under any leader.
 pub(crate) type RefusedCommands = Vec<(([u8; 32], u64, OperatorCommand), CommandError)>;
+
+/// The exchange key of the sender's process, and its token, which grows with each command.
+pub(crate) type CommandId = ([u8; 32], u64);
 
 /// The round-trip time in milliseconds between two sites, the lower ID first.
 pub(crate) type SiteDistances = BTreeMap<(SiteId, SiteId), u32>;
@@ -52,6 +57,9 @@ pub(crate) struct Batch {
     /// `Some(true)` creates [`Tables::storage_peers`]. It needs protocol version 6.
     #[n(8)]
     pub creates_storage_peers: Option<bool>,
+    /// Empty until protocol version 6 is active.
+    #[cbor(n(9), with = "as_positional", default)]
+    pub accepted_commands: Vec<CommandId>,
 }
 
 impl Batch {
@@ -95,6 +103,51 @@ pub(crate) struct Tables {
     /// Includes each peer that has ever had storage. Absent until protocol version 6 is active.
     #[n(8)]
     pub storage_peers: Option<BTreeSet<PeerId>>,
+    /// The last commands that have succeeded. Empty until protocol version 6 is active, like the next field.
+    #[cbor(n(9), with = "as_positional", default)]
+    pub accepted_commands: Vec<CommandId>,
+    /// The highest token of each process whose result has been forgotten. The last one that was raised comes last.
+    #[cbor(n(10), with = "as_positional", default)]
+    pub command_floors: Vec<CommandId>,
+}
+
+fn drain_oldest<T>(items: &mut Vec<T>, max_count: usize) -> std::vec::Drain<'_, T> {
+    items.drain(..items.len().saturating_sub(max_count))
+}
+
+impl Tables {
+    fn record_commands(&mut self, batch: &Batch, keeps_floors: bool) {
+        self.refused_commands.extend(&batch.refused_commands);
+        self.accepted_commands.extend(&batch.accepted_commands);
+        let refused = drain_oldest(&mut self.refused_commands, MAX_REFUSED_COMMAND_COUNT);
+        let accepted = drain_oldest(&mut self.accepted_commands, MAX_ACCEPTED_COMMAND_COUNT);
+        for (key, token) in refused.map(|((key, token, _), _)| (key, token)).chain(accepted).filter(|_| keeps_floors) {
+            let index = self.command_floors.iter().rposition(|floor| floor.0 == key);
+            let floor = index.map_or(token, |index| self.command_floors.remove(index).1.max(token));
+            self.command_floors.push((key, floor));
+        }
+        drain_oldest(&mut self.command_floors, MAX_COMMAND_FLOOR_COUNT);
+    }
+
+    /// Returns the answer to a command that `self` or `batch` may have decided already. It must not be decided again.
+    pub fn find_command_result(
+        &self,
+        batch: &Batch,
+        request @ (key, token, _): ([u8; 32], u64, OperatorCommand),
+    ) -> Option<Result<(), CommandError>> {
+        let mut refusals = self.refused_commands.iter().chain(&batch.refused_commands);
+        if let Some(&(_, error)) = refusals.find(|(refused, _)| *refused == request) {
+            return Some(Err(error));
+        }
+        if self.accepted_commands.iter().chain(&batch.accepted_commands).any(|&id| id == (key, token)) {
+            return Some(Ok(()));
+        }
+        // The sender reports this error as an unknown outcome.
+        self.command_floors
+            .iter()
+            .any(|floor| floor.0 == key && token <= floor.1)
+            .then_some(Err(CommandError::Conflict))
+    }
 }
 
 /// Everything that the controllers replicate.
@@ -197,8 +250,7 @@ impl State {
         for &(index, is_full) in &batch.storage_changes {
             _ = if is_full { tables.full_peers.insert(index) } else { tables.full_peers.remove(&index) };
         }
-        tables.refused_commands.extend(&batch.refused_commands);
-        tables.refused_commands.drain(..tables.refused_commands.len().saturating_sub(MAX_REFUSED_COMMAND_COUNT));
+        tables.record_commands(batch, self.directory.is_version_6_active());
         tables.site_distances.extend(&batch.site_distances);
         batch.recently_slow_hosts.iter().for_each(|hosts| tables.recently_slow_hosts.clone_from(hosts));
         tables.host_names.resize(self.directory.index_limit() as usize, CompactString::default());

@@ -1,7 +1,7 @@
 //! The operators' commands.
 
+use super::Leader;
 use super::drains::RemainingHosts;
-use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::state::{State, find_peer};
 use listcast_directory::control::{CommandError, FromController, OperatorCommand, SettingsChange};
 use listcast_directory::{AcceptedLoss, Change, DeltaError, Directory, PeerRecord, PeerState, ProtocolVersion};
@@ -20,16 +20,14 @@ fn check_pending_count(directory: &Directory) -> Result<(), CommandError> {
 impl Leader {
     /// Plans the queued commands. It runs while the draft has no pending change.
     pub(super) fn plan_commands(&mut self, state: &State, voters: &[PeerId]) -> Result<(), DeltaError> {
-        self.prioritize_refused_commands(state);
         for (sender, token, command) in self.take_ready_commands(state, voters) {
             // The check of a removal must see the removals before it.
             self.draft.apply_changes()?;
             let request = (sender.exchange_key, token, command);
-            let mut refusals = state.tables.refused_commands.iter().chain(&self.draft.batch.refused_commands);
-            let earlier_error = refusals.find(|(refused, _)| *refused == request).map(|&(_, error)| error);
+            let earlier_result = state.tables.find_command_result(&self.draft.batch, request);
             let no_change = SettingsChange::default();
             let result = match command {
-                _ if let Some(error) = earlier_error => Err(error),
+                _ if let Some(result) = earlier_result => result,
                 _ if self.draft.directory.is_revoked(&sender.peer_id) => Err(CommandError::SenderRevoked),
                 OperatorCommand::Revoke { peer_id } => self.revoke_peer(peer_id, voters),
                 OperatorCommand::Decommission { peer_id } => self.decommission_peer(peer_id, voters),
@@ -65,10 +63,13 @@ impl Leader {
                     self.shards.force_recovery(&mut self.draft, shard, epoch, loss).ok_or(CommandError::Conflict)
                 }
             };
-            if let (Err(error), None) = (result, earlier_error)
-                && command != OperatorCommand::FinishDrain
-            {
-                self.draft.batch.refused_commands.push((request, error));
+            match result {
+                _ if earlier_result.is_some() || command == OperatorCommand::FinishDrain => {}
+                Err(error) => self.draft.batch.refused_commands.push((request, error)),
+                Ok(()) if state.directory.is_version_6_active() => {
+                    self.draft.batch.accepted_commands.push((sender.exchange_key, token))
+                }
+                Ok(()) => {}
             }
             self.draft.send_message(sender, FromController::CommandResult { token, command, result });
         }
@@ -112,16 +113,6 @@ impl Leader {
         let revision = self.draft.directory.tenancy().revision();
         self.draft.changes.extend((revision > 0).then_some(Change::ConfirmTenancy { revision }));
         Ok(())
-    }
-
-    /// Moves the copies of refused commands to the front of a long queue, whose other refusals would evict their records.
-    fn prioritize_refused_commands(&mut self, state: &State) {
-        if self.deferred.is_empty() && self.commands.len() > MAX_BATCH_ITEM_COUNT {
-            let refused =
-                FxHashSet::from_iter(state.tables.refused_commands.iter().map(|&((key, token, _), _)| (key, token)));
-            (self.commands.make_contiguous())
-                .sort_by_cached_key(|(sender, token, _)| !refused.contains(&(sender.exchange_key, *token)));
-        }
     }
 
     /// If too few hosts are live for the shards to change their configurations, stops counting the storage processes

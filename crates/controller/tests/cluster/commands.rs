@@ -114,6 +114,27 @@ fn retransmission_that_waits_behind_more_refusals_than_are_recorded_has_no_effec
 }
 
 #[test]
+fn late_copy_of_a_command_has_no_effect_however_many_commands_have_followed() {
+    for (was_accepted, other_count) in [(true, 0), (true, 5000), (false, 5000)] {
+        let mut cluster = Cluster::start_settled(1, 3, 1);
+        let leader = cluster.find_leader().unwrap();
+        let mut submit_change = |tokens: std::ops::Range<u64>, hours: [u64; 2]| {
+            let [expected_retention, retention] = hours.map(Duration::from_hours);
+            let command = OperatorCommand::SetRetention { retention, expected_retention };
+            tokens.for_each(|token| cluster.send_request(leader, ToController::Command { token, command }));
+            cluster.run_for(Duration::from_secs(5));
+            cluster.directory.settings().retention.as_secs() / 3600
+        };
+        let expected_hours = if was_accepted { 24 } else { 1 };
+        let hours = submit_change(0..1, [expected_hours, 2]);
+        assert_eq!(hours == 2, was_accepted);
+        submit_change(1..1 + other_count, if was_accepted { [2, 2] } else { [5, 6] });
+        submit_change(9000..9001, [hours, expected_hours]);
+        assert_eq!(submit_change(0..1, [expected_hours, 2]), expected_hours, "{was_accepted}, {other_count}");
+    }
+}
+
+#[test]
 fn next_leader_repeats_a_refusal() {
     let mut cluster = Cluster::start_settled(1, 5, 1);
     let leader = cluster.find_leader().unwrap();
