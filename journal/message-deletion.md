@@ -7,7 +7,7 @@ A chat must be able to remove one message: hidden from every reader at once, and
 The entry `DeleteMessage` puts a *tombstone*, the message without its payload, into the group's record. Reads prefer it to any row or extent, so hiding depends on no disk and no holder. It goes when the message is trimmed.
 The row is dead from then on, and `is_sealable` is false, so no later segment has the message.
 
-A member may have buffered the payload. Each status lists the deleted sequences above the member's ack, and the member masks them, also if they arrive later. Beyond 256, a version number makes it drop the older part of its buffer and fetch it again.
+A member may have buffered the payload. Each status lists the deleted sequences above the member's ack, and the member erases them, also if they arrive later. Beyond 256, a version number makes it drop the older part of its buffer and fetch it again. See [the notices](deletion-notices.md).
 
 ## Erasing
 

@@ -4,7 +4,7 @@ use crate::connection::Connection;
 use crate::requests::LOCAL_ID;
 use crate::{ConnectionId, Dispatcher, Stream};
 use listcast_frames::{MessageItem, Reply, ServerItem};
-use listcast_group::{Event, EventRef, EventSink, GroupName, OperationError};
+use listcast_group::{Event, EventRef, EventSink, GroupName, OperationError, Sequence};
 use listcast_session::{Adapter, Output};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -22,6 +22,8 @@ pub trait EventQueue: Send + Sync {
     fn has_room(&self) -> bool;
     /// Appends an event, after [`Self::has_room`].
     fn push_event(&mut self, event: Event);
+    /// See [`EventSink::erase_payloads`].
+    fn erase_payloads(&mut self, group: &GroupName, sequences: &[Sequence], outdated_sequence: Sequence) -> Option<Sequence>;
     /// Ends the subscription.
     fn end_with(self: Box<Self>, error: OperationError);
 }
@@ -140,6 +142,12 @@ impl<S: Stream> EventSink for Dispatcher<S> {
     #[inline]
     fn push_event(&mut self, _: ConnectionId, event: EventRef<'_>) -> bool {
         self.sessions.push_event(&mut self.clients, event)
+    }
+
+    /// A connection's events are encoded, and count as sent.
+    fn erase_payloads(&mut self, group: &GroupName, sequences: &[Sequence], outdated_sequence: Sequence) -> Option<Sequence> {
+        let queues = self.clients.local_queues.values_mut();
+        queues.filter_map(|queue| queue.erase_payloads(group, sequences, outdated_sequence)).min()
     }
 
     fn is_falling_behind(&self) -> bool {

@@ -2,6 +2,8 @@
 
 use crate::Sequence;
 use crate::delivery::GroupStatus;
+use crate::protocol::Message;
+use bytes::Bytes;
 use listcast_wire::{Threshold, ThresholdKind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::borrow::Cow;
@@ -29,6 +31,13 @@ impl Deletions {
     pub fn find_outdated_sequence(&self, previous: Option<&Self>) -> Sequence {
         let is_changed = ![0, previous.map_or(0, |next| next.unlisted_version)].contains(&self.unlisted_version);
         self.sequences.first().filter(|_| is_changed).map_or(0, |first| first.saturating_sub(1))
+    }
+}
+
+impl Message {
+    /// Makes this a deleted message.
+    pub fn erase_payload(&mut self) {
+        (self.payload, self.is_deleted) = (Bytes::new(), true);
     }
 }
 

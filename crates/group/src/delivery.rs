@@ -46,7 +46,7 @@ pub struct GroupStatus {
 }
 
 /// A member's positions in one group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     /// The group.
     pub group: GroupName,
@@ -63,7 +63,13 @@ pub struct Report {
     pub wait_millis: Option<u64>,
     /// Whether the member has a backlog in this group, and either no room for live messages or a link that they nearly fill.
     pub declines_multicasts: bool,
+    /// The log index of the member's status, if that lists a deletion or a purge and protocol version 6 is active. Otherwise 0.
+    pub status_index: u64,
 }
+
+implement_extended_serde!(Report {
+    group, acknowledged, received, idle_millis, is_ignored, wait_millis, [declines_multicasts + status_index]
+});
 
 impl Report {
     /// Returns whether the member's old messages may expire, in a group with `retention_millis`.

@@ -81,6 +81,13 @@ pub trait EventSink {
     /// member then keeps the group's position, and writes no more until the driver resumes the subscriber.
     fn push_event(&mut self, subscriber: SubscriberId, event: EventRef<'_>) -> bool;
 
+    /// Marks the messages of `group` with the ascending `sequences` as deleted, as far as their subscriber has yet to take
+    /// them. If such a message up to `outdated_sequence` has a payload, drops it and the group's later events, and returns its
+    /// sequence. The member then writes those again.
+    fn erase_payloads(&mut self, _group: &GroupName, _sequences: &[Sequence], _outdated_sequence: Sequence) -> Option<Sequence> {
+        None
+    }
+
     /// Returns whether the subscribers read quickly, and events still wait for them.
     fn is_falling_behind(&self) -> bool {
         false

@@ -4,7 +4,7 @@ use crate::Node;
 use crate::inbox::Command;
 use listcast_connection::EventQueue;
 use listcast_frames::Subscribe;
-use listcast_group::{ErrorCode, Event, OperationError, SubscribeOptions, SubscriberId};
+use listcast_group::{ErrorCode, Event, GroupName, OperationError, Sequence, SubscribeOptions, SubscriberId};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -83,10 +83,6 @@ impl Subscription {
     ) -> Poll<Result<usize, OperationError>> {
         let buffer = &mut *self.state.buffer.lock();
         let event_count = limit.min(buffer.events.len());
-        if event_count == 0 {
-            buffer.application_waker = Some(context.waker().clone());
-            return buffer.end_error.clone().map_or(Poll::Pending, |error| Poll::Ready(Err(error)));
-        }
         for event in buffer.events.drain(..event_count) {
             if let Event::Joined { group, event_id, .. } | Event::Left { group, event_id, .. } = &event {
                 self.node.record_ack(group, 0, *event_id);
@@ -95,8 +91,13 @@ impl Subscription {
             }
             accept(event);
         }
+        // A deletion may have emptied a blocked buffer.
         if buffer.events.len() <= BUFFERED_EVENT_COUNT / 2 && std::mem::take(&mut buffer.is_blocked) {
             self.node.wake_event_loop();
+        }
+        if event_count == 0 {
+            buffer.application_waker = Some(context.waker().clone());
+            return buffer.end_error.clone().map_or(Poll::Pending, |error| Poll::Ready(Err(error)));
         }
         Poll::Ready(Ok(event_count))
     }
@@ -132,6 +133,25 @@ impl EventQueue for SubscriptionQueue {
             buffer.events.push_back(event);
             buffer.is_blocked = buffer.events.len() >= BUFFERED_EVENT_COUNT;
         });
+    }
+
+    fn erase_payloads(&mut self, name: &GroupName, sequences: &[Sequence], outdated_sequence: Sequence) -> Option<Sequence> {
+        let mut first_dropped = None;
+        self.0.buffer.lock().events.retain_mut(|event| match event {
+            Event::Message { group, sequence, payload, is_deleted, .. } if group == name => {
+                if sequences.binary_search(sequence).is_ok() {
+                    (*payload, *is_deleted) = (Default::default(), true);
+                } else if *sequence <= outdated_sequence && !*is_deleted {
+                    first_dropped.get_or_insert(*sequence);
+                }
+                first_dropped.is_none()
+            }
+            Event::Gap { group, .. } | Event::Joined { group, .. } | Event::Left { group, .. } => {
+                group != name || first_dropped.is_none()
+            }
+            _ => true,
+        });
+        first_dropped
     }
 
     fn end_with(self: Box<Self>, error: OperationError) {

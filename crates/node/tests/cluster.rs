@@ -52,6 +52,34 @@ async fn subscription_is_exclusive_until_taken_over_or_dropped() {
     assert_eq!(node.send(&group, "late").await.unwrap_err().outcome, Outcome::Refused);
 }
 
+/// The second case has more deletions than a status lists.
+#[tokio::test]
+async fn subscription_returns_no_payload_that_was_deleted_before_it_was_read() {
+    let mut cluster = TestCluster::create(1, 1);
+    cluster.add_node().await;
+    let node = &cluster.nodes[0];
+    for (name, deleted) in [("few", 5..=6), ("many", 5..=304)] {
+        let group = cluster.create_group(name).await;
+        let mut subscription = node.subscribe_prefix(name, SubscribeOptions::default()).await.unwrap();
+        send_messages(node, &group, 1..=1100).await;
+        for sequence in deleted.clone().rev() {
+            node.delete_message(&group, sequence).await.unwrap();
+        }
+        // The answer to a later call follows the last notice.
+        send_messages(node, &group, 1101..=1101).await;
+        for expected_sequence in 0..=1101 {
+            match run_with_timeout(subscription.recv()).await.unwrap() {
+                Event::Message { sequence, payload, is_deleted, .. } => {
+                    let is_expected = deleted.contains(&sequence);
+                    assert_eq!((sequence, is_deleted, payload.is_empty()), (expected_sequence, is_expected, is_expected));
+                }
+                event => assert!(expected_sequence == 0 && matches!(event, Event::Joined { .. }), "{event:?}"),
+            }
+        }
+    }
+    cluster.abort_nodes().await;
+}
+
 #[tokio::test]
 async fn send_with_a_repeated_key_takes_effect_once_across_a_restart() {
     let mut cluster = TestCluster::start(3).await;

@@ -137,11 +137,12 @@ impl Stream {
         let head_sequence = if interval.is_open() { route.head.last_sequence } else { interval.get_last_sequence() };
         let limit = Some(limit.min(head_sequence)).filter(|&limit| after < limit)?;
         match (route.cache.find_next(after), find_gap(status, after)) {
+            // The cache may have a purged message for another device, and no status lists the deletion of an expired one.
+            (_, Some((through, reason))) => create_gap(through.min(limit), reason),
             (Some((through, Content::Message(message))), _) if through <= limit => {
                 let is_deleted = message.is_deleted || status.deletions.contains(message.sequence);
                 Some((through, self.select_message(message).filter(|_| !is_deleted)))
             }
-            (_, Some((through, reason))) => create_gap(through.min(limit), reason),
             (Some((through, Content::Lost)), _) => create_gap(through.min(limit), GapReason::Lost),
             (Some((through, _)), _) => Some((through.min(limit), None)),
             (None, None) if link.window.has_room() => {

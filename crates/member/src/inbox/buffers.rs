@@ -260,6 +260,22 @@ impl MessageBuffers {
         }
     }
 
+    /// Marks the message `sequence` as deleted. If it is in the spool, its block is dropped, and must be fetched again.
+    pub fn erase_payload(&mut self, key: Key, sequence: Sequence) {
+        let is_kept = self.find_range(key, sequence).is_some_and(|(first, _)| first <= sequence);
+        match self.blocks.range_mut((key, sequence)..).next().filter(|_| is_kept) {
+            None => {}
+            Some((&end, Block { content: Content::Spooled(_), .. })) => self.remove_block(end),
+            Some((_, Block { content: Content::Resident(origin, messages), byte_count })) => {
+                if let Ok(index) = messages.binary_search_by_key(&sequence, |message| message.sequence) {
+                    *byte_count -= messages[index].payload.len();
+                    self.resident_bytes[*origin as usize] -= messages[index].payload.len();
+                    messages[index].erase_payload();
+                }
+            }
+        }
+    }
+
     /// Drops the messages of a group up to `sequence`.
     pub fn discard_through(&mut self, key: Key, sequence: Sequence) {
         if self.find_range(key, 0).is_none_or(|(first, _)| sequence < first) {

@@ -2,7 +2,7 @@
 
 use super::Inbox;
 use super::buffers::Lookup;
-use super::membership::{RareFields, Step};
+use super::membership::Step;
 use super::table::Key;
 use crate::outbox::Outbox;
 use listcast_directory::Context;
@@ -107,6 +107,7 @@ impl Inbox {
     ) {
         self.table.entries[key].record_resumption(context.now);
         self.check_join(context, key);
+        self.erase_queued_payloads(sink, key);
         self.buffers.discard_through(key, self.table.entries[key].get_rare_fields().expired_through);
         let was_full = self.subscriber.is_some_and(|subscriber| subscriber.is_full);
         let (old_position, was_ignored) = (self.table.entries[key].delivered, self.is_ignored(key));
@@ -199,11 +200,6 @@ impl Inbox {
         else {
             return false;
         };
-        let RareFields { deletions, outdated_sequence, .. } = membership.get_rare_fields();
-        if outdated_sequence > 0 {
-            self.buffers.discard_through(key, outdated_sequence);
-            membership.update_rare_fields(|fields| fields.outdated_sequence = 0);
-        }
         let mut push_event = |event: EventRef| {
             if max_event_count == 0 || subscriber.is_full {
                 return false;
@@ -225,13 +221,7 @@ impl Inbox {
                     Lookup::Found(&Message { sequence, sender, ref key, ref payload, saved_at_ms, is_deleted })
                         if sequence <= last =>
                     {
-                        let is_deleted =
-                            is_deleted || deletions.as_ref().is_some_and(|deletions| deletions.contains(sequence));
-                        let payload = if is_deleted {
-                            &payload[..0]
-                        } else {
-                            listcast_group::headers::strip_headers(sender, payload)
-                        };
+                        let payload = listcast_group::headers::strip_headers(sender, payload);
                         let event = EventRef::Message {
                             group,
                             sequence,

@@ -34,10 +34,10 @@ pub(super) enum CursorState {
 pub(super) struct RareFields {
     pub expired_through: Sequence,
     purged_ranges: Option<Arc<[(Sequence, Sequence)]>>,
-    /// A kept message may have been deleted since it arrived.
+    /// Those of the newest status.
     pub deletions: Option<Arc<listcast_group::deletions::Deletions>>,
-    /// The kept messages up to this one must be dropped, because `deletions` may omit some of them.
-    pub outdated_sequence: Sequence,
+    /// Set until the sink has got `deletions`. It must drop the messages up to this one, of which those may omit some.
+    pub outdated_sequence: Option<Sequence>,
     /// The messages that no replica has, according to the last answer.
     pub lost_range: Option<(Sequence, Sequence)>,
     /// A membership event that the application has acknowledged ahead of the messages before it.
@@ -182,6 +182,11 @@ impl Membership {
         self.rare_fields.as_ref().is_some_and(|fields| fields.is_outdated)
     }
 
+    /// Returns whether the status lists a deletion or a purge.
+    pub fn has_removed_payloads(&self) -> bool {
+        self.rare_fields.as_ref().is_some_and(|fields| fields.deletions.is_some() || fields.purged_ranges.is_some())
+    }
+
     pub fn get_intervals(&self) -> &[Interval] {
         &self.intervals
     }
@@ -256,8 +261,6 @@ impl Membership {
         self.update_rare_fields(|fields| {
             (fields.expired_through, fields.needs_status) = (status.expired_through, needs_status);
             fields.purged_ranges = (!status.purged_ranges.is_empty()).then(|| status.purged_ranges.into());
-            let outdated_sequence = status.deletions.find_outdated_sequence(fields.deletions.as_deref());
-            fields.outdated_sequence = fields.outdated_sequence.max(outdated_sequence);
             fields.deletions = (!status.deletions.sequences.is_empty()).then(|| status.deletions.into());
             fields.sequence_bound = sequence_bound;
         });

@@ -4,6 +4,7 @@
 mod absence;
 mod acks;
 mod buffers;
+mod deletions;
 mod events;
 mod fetches;
 mod idleness;
@@ -234,6 +235,7 @@ impl Inbox {
         self.buffers.check_invariants();
         self.fetches.check_invariants();
         self.check_ack_invariants();
+        self.check_deletion_invariant();
     }
 
     pub fn get_oldest_unacknowledged_time(&self) -> Option<Time> {
@@ -389,8 +391,9 @@ impl Inbox {
         }
     }
 
-    fn buffer_batch(&mut self, key: Key, batch: MessageBatch, origin: Origin) {
+    fn buffer_batch(&mut self, key: Key, mut batch: MessageBatch, origin: Origin) {
         if self.has_subscribed {
+            self.erase_listed_payloads(key, &mut batch);
             self.buffers.insert_batch(key, self.table.entries[key].delivered.sequence, batch, origin);
         }
     }
@@ -405,7 +408,7 @@ impl Inbox {
         if self.table.entries[key].has_status()
             || status.log_index > self.table.get_watermark(context.directory, key).log_index
         {
-            self.table.entries[key].apply_status(status);
+            self.adopt_status(key, status);
         }
         let membership = &mut self.table.entries[key];
         membership.announced_sequence = membership.announced_sequence.max(last_sequence);

@@ -127,6 +127,7 @@ impl Inbox {
         let get_millis = |time: Time| (context.now - time).as_millis() as u64;
         let (acknowledged, received) = (membership.acknowledged, membership.get_received());
         let (idle_duration, is_ignored) = self.find_idleness(context.now, key);
+        let is_status_confirmed = membership.has_removed_payloads() && context.directory.is_version_6_active();
         Report {
             group: membership.name.clone(),
             acknowledged,
@@ -135,6 +136,7 @@ impl Inbox {
             is_ignored,
             wait_millis: self.find_wait_start(context.now, key).map(get_millis),
             declines_multicasts: self.declines_multicasts(key),
+            status_index: if is_status_confirmed { membership.status_index } else { 0 },
         }
     }
 

@@ -198,6 +198,58 @@ fn kept_message_is_delivered_as_deleted_and_fetched_again_if_the_status_may_omit
     }
 }
 
+fn announce_deletions(harness: &mut Harness, last_sequence: Sequence, sequences: &[Sequence]) {
+    harness.set_status(0, last_sequence, &[Interval::open(1, 1)]).deletions.sequences = sequences.into();
+    harness.push_statuses();
+}
+
+fn read_all_events(harness: &mut Harness) -> Vec<String> {
+    harness.sink.capacity = usize::MAX;
+    harness.call_member(|member, _, _| member.resume_subscriber(SUBSCRIBER));
+    harness.advance_time(SECOND);
+    harness.read_events()
+}
+
+#[test]
+fn deleted_payload_stays_erased_if_it_arrives_late_or_a_later_status_omits_it() {
+    let mut harness = create_backlogs(1, 0, 0);
+    harness.checks_invariants = true;
+    send_live_messages(&mut harness, 0, 1..=2);
+    announce_deletions(&mut harness, 4, &[2, 3]);
+    send_live_messages(&mut harness, 0, 3..=4);
+    announce_deletions(&mut harness, 4, &[]);
+    assert_eq!(read_all_events(&mut harness), ["1", "deleted 2", "deleted 3", "4"]);
+}
+
+#[test]
+fn deleted_payload_leaves_the_spool() {
+    let mut harness = create_backlogs(1, 0, 0);
+    harness.member.set_spool(Box::new(MemorySpool::new(1 << 30, None)));
+    send_live_messages(&mut harness, 0, 1..=5000);
+    let spooled_bytes = harness.member.statistics().spooled_bytes;
+    harness.checks_invariants = true;
+    announce_deletions(&mut harness, 5000, &[1500]);
+    assert!(harness.member.statistics().spooled_bytes < spooled_bytes);
+    harness.sink.capacity = usize::MAX;
+    harness.take_events();
+    run_until_delivered(&mut harness, 5000);
+    assert_eq!(harness.read_events()[1498..1501], ["1499", "deleted 1500", "1501"]);
+}
+
+#[test]
+fn buffered_message_is_not_delivered_after_the_notice_of_its_purge_which_is_confirmed() {
+    let mut harness = create_backlogs(1, 0, 0);
+    send_live_messages(&mut harness, 0, 1..=3);
+    assert!(harness.member.statistics().buffered_bytes > 0);
+    let status = harness.set_status(0, 3, &[Interval::open(1, 1)]);
+    (status.expired_through, status.purged_ranges) = (2, vec![(1, 2)]);
+    let status_index = status.log_index;
+    harness.push_statuses();
+    harness.advance_time(SECOND);
+    assert_eq!(harness.reports.last().unwrap().status_index, status_index);
+    assert_eq!(read_all_events(&mut harness), ["Purged 1..=2", "3"]);
+}
+
 #[test]
 fn values_of_a_compact_group_are_neither_spooled_nor_kept_between_subscriptions() {
     let mut harness = create_backlogs(1, 0, 0);

@@ -7,8 +7,8 @@ use crate::state::entry::Entry;
 use crate::state::hash_ordered_map::HashPrefix;
 use bytes::Bytes;
 use itertools::Itertools;
-use listcast_group::{GroupName, SendRef};
-use listcast_wire::Lane;
+use listcast_group::{GroupName, SendRef, Sequence};
+use listcast_wire::{Lane, PeerId};
 use std::ops::Range;
 
 /// The primary serves calls between two steps of this many removals.
@@ -39,17 +39,22 @@ impl Server<'_> {
             let (key, sequence) = (key.to_owned(), group.get_next_sequence(&self.state.header));
             let saved_at_ms = self.read_save_time();
             self.append_entry(Entry::RemoveLeasedKey { group: name.clone(), key: key.clone(), sequence, saved_at_ms });
+            self.announce_removal(name, &key, owner, (sequence, saved_at_ms));
+        }
+        false
+    }
+
+    /// Must follow the entry with which the primary has saved the removal of `key` as the message `sequence` of `sender`.
+    pub(super) fn announce_removal(&mut self, name: &GroupName, key: &str, sender: PeerId, (sequence, saved_at_ms): (Sequence, Option<u64>)) {
             self.schedule_expiry(name);
             let send =
-                SendRef { payload: &Bytes::new(), idempotency_key: None, key: Some(&key), expected_sequence: None };
-            self.send_to_edges(name, (sequence, saved_at_ms), owner, send);
+                SendRef { payload: &Bytes::new(), idempotency_key: None, key: Some(key), expected_sequence: None };
+            self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
             if let Some(fan_out) = self.begin_fan_out(name, sequence, saved_at_ms) {
-                let body = fan_out.encode_message(name, sequence, owner, send);
+                let body = fan_out.encode_message(name, sequence, sender, send);
                 let destinations = fan_out.destinations;
                 self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, body }, None);
                 self.confirm_fan_out(name, sequence);
             }
-        }
-        false
     }
 }

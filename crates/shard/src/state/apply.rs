@@ -219,7 +219,7 @@ impl ShardState {
                 (Effect::Send { payload, key, idempotency_key }, predecessor_sends)
             }
             Effect::DeleteMessage { tombstone, row_index } => {
-                return self.apply_deletion((storage, index), &name, *tombstone, row_index);
+                return self.apply_deletion((storage, index), &name, (*tombstone, row_index), (caller, saved_at_ms));
             }
             effect => (effect, Box::default()),
         };

@@ -204,6 +204,7 @@ pub(crate) enum Effect {
         predecessor_sends: Box<[IndexedSend]>,
     },
     /// Replaces a retained message by `tombstone`, and marks the segments whose regions have its key and `row_index`.
+    /// After [`Entry::AdoptVersion6Rules`], it also appends the removal of a key whose current value that is.
     DeleteMessage {
         tombstone: Box<listcast_group::protocol::Message>,
         row_index: u64,

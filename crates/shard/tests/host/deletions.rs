@@ -1,8 +1,11 @@
 //! The deletion of single messages.
 
-use crate::harness::{CALLER, DAY, Harness};
+use crate::harness::{CALLER, DAY, Harness, create_report};
 use crate::operations::{CALLER_ID, CallResult, SECOND, create_absent_peer, create_ack, create_text_send};
-use listcast_group::{ErrorCode, GroupSettings, MessageInfo, Operation, Response, SendOptions, Sequence};
+use listcast_directory::ClusterSettings;
+use listcast_group::delivery::Report;
+use listcast_group::protocol::ToShard;
+use listcast_group::{CreateOptions, Position, get_head_position, ErrorCode, GroupSettings, MessageInfo, Operation, Response, SendOptions, Sequence};
 use listcast_storage::{CrashOutcome, KeyRange, MemoryStorage, Read, Storage};
 use listcast_wire::{PeerId, decode, encode};
 
@@ -20,6 +23,33 @@ impl Harness {
             harness.call_as_peer(AUTHOR, "chat", send).unwrap();
         }
         harness
+    }
+
+    /// `AUTHOR` and `READER` are the members of the compact group `chat`, which has room for `max_bytes`.
+    fn create_compact_chat(&mut self, max_bytes: Option<u64>) {
+        [AUTHOR, READER].into_iter().for_each(|number| self.admit_peer(number));
+        let settings = GroupSettings { max_bytes, ..GroupSettings::default() };
+        let options = CreateOptions { is_compact: true, settings, ..CreateOptions::default() }.into();
+        let members = vec![PeerId([AUTHOR; 16]), PeerId([READER; 16])];
+        self.call_group("chat", Operation::CreateWithOptions { members, options }).unwrap();
+    }
+
+    fn send_value(&mut self, key: &str) -> CallResult {
+        let options = SendOptions { key: Some(key.into()), ..SendOptions::default() };
+        self.call_as_peer(AUTHOR, "chat", create_text_send("value", options))
+    }
+
+    fn list_state_sequences(&mut self) -> (Vec<Sequence>, Sequence) {
+        let result = self.call_as_peer(READER, "chat", Operation::ReadState { after: None, limit: 1000 });
+        let Ok(Response::State(page)) = result else { panic!("{result:?}") };
+        (page.entries.iter().map(|entry| entry.sequence).collect(), page.last_sequence)
+    }
+
+    /// Lets `READER` report that it has received every event of `chat` and the status `status_index`, and acknowledged nothing.
+    fn report_receipt(&mut self, received: Position, status_index: u64) {
+        let report = create_report("chat".parse().unwrap(), Position::default());
+        let report = Report { received: Some(received), status_index, ..report };
+        self.send_as_peer(READER, ToShard::Reports(vec![report]));
     }
 
     fn delete_message(&mut self, number: u8, sequence: Sequence, requires_sender: bool) -> CallResult {
@@ -97,4 +127,77 @@ fn admin_of_a_new_group_cannot_delete_what_its_predecessor_owes() {
     harness.call_as_peer(AUTHOR, "chat", Operation::Create { members: vec![CALLER_ID], is_open: true }).unwrap();
     assert_eq!(harness.delete_message(AUTHOR, sequence, false), Err(ErrorCode::Forbidden));
     assert_eq!(harness.delete_message(CALLER, sequence, true), Ok(Response::MessageDeleted { sequence }));
+}
+
+#[test]
+fn deletion_of_a_current_value_appends_one_removal_even_to_a_full_group() {
+    let mut harness = Harness::new(DAY);
+    harness.create_compact_chat(Some(4096));
+    let value_count = (1..).take_while(|index| harness.send_value(&format!("key-{index:04}")).is_ok()).count() as u64;
+    for number in [CALLER, AUTHOR] {
+        assert_eq!(harness.delete_message(number, 1, false), Ok(Response::MessageDeleted { sequence: 1 }));
+        assert_eq!(harness.list_state_sequences(), (Vec::from_iter(2..=value_count), value_count + 1));
+        harness.restart_intact_host();
+    }
+    let removal = harness.read_chat().pop().unwrap();
+    assert_eq!((removal.sequence, removal.sender), (value_count + 1, CALLER_ID));
+    assert_eq!((removal.key.as_deref(), removal.payload.len(), removal.is_deleted), (Some("key-0001"), 0, false));
+    assert!(removal.saved_at_ms.is_some());
+    // A removal is no value.
+    harness.delete_message(CALLER, removal.sequence, true).unwrap();
+    assert_eq!(harness.list_state_sequences().1, value_count + 1);
+}
+
+#[test]
+fn deletion_appends_no_removal_before_protocol_version_6() {
+    let mut harness = Harness::with_version(ClusterSettings { initial_shard_count: 1, ..Default::default() }, 5);
+    harness.create_compact_chat(None);
+    harness.send_value("key").unwrap();
+    harness.delete_message(AUTHOR, 1, true).unwrap();
+    assert_eq!(harness.list_state_sequences(), (vec![1], 1));
+}
+
+#[test]
+fn status_lists_a_replaced_value_as_deleted_until_its_sequence_is_acknowledged() {
+    let mut harness = Harness::new(DAY);
+    harness.create_compact_chat(None);
+    harness.send_value("key").unwrap();
+    harness.delete_message(AUTHOR, 1, true).unwrap();
+    let Ok(Response::Sent { sequence }) = harness.send_value("key") else { panic!("the send was refused") };
+    harness.call_as_peer(AUTHOR, "chat", create_ack(sequence)).unwrap();
+    harness.restart_intact_host();
+    let (status, sequences) = harness.fetch_backlog(READER, "chat");
+    assert_eq!((status.deletions.sequences, sequences), (vec![1], vec![sequence]));
+    harness.call_as_peer(READER, "chat", create_ack(sequence)).unwrap();
+    assert_eq!(harness.delete_message(AUTHOR, 1, true), Err(ErrorCode::InvalidRequest));
+}
+
+#[test]
+fn notice_of_a_deletion_or_a_purge_is_repeated_until_it_is_confirmed_also_by_a_new_primary() {
+    let deletion = Operation::DeleteMessage { sequence: 1, requires_sender: false };
+    for (operation, has_failover) in [deletion, Operation::Purge].into_iter().flat_map(|next| [(next.clone(), false), (next, true)]) {
+        // Enough members are behind for a reminder to be a multicast of the head.
+        let mut harness = Harness::new(DAY);
+        let numbers = READER..READER + 70;
+        numbers.clone().for_each(|number| harness.admit_peer(number));
+        let members = Vec::from_iter(numbers.map(|number| PeerId([number; 16])).chain([CALLER_ID]));
+        harness.create_group("chat", &members, GroupSettings::default());
+        harness.send_text("chat", "text");
+        let old_status = harness.fetch_backlog(READER, "chat").0;
+        let head = get_head_position(&old_status.intervals, 1);
+        harness.call_group("chat", operation).unwrap();
+        if has_failover {
+            harness.restart_intact_host();
+        }
+        let mut take_reminder = |status_index| {
+            harness.report_receipt(head, status_index);
+            harness.outputs.clear();
+            harness.advance_time(40 * SECOND);
+            harness.take_statuses(READER).concat().pop()
+        };
+        assert!(take_reminder(old_status.log_index).is_some(), "has_failover is {has_failover}");
+        let status = take_reminder(old_status.log_index).unwrap();
+        assert!(status.deletions.sequences == [1] || status.expired_through == 1, "{status:?}");
+        assert_eq!(take_reminder(status.log_index), None);
+    }
 }

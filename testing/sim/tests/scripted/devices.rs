@@ -682,3 +682,49 @@ fn claim_waits_for_the_earlier_connection_until_its_timeout() -> TestResult {
     assert_eq!(wait_for_closing(&mut simulation, second)?, Err(ErrorCode::TakenOver));
     simulation.check_convergence()
 }
+
+#[test]
+fn resumed_session_gets_a_gap_for_purged_messages_that_its_edge_has_cached() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let slow = connect_subscriber(&mut simulation, EDGES[0], ConnectOptions { window: 1, ..create_options("slow") })?;
+    simulation.set_device_acknowledging(slow, false);
+    send_from_peer(&mut simulation, 1)?;
+    let absent = connect_subscriber(&mut simulation, EDGES[0], create_options("absent"))?;
+    disconnect(&mut simulation, absent, true)?;
+    send_from_peer(&mut simulation, 3)?;
+    call_group(&mut simulation, get_group(), Operation::Purge)?.unwrap();
+    let (resumed, _) = connect(&mut simulation, EDGES[0], create_options("absent"))?;
+    expect_deliveries(&mut simulation, resumed, SECOND, "Purged:2-4")?;
+    simulation.set_device_acknowledging(slow, true);
+    expect_deliveries(&mut simulation, slow, SECOND, "1 Purged:2-4")
+}
+
+#[test]
+fn slow_device_skips_a_cached_value_that_was_deleted_and_replaced() -> TestResult {
+    let mut simulation = start_cluster(1, 4, |_| {})?;
+    let options = listcast_group::CreateOptions { is_compact: true, ..Default::default() }.into();
+    let members = vec![simulation.get_peer_id(SENDER)];
+    call_group(&mut simulation, get_group(), Operation::CreateWithOptions { members, options })?.unwrap();
+    let slow = connect_subscriber(&mut simulation, EDGES[0], ConnectOptions { window: 1, ..create_options("slow") })?;
+    simulation.set_device_acknowledging(slow, false);
+    let send_value = |key: &str| {
+        let options = listcast_group::SendOptions { key: Some(key.into()), ..Default::default() }.into();
+        Operation::SendWithOptions { payload: "value".into(), options }
+    };
+    let delete_message = |sequence| Operation::DeleteMessage { sequence, requires_sender: true };
+    for operation in [send_value("first"), send_value("secret"), delete_message(2), send_value("secret")] {
+        call_group(&mut simulation, get_group(), operation)?.unwrap();
+    }
+    simulation.advance_time(SECOND * 5)?;
+    // This deletion makes the edge take a status after the trim.
+    call_group(&mut simulation, get_group(), delete_message(4))?.unwrap();
+    simulation.advance_time(SECOND)?;
+    simulation.set_device_acknowledging(slow, true);
+    simulation.advance_time(SECOND)?;
+    let payloads = simulation.get_history().devices.iter_events(slow).filter_map(|event| match event {
+        DeviceEvent::Delivery(_, _, Delivery::Message(message, _)) => Some((message.sequence, message.payload.len())),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(payloads), [(1, 5), (3, 0), (5, 0)]);
+    Ok(())
+}

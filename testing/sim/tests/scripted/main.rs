@@ -4,6 +4,7 @@ mod absences;
 mod backlog_copies;
 mod backups;
 mod catch_up;
+mod deletions;
 mod devices;
 mod disks;
 mod drains;

@@ -30,7 +30,7 @@ struct Laggards {
     /// Those that a multicast may tell of the head, and those that need their status.
     listed: Vec<Process>,
     unlisted: Vec<Process>,
-    /// Whether one has yet to report that it knows of an event, and whether one has yet to acknowledge a message.
+    /// Whether one has yet to report that it knows of an event, a deletion or a purge, and whether one has yet to acknowledge a message.
     is_receipt_missing: bool,
     is_ack_missing: bool,
 }
@@ -43,6 +43,9 @@ fn review_recipients(
     lag_index: &mut LagIndex,
 ) -> (Vec<(PeerId, Position)>, Laggards) {
     let (mut progress, mut laggards) = (Vec::with_capacity(watch.reports.len()), Laggards::default());
+    // A new watch does not know which notices the members have got, as after a failover.
+    let notice_index = *watch.notice_index.get_or_insert(watch.expected.event_id);
+    let is_notice_overdue = notice_index <= watch.expected.event_id && context.directory.is_version_6_active();
     for recipient in group.iter_recipients() {
         let (peer, intervals) = (recipient.peer, &recipient.intervals[..]);
         let (head, mut acknowledged) = (get_head_position(intervals, group.last_sequence), recipient.acknowledged);
@@ -61,14 +64,18 @@ fn review_recipients(
         }
         lag_index.insert_group(peer, name, group);
         let Some(endpoint) = context.directory.find_live_endpoint(&peer) else { continue };
-        let received = reported.and_then(|reported| reported.get_received(endpoint)).unwrap_or_default();
-        let is_receipt_missing = is_overdue(received.max(acknowledged));
+        let reported = reported.map_or_else(Default::default, |reported| *reported);
+        let received = reported.get_received(endpoint).unwrap_or_default();
+        let needs_notice = is_notice_overdue
+            && reported.get_status_index(endpoint) < Some(notice_index)
+            && group.has_removed_payloads(recipient, acknowledged.sequence);
+        let is_receipt_missing = needs_notice || is_overdue(received.max(acknowledged));
         let is_ack_missing =
             recipient.iter_owed_ranges(acknowledged.sequence, watch.expected.sequence).next().is_some();
         laggards.is_receipt_missing |= is_receipt_missing;
         laggards.is_ack_missing |= is_ack_missing;
         if is_receipt_missing || (is_ack_missing && watch.backoff.attempt_count() >= FIRST_POLL_ATTEMPT) {
-            let is_listed = can_be_listed(recipient, group.last_sequence + 1, || received);
+            let is_listed = !needs_notice && can_be_listed(recipient, group.last_sequence + 1, || received);
             if is_listed { &mut laggards.listed } else { &mut laggards.unlisted }.push((endpoint, peer));
         }
     }

@@ -118,6 +118,13 @@ impl Server<'_> {
         }
     }
 
+    /// Must follow [`Self::handle_recipient_change`] for the deletion of a message or a purge.
+    pub(in crate::service) fn require_notice_confirmations(&mut self, name: &GroupName) {
+        if let Some(watch) = self.service.reconciler.watches.groups.get_mut(name) {
+            watch.notice_index = Some(self.log.get_last_index());
+        }
+    }
+
     /// Lets the process of `peer` forget a membership that the shard has dropped without its ack.
     pub(in crate::service) fn announce_dropped_membership(&mut self, name: &GroupName, peer: PeerId) {
         if let Some(endpoint) = self.context.directory.find_live_endpoint(&peer) {

@@ -38,9 +38,10 @@ pub(super) enum Stall {
 /// The newest report of one member.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Reported {
-    /// The process that `received` belongs to.
+    /// The process that `received` and `status_index` belong to.
     incarnation: Incarnation,
     received: Position,
+    status_index: u64,
     pub acknowledged: Position,
     pub stall: Stall,
     /// Set by a check for the entries that it keeps.
@@ -50,6 +51,10 @@ pub(super) struct Reported {
 impl Reported {
     pub fn get_received(&self, endpoint: Endpoint) -> Option<Position> {
         (self.incarnation == endpoint.incarnation).then_some(self.received)
+    }
+
+    pub fn get_status_index(&self, endpoint: Endpoint) -> Option<u64> {
+        (self.incarnation == endpoint.incarnation).then_some(self.status_index)
     }
 }
 
@@ -67,6 +72,8 @@ pub(super) struct Watch {
     pub deferral_count: u8,
     /// The time of the last event after `expected`.
     pub change_time: Option<Time>,
+    /// No deletion or purge has a later log index. A member that one concerns gets its status until it reports this index.
+    pub notice_index: Option<u64>,
     pub large_group: Option<Box<LargeGroup>>,
     pub readers: Option<Box<Readers>>,
     /// The processes whose last report has declined the group's multicasts. A reminder asks for the next.
@@ -250,6 +257,7 @@ impl Server<'_> {
             watch.declining_members.take_if(|members| members.remove(&endpoint) && members.is_empty());
         }
         let reported = watch.reports.entry(peer).or_default();
+        reported.status_index = (endpoint.incarnation, report.status_index).max((reported.incarnation, reported.status_index)).1;
         let received = (endpoint.incarnation, report.received.unwrap_or(report.acknowledged));
         (reported.incarnation, reported.received) = received.max((reported.incarnation, reported.received));
         // Waits are logged unasked, because the node may be down when the messages are due.

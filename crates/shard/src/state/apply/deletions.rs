@@ -4,6 +4,7 @@ use super::Target;
 use crate::state::{ShardState, rows};
 use listcast_group::GroupName;
 use listcast_group::protocol::Message;
+use listcast_wire::PeerId;
 
 /// The length limit of [`Header::recent_deletions`](crate::state::Header::recent_deletions).
 const MAX_RECENT_COUNT: usize = 256;
@@ -16,12 +17,12 @@ impl ShardState {
     }
 
     /// `row_index` is that of the message's row, or any within the region of the segment that it was read from.
-    pub(super) fn apply_deletion(&mut self, target: Target, name: &GroupName, tombstone: Message, row_index: u64) {
-        let sequence = tombstone.sequence;
+    pub(super) fn apply_deletion(&mut self, target: Target, name: &GroupName, (tombstone, row_index): (Message, u64), (caller, saved_at_ms): (PeerId, Option<u64>)) {
+        let (sequence, index) = (tombstone.sequence, target.1);
         if !self.groups.get(name).is_some_and(|group| group.is_retained(sequence)) {
             return;
         }
-        self.update_group(target, name, |group, _| group.add_tombstone(tombstone));
+        self.update_group(target, name, |group, header| group.delete_message((caller, tombstone), (index, saved_at_ms), header));
         let key = rows::get_message_key(name, sequence);
         self.segments.mark_for_erasure(self.shard, &key, row_index);
         self.erased_keys.push(key.into());

@@ -1,0 +1,7 @@
+# 1303: Deleting a key's current value gives followers different states at one sequence
+
+- **Found by** two testers (models), with real nodes. At one sequence, three followers had the old value, an empty value, and no key.
+- **Cause:** The deletion changed the state without a sequence or an event.
+- **Fix:** The entry of the deletion also appends the key's removal, so no failover separates them. No limit refuses the removal. The manual's recipe takes a deleted event for a skipped one, because the state is exact only from the removal on.
+- **Test:** `deletion_of_a_current_value_appends_one_removal_even_to_a_full_group` in the shard, and tests/retention/test_deleted_values.py.
+- **Cost:** Protocol version 6. The value is no longer retained, so a repeated deletion is refused once every member has acknowledged it. A value that 0.5.0 has deleted gets its removal only if it is deleted again.
