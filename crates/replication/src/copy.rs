@@ -4,6 +4,7 @@ use crate::StateMachine;
 use crate::environment::Environment;
 use crate::log::{Batch, Log, LogHistory};
 use crate::persistence::append_log_record;
+use crate::restaging::Restaging;
 use bytes::Bytes;
 use listcast_directory::{Epoch, LogPosition, ShardId};
 use listcast_storage::{KeyRange, Storage, StorageHealth};
@@ -27,6 +28,7 @@ pub(crate) struct ShardCopy<M> {
     pub imported_index: u64,
     /// While a snapshot is being sent, the keys of the records that were staged.
     pub staged_keys: Option<Vec<Bytes>>,
+    pub restaging: Restaging,
     pub is_header_dirty: bool,
     /// Whether compactions keep all rows, because a backup is reading them.
     pub is_pinned: bool,
@@ -76,6 +78,7 @@ impl<M: StateMachine> ShardCopy<M> {
             staged_index: 0,
             imported_index: 0,
             staged_keys: None,
+            restaging: Restaging::default(),
             is_header_dirty: true,
             is_pinned: false,
             is_damaged: false,
@@ -228,6 +231,7 @@ impl<M: StateMachine> ShardCopy<M> {
             log: self.log.clone(),
             open_batch: OpenBatch::default(),
             staged_keys: None,
+            restaging: self.restaging.split_off(&get_shard_keys(children[1])),
             durability: self.durability.clone(),
             ..*self
         }

@@ -256,18 +256,20 @@ impl<M: StateMachine> ReplicaHost<M> {
         if std::mem::take(&mut self.has_unerased_log) {
             environment.host.scheduler.request_discard_erasure(context.now);
         }
-        let (mut unstaged_bytes, mut live_bytes) = (0, 0u64);
+        let (mut unstaged_bytes, mut live_bytes, mut record_bytes) = (0, 0u64, 0);
         for copy in table.iter_copies_mut() {
             environment.host.scheduler.request_erasure(context.now, copy.state.take_erased_keys());
             if copy.state.has_dead_unstaged_rows() {
                 environment.host.scheduler.request_checkpoint();
             }
             unstaged_bytes += copy.state.get_unstaged_bytes();
+            record_bytes += copy.state.estimate_record_bytes();
             live_bytes = live_bytes.saturating_add(copy.state.estimate_stored_bytes());
         }
         let seed = FxBuildHasher.hash_one((context.local_id, context.now.0));
         let Environment { storage, host, .. } = environment;
         (host.scheduler.is_refusing_data, host.scheduler.live_bytes) = (host.has_refused_share, live_bytes);
+        host.scheduler.record_bytes = record_bytes;
         let is_started = host.scheduler.run(context.now, seed, *storage, unstaged_bytes, table.iter_copies_mut());
         host.statistics.checkpoint_count += u64::from(is_started);
         let progress =

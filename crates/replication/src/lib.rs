@@ -26,6 +26,7 @@ mod persistence;
 mod primary;
 mod replica;
 mod replica_table;
+mod restaging;
 mod snapshot;
 mod state_machine;
 

@@ -80,6 +80,15 @@ pub(crate) fn append_log_record(storage: &mut dyn Storage, shard: ShardId, commi
     storage.append_record_parts(&[&encode(&(shard, commit_index, previous, epoch, entries.len())), entries])
 }
 
+impl<M: StateMachine> ShardCopy<M> {
+    /// Stages the rows of a changed record, and returns its key.
+    fn pop_dirty_record(&mut self, storage: &mut dyn Storage) -> Option<Bytes> {
+        let key = self.state.pop_dirty_record(storage)?;
+        self.staged_keys.iter_mut().for_each(|staged_keys| staged_keys.push(key.clone()));
+        Some(key)
+    }
+}
+
 impl<M: StateMachine> Partition for ShardCopy<M> {
     fn get_keys(&self) -> KeyRange {
         get_shard_keys(self.shard)
@@ -98,15 +107,24 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
     }
 
     fn stage_change(&mut self, storage: &mut dyn Storage) -> bool {
-        let Some(key) = self.state.pop_dirty_record(storage) else { return false };
-        storage.put_state(&key, &self.state.encode_record(&key));
-        if let Some(staged_keys) = &mut self.staged_keys {
-            staged_keys.push(key);
+        let key = self.pop_dirty_record(storage).or_else(|| self.restaging.deferred_keys.pop_first());
+        key.map(|key| storage.put_state(&key, &self.state.encode_record(&key))).is_some()
+    }
+
+    fn stage_or_defer_change(&mut self, storage: &mut dyn Storage) -> bool {
+        let Some(key) = self.pop_dirty_record(storage) else { return false };
+        if !self.restaging.defer_record(&key) {
+            let value = self.state.encode_record(&key);
+            storage.put_state(&key, &value);
+            self.restaging.count_copy(key, value.len());
         }
         true
     }
 
     fn stage_header(&mut self, storage: &mut dyn Storage) {
+        for key in std::mem::take(&mut self.restaging).deferred_keys {
+            storage.put_state(&key, &self.state.encode_record(&key));
+        }
         self.seal_batch(storage);
         self.mark_staged();
         if std::mem::take(&mut self.is_header_dirty) {

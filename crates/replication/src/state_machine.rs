@@ -78,6 +78,11 @@ pub trait StateMachine: Sized {
     /// Estimates the size of the records and the live rows.
     fn estimate_stored_bytes(&self) -> u64;
 
+    /// Estimates the size of the records. It takes constant time.
+    fn estimate_record_bytes(&self) -> u64 {
+        0
+    }
+
     /// Returns whether the row can still be needed. A dead row stays dead.
     fn is_row_live(&self, key: &[u8], index: u64) -> bool;
 

@@ -251,6 +251,9 @@ pub trait Storage: Send {
     /// Sets the size of the data that the caller holds in memory and has yet to stage.
     fn set_unstaged_bytes(&mut self, byte_count: u64);
 
+    /// Sets by how much the caller's records have grown since the last completed checkpoint, whether or not they are staged.
+    fn set_state_growth(&mut self, byte_count: u64);
+
     /// Starts an atomic write that applies the staged changes and discards every log record appended so far.
     /// It implies [`Storage::start_sync`], and must not be called while a checkpoint is running.
     fn start_checkpoint(&mut self);

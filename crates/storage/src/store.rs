@@ -71,6 +71,7 @@ pub struct Store<B> {
     /// The sizes of the last checkpoint that started.
     checkpointed: Sizes,
     unstaged_bytes: u64,
+    state_growth_bytes: u64,
     appended_bytes: u64,
     turnover_bytes_per_second: u64,
     external_bytes: u64,
@@ -96,6 +97,7 @@ impl<B: Backend> Store<B> {
             staged: Sizes::default(),
             checkpointed: Sizes::default(),
             unstaged_bytes: 0,
+            state_growth_bytes: 0,
             appended_bytes: 0,
             turnover_bytes_per_second: 0,
             external_bytes: 0,
@@ -319,6 +321,10 @@ impl<B: Backend> Storage for Store<B> {
         self.unstaged_bytes = byte_count;
     }
 
+    fn set_state_growth(&mut self, byte_count: u64) {
+        self.state_growth_bytes = byte_count;
+    }
+
     fn start_checkpoint(&mut self) {
         assert!(!self.is_checkpoint_running(), "start_checkpoint was called while a checkpoint is running");
         let (holes, replaced_ids) = (self.holes.stored.clone(), std::mem::take(&mut self.holes.replaced_ids));
@@ -391,7 +397,9 @@ impl<B: Backend> Storage for Store<B> {
         // A record counts once while a checkpoint replaces it. The capacity leaves room for the second copy.
         let stored_state_bytes = progress.state_bytes.saturating_sub(progress.replaced_state_bytes);
         let stored_bytes = progress.segment_bytes.saturating_sub(progress.replaced_state_bytes);
-        let used_bytes = stored_bytes + state_bytes.saturating_sub(stored_state_bytes) + row_bytes;
+        // It does so only for the stored records, so their growth counts twice.
+        let added_state_bytes = state_bytes.saturating_sub(stored_state_bytes).max(2 * self.state_growth_bytes);
+        let used_bytes = stored_bytes + added_state_bytes + row_bytes;
         Space { used_bytes, capacity_bytes: self.backend.get_capacity_bytes(used_bytes, self.external_bytes) }
     }
 }

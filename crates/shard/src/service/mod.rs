@@ -14,6 +14,7 @@ mod notices;
 mod outputs;
 mod quorum;
 mod reconciler;
+mod restore_space;
 mod restores;
 mod scans;
 mod segments;

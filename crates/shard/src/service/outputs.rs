@@ -85,11 +85,13 @@ impl Server<'_> {
                     | Effect::SendWithReusedKey { .. }
                     | Effect::SendLeased { .. }
                     | Effect::Create { .. }
+                    | Effect::DeleteMessage { .. }
                     | Effect::Join(_),
                 ),
             ..
         })
-        | Entry::DeviceSend(..) = entry
+        | Entry::DeviceSend(..)
+        | Entry::Restore(_) = entry
         {
             self.log.record_new_data();
         }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 /// The locators whose recipients share an entry. Only one batch is in flight, so no result can be out of date.
 const BATCH_LOCATOR_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 512, 2);
-/// The delay after a read that no replica could answer, and while the log is backlogged.
+/// The delay after a read that no replica could answer, and while the log is backlogged or the disk is full.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(super) const SCAN_STEP_PEER_COUNT: Threshold<u32> = Threshold::new(ThresholdKind::Scan, 4096, 2);
 
@@ -38,9 +38,15 @@ pub(super) struct Restores {
     /// The absent clocks of the restored members whose peers have not returned. A new primary counts from a later one.
     absent_clocks: BTreeMap<PeerId, FxHashMap<GroupName, ClockMillis>>,
     pub retry_time: Option<Time>,
+    /// The shard's recipients in memory when a restore first found the disk full, as long as it stays so.
+    pub full_recipient_count: Option<u64>,
 }
 
 impl Restores {
+    pub fn get_queued_count(&self) -> usize {
+        self.queued.len() + self.batch.len()
+    }
+
     pub fn find_absent_clock(&self, name: &GroupName, peer: PeerId) -> Option<ClockMillis> {
         self.absent_clocks.get(&peer)?.get(name).copied()
     }
@@ -158,14 +164,16 @@ impl Server<'_> {
             self.resume_restoring_calls();
         }
         let has_work = !self.service.restores.queue.is_empty() || !self.service.restores.outdated.is_empty();
-        let is_blocked = has_work && self.is_backlogged();
+        let needs_allowance = has_work || self.service.restores.full_recipient_count.is_some();
+        let max_count = if needs_allowance { self.update_restore_allowance() as usize } else { 0 };
+        let is_blocked = has_work && (max_count == 0 || self.is_backlogged());
         let retry_time = &mut self.service.restores.retry_time;
         if is_blocked || retry_time.is_some() {
             retry_time.get_or_insert(self.context.now + RETRY_DELAY);
             return;
         }
         let mut batch = Vec::new();
-        while batch.len() < BATCH_LOCATOR_COUNT.get()
+        while batch.len() < max_count.min(BATCH_LOCATOR_COUNT.get())
             && let Some(locator) = self.pop_queued_locator()
         {
             if self.state.archive.contains(locator) {

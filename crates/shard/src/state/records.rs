@@ -19,6 +19,8 @@ const RECIPIENT_BYTES: u64 = 30;
 const CALLER_BYTES: u64 = 96;
 const ARCHIVED_BYTES: u64 = 64;
 const NOTICE_BYTES: u64 = 40;
+/// The part of `ARCHIVED_BYTES` that is in a record.
+const LOCATOR_BYTES: u64 = 8;
 
 const PREFETCHED_ENTRY_COUNT: usize = 32;
 
@@ -359,17 +361,22 @@ impl StateMachine for ShardState {
 
     fn estimate_stored_bytes(&self) -> u64 {
         (self.sizes.get_stored_bytes() - self.estimate_dropped_bytes()).saturating_add(
-            self.sizes.estimate_record_bytes(self.groups.len())
-                + self.groups.get_key_bytes() as u64
-                + self.sizes.list_bytes
+            self.estimate_record_bytes()
                 + self.segments.estimate_location_bytes()
-                + CALLER_BYTES * self.history.callers.len() as u64
-                + NOTICE_BYTES * self.notices.len() as u64
-                + self.devices.estimate_stored_bytes()
-                + ARCHIVED_BYTES * self.archive.len() as u64
+                + (ARCHIVED_BYTES - LOCATOR_BYTES) * self.archive.len() as u64
                 + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),
         )
+    }
+
+    fn estimate_record_bytes(&self) -> u64 {
+        self.sizes.estimate_record_bytes(self.groups.len())
+            + self.groups.get_key_bytes() as u64
+            + self.sizes.list_bytes
+            + CALLER_BYTES * self.history.callers.len() as u64
+            + NOTICE_BYTES * self.notices.len() as u64
+            + self.devices.estimate_stored_bytes()
+            + LOCATOR_BYTES * self.archive.len() as u64
     }
 
     fn take_erased_keys(&mut self) -> Vec<Bytes> {

@@ -5,6 +5,7 @@ mod backlogs;
 mod calls;
 mod deletions;
 mod disk_pressure;
+mod full_disks;
 mod harness;
 mod histories;
 mod key_leases;

@@ -1,7 +1,8 @@
 //! Checkpoints, full storage and damaged rows.
 
 use crate::harness::{DAY, Harness, create_send};
-use listcast_group::{ErrorCode, Operation};
+use crate::operations::create_absent_peer;
+use listcast_group::{ErrorCode, GroupSettings, Operation, Response};
 use listcast_storage::{CrashOutcome, FileFault};
 use listcast_wire::PeerId;
 use std::time::Duration;
@@ -74,4 +75,29 @@ fn copy_with_a_lost_group_record_stays_damaged_across_restarts() {
         harness.restart_host(harness.disk.capture_image(CrashOutcome::KEEP_ALL));
         assert_eq!(harness.run_call(Operation::Describe, None), Err(ErrorCode::Unavailable));
     }
+}
+
+#[test]
+fn checkpoint_beside_a_busy_large_group_takes_little_space() {
+    let mut harness = Harness::new(DAY);
+    let members = Vec::from_iter((0..40_000).map(create_absent_peer));
+    harness.create_group("large", &members, GroupSettings::default());
+    // Their locators are staged after the groups.
+    harness.create_group("deleted", &members[..5000], GroupSettings::default());
+    harness.call_group("deleted", Operation::Delete).unwrap();
+    harness.advance_time(Duration::from_secs(1));
+    harness.restart_intact_host();
+    harness.disk.set_quota(Some(32 << 20));
+    harness.create_group("deleted", &members[5000..10_000], GroupSettings::default());
+    harness.call_group("deleted", Operation::Delete).unwrap();
+    harness.advance_time(Duration::from_secs(1));
+    let checkpoint_count = harness.host.statistics().checkpoint_count;
+    let mut last_sequence = 0;
+    while harness.host.statistics().checkpoint_count == checkpoint_count {
+        last_sequence += 1;
+        assert_eq!(harness.call_group("large", create_send()), Ok(Response::Sent { sequence: last_sequence }));
+        harness.advance_time(Duration::from_micros(250));
+    }
+    harness.restart_intact_host();
+    assert_eq!(harness.list_retained("large"), Vec::from_iter(1..=last_sequence));
 }

@@ -43,6 +43,10 @@ pub trait Partition {
     fn get_dirty_count(&self) -> usize;
     /// Stages one changed record and its rows. Returns false if there was none.
     fn stage_change(&mut self, storage: &mut dyn Storage) -> bool;
+    /// Like [`Self::stage_change`], but may leave a record that this checkpoint has already staged to [`Self::stage_header`].
+    fn stage_or_defer_change(&mut self, storage: &mut dyn Storage) -> bool {
+        self.stage_change(storage)
+    }
     /// Stages whatever else a checkpoint needs. No record is dirty, and the checkpoint starts next.
     fn stage_header(&mut self, storage: &mut dyn Storage);
     /// Marks every record, and the header, as changed.
@@ -62,6 +66,10 @@ pub struct Scheduler {
     pub is_refusing_data: bool,
     /// The user's estimate of its live data. It only decides when a checkpoint is worth its cost.
     pub live_bytes: u64,
+    /// The user's estimate of its records. Their growth takes space before a checkpoint has stored it.
+    pub record_bytes: u64,
+    /// Their size at the starts of the last two checkpoints, the later one second, or else at the start of this run.
+    checkpoint_record_bytes: Option<[u64; 2]>,
     started_count: u64,
     is_checkpoint_requested: bool,
     /// Chosen anew for each checkpoint.
@@ -125,6 +133,9 @@ impl Scheduler {
         partitions: impl Iterator<Item = &'a mut P>,
     ) -> bool {
         storage.set_unstaged_bytes(unstaged_bytes);
+        let record_bytes = *self.checkpoint_record_bytes.get_or_insert([self.record_bytes; 2]);
+        let stored_record_bytes = record_bytes[usize::from(!storage.is_checkpoint_running())];
+        storage.set_state_growth(self.record_bytes.saturating_sub(stored_record_bytes));
         self.turnover.record_sizes(now, storage.get_appended_bytes(), self.live_bytes);
         storage.set_turnover(self.turnover.get_bytes_per_second());
         let needs_space = self.schedule_compaction(now, storage)
@@ -152,6 +163,7 @@ impl Scheduler {
         storage.start_checkpoint();
         self.started_count += 1;
         self.turnover.record_checkpoint();
+        self.checkpoint_record_bytes = Some([record_bytes[1], self.record_bytes]);
         self.checkpoint_live_bytes = Some(self.live_bytes);
         (self.is_checkpoint_requested, self.jitter_percent, self.deferral_end, self.staging) =
             (false, None, None, None);

@@ -2,7 +2,7 @@
 //!
 //! Each step stages as many records as have changed since the previous one, and some more. So it ends however fast
 //! records change, and a step costs little more than the inputs before it. Each partition gets its share of a step. One that
-//! finished early would stage its busy records again in every later step.
+//! finished early would stage its busy records again in every later step. It defers the large ones among them to the last.
 
 use super::Partition;
 use crate::Storage;
@@ -47,7 +47,7 @@ impl Staging {
             let share =
                 (partition.get_dirty_count() * (changed_count + STEP_RECORD_COUNT)).div_ceil(dirty_count.max(1));
             for _ in 0..share {
-                if !partition.stage_change(storage) {
+                if !partition.stage_or_defer_change(storage) {
                     break;
                 }
                 record_count += 1;

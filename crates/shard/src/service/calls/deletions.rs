@@ -1,12 +1,13 @@
 //! Decides the deletion of a message, and keeps its row from every reader until that is erased.
 
 use super::decisions::{Decision, get_protected_sequence, is_admin};
+use super::require;
 use super::waiting::StoredRow;
 use crate::service::Server;
 use crate::state::entry::Effect;
 use crate::state::rows;
 use bytes::Bytes;
-use listcast_group::RefusalReason::{GroupNotFound, MessageNotRetained, NotSender, TooManyDeletedMessages};
+use listcast_group::RefusalReason::{DiskFull, GroupNotFound, MessageNotRetained, NotSender, TooManyDeletedMessages};
 use listcast_group::protocol::{Call, Message};
 use listcast_group::{MAX_DELETED_MESSAGES, Operation, Refusal, Sequence};
 use listcast_storage::ReadResult;
@@ -44,6 +45,8 @@ impl Server<'_> {
         } else if !group.has_room_for_deletion() {
             return Err(Refusal { reason: TooManyDeletedMessages, value: MAX_DELETED_MESSAGES as u64 });
         }
+        // A tombstone grows the group's record before its payload is freed.
+        require(self.get_free_bytes() > 0, DiskFull)?;
         let tombstone = Message { payload: Bytes::new(), is_deleted: true, ..message.clone() }.into();
         self.mark_draft_for_erasure(&rows::get_message_key(&call.group, sequence), row_index);
         Ok((sequence, Some(Effect::DeleteMessage { tombstone, row_index })))

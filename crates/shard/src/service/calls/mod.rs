@@ -134,6 +134,9 @@ impl Server<'_> {
             CallStatus::Duplicate(_) if received.call.operation.is_read() && !self.poll_recipients(received) => {
                 return false;
             }
+            CallStatus::Duplicate(Ok(_)) if received.prerequisites.lacks_space => {
+                self.request_repetition(received.from, received.call.group.clone())
+            }
             CallStatus::Duplicate(verdict) => {
                 self.append_barrier();
                 let verdict = self.get_repeated_verdict(&received.call, verdict);
@@ -148,6 +151,10 @@ impl Server<'_> {
             }
             CallStatus::New => {
                 let Some(row) = self.poll_prerequisites(received) else { return false };
+                if received.prerequisites.lacks_space && is_refusable_for_space(&received.call.operation) {
+                    self.log_call(received, Err(RefusalReason::DiskFull.into()), None);
+                    return true;
+                }
                 let pacing = self.pace_call(received);
                 if pacing == pacing::Pacing::Wait {
                     return false;
@@ -170,8 +177,13 @@ impl Server<'_> {
         &mut self,
         received: &mut ReceivedCall,
     ) -> Option<Result<waiting::StoredRow, waiting::RowUnavailable>> {
-        let row = self.poll_recipients(received).then(|| self.poll_row(received))??;
-        row.as_ref().ok().is_none_or(|row| self.poll_key_origin(received, row)).then_some(row)
+        self.poll_recipients(received).then_some(())?;
+        if received.prerequisites.lacks_space {
+            return Some(Err(waiting::RowUnavailable));
+        }
+        let row = self.poll_row(received)?;
+        row.as_ref().ok().is_none_or(|row| self.poll_key_origin(received, row)).then_some(())?;
+        Some(if received.prerequisites.lacks_space { Err(waiting::RowUnavailable) } else { row })
     }
 
     /// Returns the answer to a repetition of `call`. That is the logged `verdict`, unless it would acknowledge a message
@@ -328,6 +340,12 @@ impl Server<'_> {
         let reply = ToMember::Reply { counter: *counter, result, fan_out, credit: Credit::INITIAL };
         self.hold_answer(received.from, lane, name.clone(), reply);
     }
+}
+
+/// Returns whether `operation` is refused if its recipients cannot be restored. The others are repeated: a send may be the
+/// retry of a saved one, and acks and the calls of devices have nobody who would repeat them after a refusal.
+fn is_refusable_for_space(operation: &Operation) -> bool {
+    operation.as_send().is_none() && !operation.is_for_devices() && !matches!(operation, Operation::Ack { .. })
 }
 
 fn require(condition: bool, reason: RefusalReason) -> Result<(), Refusal> {

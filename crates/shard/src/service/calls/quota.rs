@@ -43,11 +43,11 @@ fn compute_excess(group: &Group, share: u64, (message_bytes, key_bytes): (u64, u
 }
 
 impl Server<'_> {
-    fn get_space(&self) -> Space {
+    pub(in crate::service) fn get_space(&self) -> Space {
         self.log.get_quorum_space(&*self.environment.storage)
     }
 
-    fn get_free_bytes(&self) -> u64 {
+    pub(in crate::service) fn get_free_bytes(&self) -> u64 {
         self.get_space().get_free_bytes()
     }
 

@@ -36,7 +36,7 @@ pub(super) enum StoredRow {
     Message(Box<listcast_group::protocol::Message>, u64),
 }
 
-/// The row may exist only on a replica that has not answered.
+/// The row may exist only on a replica that has not answered, or the disk has no room for its recipients.
 pub(super) struct RowUnavailable;
 
 #[derive(Default)]
@@ -45,6 +45,8 @@ pub(super) struct Prerequisites {
     row_key: Option<Bytes>,
     /// The recipients that are being restored for it.
     locators: Vec<Locator>,
+    /// Whether the disk has no room for the recipients that it needs.
+    pub lacks_space: bool,
     /// Its turn among the sends that wait for their group's fan-out, and the start of that wait.
     pub pacing_turn: Option<(u64, listcast_wire::Time)>,
 }
@@ -120,14 +122,20 @@ impl Server<'_> {
         waiting.queues.entry(queue_key).or_default().push_back(received);
     }
 
-    /// Returns whether the recipients that the call concerns are in memory. Otherwise they are being restored.
+    /// Returns whether the recipients that the call concerns are in memory, or lack the space for that. Otherwise they are
+    /// being restored.
     pub(super) fn poll_recipients(&mut self, received: &mut ReceivedCall) -> bool {
-        let locators = &mut received.prerequisites.locators;
+        let mut locators = std::mem::take(&mut received.prerequisites.locators);
         while locators.pop_if(|locator| !self.state.archive.contains(*locator)).is_some() {}
-        if locators.is_empty() && self.state.archive.len() > 0 {
-            received.prerequisites.locators = self.list_needed_locators(received);
-            received.prerequisites.locators.iter().for_each(|&locator| self.request_restore(locator, true));
+        received.prerequisites.lacks_space = false;
+        if self.state.archive.len() > 0 && (locators.is_empty() || self.update_restore_allowance() == 0) {
+            let needed_locators =
+                self.list_needed_locators(received).filter(|all| all.is_empty() || self.update_restore_allowance() > 0);
+            received.prerequisites.lacks_space = needed_locators.is_none();
+            locators = needed_locators.unwrap_or_default();
+            locators.iter().for_each(|&locator| self.request_restore(locator, true));
         }
+        received.prerequisites.locators = locators;
         let is_ready = received.prerequisites.locators.is_empty();
         self.service.calls.waiting.restoring_keys.extend((!is_ready).then(|| received.get_queue_key()));
         is_ready
@@ -145,44 +153,62 @@ impl Server<'_> {
         self.poll_recipients(received)
     }
 
-    fn list_needed_locators(&self, ReceivedCall { caller, call, .. }: &ReceivedCall) -> Vec<Locator> {
+    /// Returns `None` if the call needs a whole group's or peer's recipients, and those do not fit into the free space.
+    fn list_needed_locators(&self, ReceivedCall { caller, call, .. }: &ReceivedCall) -> Option<Vec<Locator>> {
         let (state, name) = (&*self.state, &call.group);
-        let peers = match &call.operation {
-            Operation::Create { members, .. } | Operation::CreateWithOptions { members, .. } => members,
-            Operation::Join { peer } | Operation::JoinOrCreate { peer, .. } | Operation::Leave { peer } => {
-                std::slice::from_ref(peer.as_ref().unwrap_or(caller))
+        let find_archived =
+            |peers: &[PeerId]| peers.iter().filter_map(|&peer| state.find_archived(name, peer)).collect();
+        // Listing a group's locators scans the archive, so the number of its members is tested first.
+        let have_members_space = || {
+            let member_count = state.groups.get(name).map_or(0, Group::get_archived_member_count);
+            member_count == 0 || self.has_restore_space(member_count)
+        };
+        let require_space = |locators: Vec<Locator>| {
+            (locators.is_empty() || self.has_restore_space(locators.len())).then_some(locators)
+        };
+        match &call.operation {
+            Operation::Create { members, .. } | Operation::CreateWithOptions { members, .. } => {
+                require_space(find_archived(members))
             }
-            Operation::Delete | Operation::ListMembers { .. } => return state.list_archived(name, Sequence::MAX),
+            Operation::Join { peer } | Operation::JoinOrCreate { peer, .. } | Operation::Leave { peer } => {
+                Some(find_archived(&[peer.unwrap_or(*caller)]))
+            }
+            Operation::Delete | Operation::ListMembers { .. } => {
+                have_members_space().then(|| state.list_archived(name, Sequence::MAX))
+            }
             Operation::Purge => {
+                let Some(group) = state.groups.get(name) else { return Some(Vec::new()) };
+                let kept_through = get_protected_sequence(group, *caller, call);
+                let can_defer_all = || group.can_defer_member_purge(kept_through, &state.header);
+                if !have_members_space() {
+                    return can_defer_all().then(Vec::new);
+                }
                 let mut locators = state.list_all_archived(name);
-                let can_defer = |group: &Group| group.can_defer_purge(get_protected_sequence(group, *caller, call));
                 let max_count = if self.has_archive_space() { MAX_PURGE_RESTORE_COUNT.get() } else { 1 };
-                if locators.len() > max_count && state.groups.get(name).is_some_and(can_defer) {
+                if locators.len() > max_count && group.can_defer_purge(kept_through) {
                     locators.retain(|locator| locator.is_member());
                 }
-                return locators;
+                let single_locator = (locators.len() == 1).then(|| locators.clone());
+                require_space(locators).or_else(|| can_defer_all().then(Vec::new)).or(single_locator)
             }
             &Operation::GetReceipts { sequence, .. } => {
-                return Some(state.list_archived(name, sequence))
-                    .filter(|all| all.len() <= MAX_GROUP_MEMBERS)
-                    .unwrap_or_default();
+                let locators = have_members_space().then(|| state.list_archived(name, sequence))?;
+                if locators.len() > MAX_GROUP_MEMBERS { Some(Vec::new()) } else { require_space(locators) }
             }
             Operation::DescribeBacklog => {
-                return Some(state.list_all_archived(name))
-                    .filter(|all| all.len() <= MAX_GROUP_MEMBERS)
-                    .unwrap_or_default();
+                let locators = have_members_space().then(|| state.list_all_archived(name));
+                Some(locators.filter(|all| all.len() <= MAX_GROUP_MEMBERS).and_then(require_space).unwrap_or_default())
             }
             Operation::CountUnread(cursors) => {
                 let names = cursors.iter().filter_map(|(name, _)| self.find_own_name(name));
-                return names.filter_map(|name| state.find_archived(&name, *caller)).collect();
+                Some(names.filter_map(|name| state.find_archived(&name, *caller)).collect())
             }
-            Operation::ListGroups(query) => {
-                return query.member.into_iter().flat_map(|peer| state.archive.iter_peer_locators(peer)).collect();
-            }
-            operation if operation.is_for_devices() => return list_device_locators(state, name, operation),
-            _ => std::slice::from_ref(caller),
-        };
-        peers.iter().filter_map(|&peer| state.find_archived(name, peer)).collect()
+            Operation::ListGroups(query) => require_space(
+                query.member.into_iter().flat_map(|peer| state.archive.iter_peer_locators(peer)).collect(),
+            ),
+            operation if operation.is_for_devices() => Some(list_device_locators(state, name, operation)),
+            _ => Some(find_archived(&[*caller])),
+        }
     }
 
     /// Returns the row that the call's verdict depends on, unless that is being read.

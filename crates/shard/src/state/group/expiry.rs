@@ -54,7 +54,7 @@ pub(super) struct Hold {
     last_sequence: Sequence,
     /// The latest clock at which a current member became absent. It is `None` once they are dormant.
     #[n(4)]
-    progress_clock: Option<ClockMillis>,
+    pub progress_clock: Option<ClockMillis>,
 }
 
 impl Hold {
@@ -74,6 +74,26 @@ impl Extras {
             ranges.for_each(|range| held_ranges.insert_range(range, hold.after));
         }
         hold
+    }
+
+    /// Makes the hold, which `index` starts if there is none, retain the messages after `after` for the archived members, of
+    /// which the last became absent at `progress_clock`.
+    pub(super) fn resume_hold(
+        &mut self,
+        index: u64,
+        after: Sequence,
+        progress_clock: Option<ClockMillis>,
+        header: &Header,
+    ) {
+        let empty = Hold { id: index, recipient_count: 0, after, last_sequence: 0, progress_clock };
+        let member_count = self.archived_member_count;
+        let hold = self.extend_hold(empty, std::iter::empty(), header);
+        hold.progress_clock = hold.progress_clock.max(progress_clock);
+        if header.is_upgraded() {
+            self.resumed_after.get_or_insert(after);
+        } else {
+            hold.recipient_count = hold.recipient_count.saturating_add(member_count.into());
+        }
     }
 
     /// Makes the hold retain no message after `through`. No held range may span that sequence.
@@ -181,15 +201,8 @@ impl Group {
         let progress_clock = self.extras.as_ref().and_then(|extras| extras.dormant_progress_clock);
         if progress_clock.is_some_and(|clock| header.clock <= self.get_dormancy_clock(clock, header)) {
             let (after, extras) = (self.last_sequence, self.extras.get_or_insert_default());
-            let (member_count, progress_clock) = (extras.archived_member_count, extras.dormant_progress_clock.take());
-            let empty = Hold { id: index, recipient_count: 0, after, last_sequence: 0, progress_clock };
-            let hold = extras.extend_hold(empty, std::iter::empty(), header);
-            hold.progress_clock = hold.progress_clock.max(progress_clock);
-            if header.is_upgraded() {
-                extras.resumed_after.get_or_insert(after);
-            } else {
-                hold.recipient_count = hold.recipient_count.saturating_add(member_count.into());
-            }
+            let progress_clock = extras.dormant_progress_clock.take();
+            extras.resume_hold(index, after, progress_clock, header);
         } else if progress_clock.is_some() && header.is_upgraded() {
             self.extras.get_or_insert_default().recent_after.get_or_insert(self.last_sequence);
         }

@@ -249,7 +249,7 @@ impl Group {
 
     /// Drops the backlog and the history. The values of a compact group stay, because members that are not behind have them.
     /// A recipient that is owed a message up to `kept_through` loses nothing, because a gap can only precede its messages.
-    /// The archived members must have been restored, and the former ones too unless the purge can be deferred for them.
+    /// The archived recipients must have been restored unless the purge can be deferred for them.
     pub(in crate::state) fn purge_messages(&mut self, kept_through: Sequence, index: u64, header: &Header) {
         let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
         let is_owed = |recipient: &&mut Recipient| recipient.get_first_owed(last_sequence) > Some(kept_through);
@@ -261,7 +261,7 @@ impl Group {
         }
         extras.recent_after = None;
         if header.is_upgraded() {
-            self.defer_purge(kept_through, index, header.clock);
+            self.defer_purge(kept_through, index, header);
         } else {
             extras
                 .hold

@@ -112,7 +112,8 @@ struct Extras {
     /// The recipients in memory that have reported an unacknowledged message.
     #[cbor(n(16), default)]
     idle_peers: BTreeMap<PeerId, idleness::Idleness>,
-    /// `hold` also retains the messages after this one, for members whose dormancy a longer period has ended. Their rows
+    /// `hold` also retains the messages after this one, for members whose dormancy a longer period has ended, or that a
+    /// purge has left in the archive. Their rows
     /// do not name the hold, so neither its count nor `held_ranges` includes them.
     #[n(17)]
     resumed_after: Option<Sequence>,

@@ -1,4 +1,4 @@
-//! Purges that have left many former members in the archive. Each takes effect on one of them when that is restored.
+//! Purges that have left recipients in the archive. Each takes effect on one of them when that is restored.
 
 use super::backlog::SequenceRange;
 use super::predecessor::Predecessor;
@@ -39,6 +39,11 @@ impl Group {
             })
     }
 
+    /// Like [`Self::can_defer_purge`], for the archived members too. Their ranges are open, so they cannot be spared.
+    pub fn can_defer_member_purge(&self, kept_through: Sequence, header: &Header) -> bool {
+        header.has_version_6_rules() && kept_through == 0 && self.can_defer_purge(kept_through)
+    }
+
     /// Returns whether `recipient` is owed both a predecessor's message and a later one. A purge may spare both, which the
     /// ranges of a hold cannot express.
     pub(super) fn spans_predecessor(&self, recipient: &Recipient) -> bool {
@@ -49,7 +54,7 @@ impl Group {
     }
 
     /// Releases the held messages after `kept_through`, and records the purge at `index` for their archived recipients.
-    pub(super) fn defer_purge(&mut self, kept_through: Sequence, index: u64, clock: ClockMillis) {
+    pub(super) fn defer_purge(&mut self, kept_through: Sequence, index: u64, header: &Header) {
         let extras = self.extras.get_or_insert_default();
         let (hold_id, after) = extras.hold.as_ref().map_or((index, self.last_sequence), |hold| (hold.id, hold.after));
         let range = (after.max(kept_through).saturating_add(1), self.last_sequence);
@@ -57,9 +62,13 @@ impl Group {
         let may_affect_archive = extras.hold.as_ref().is_some_and(|hold| hold.get_range().1 > kept_through)
             || (1..extras.last_archived_sequence).contains(&kept_through);
         if may_affect_archive && extras.deferred_purges.len() < MAX_DEFERRED_PURGE_COUNT {
-            extras.deferred_purges.push(DeferredPurge { index, kept_through, hold_id, range, clock });
+            extras.deferred_purges.push(DeferredPurge { index, kept_through, hold_id, range, clock: header.clock });
         }
+        let absent_clock = extras.hold.as_ref().and_then(|hold| hold.progress_clock);
         extras.truncate_hold(kept_through);
+        if absent_clock.is_some() && header.has_version_6_rules() {
+            extras.resume_hold(index, self.last_sequence, absent_clock, header);
+        }
     }
 
     pub fn has_deferred_purge(&self) -> bool {
@@ -81,23 +90,32 @@ impl Group {
         }
     }
 
-    /// Applies the first purge since the archiving at `hold_index` that has not spared the restored `recipient`. Returns
+    /// Applies the purges since the archiving at `hold_index` that have not spared the restored `recipient`. Returns
     /// whether there is one.
     pub(super) fn apply_deferred_purge(&self, recipient: &mut Recipient, hold_index: u64, header: &Header) -> bool {
-        let is_applicable = |purge: &&DeferredPurge| {
-            (1..purge.index).contains(&hold_index) && recipient.get_first_owed(purge.range.1) > Some(purge.kept_through)
-        };
-        let Some(purge) = self.get_extras().deferred_purges.iter().find(is_applicable) else { return false };
-        let (first, last) = purge.range;
-        let expired_through = if hold_index < purge.hold_id { last } else { first.saturating_sub(1) };
-        let last_expired = recipient.iter_owed_ranges(0, expired_through).next_back();
-        recipient.expired_through = last_expired.map_or(recipient.expired_through, |range| range.1);
-        let last_purged = recipient.iter_owed_ranges(0, last).next_back();
-        if let Some((_, last_purged)) = last_purged {
-            recipient.record_purge(last);
-            recipient.expired_through = last_purged;
-            recipient.progress_clock = recipient.progress_clock.max(purge.clock.min(header.clock));
+        // Every hold retains the messages of the archived members, also one that has started after their archiving.
+        let is_member = header.has_version_6_rules() && recipient.get_open_interval().is_some();
+        let mut is_purged = false;
+        for purge in &self.get_extras().deferred_purges {
+            let (first, last) = purge.range;
+            let follows_archiving = (u64::from(!is_member)..purge.index).contains(&hold_index);
+            if !follows_archiving || recipient.get_first_owed(last) <= Some(purge.kept_through) {
+                continue;
+            }
+            let expired_through = if hold_index < purge.hold_id && !is_member { last } else { first.saturating_sub(1) };
+            let last_expired = recipient.iter_owed_ranges(0, expired_through).next_back();
+            recipient.expired_through = last_expired.map_or(recipient.expired_through, |range| range.1);
+            let last_purged = recipient.iter_owed_ranges(0, last).next_back();
+            if let Some((_, last_purged)) = last_purged {
+                recipient.record_purge(last);
+                recipient.expired_through = last_purged;
+                recipient.progress_clock = recipient.progress_clock.max(purge.clock.min(header.clock));
+            }
+            is_purged = true;
+            if !is_member {
+                break;
+            }
         }
-        true
+        is_purged
     }
 }

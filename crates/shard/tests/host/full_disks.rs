@@ -1,0 +1,96 @@
+//! On a full disk, the records grow only by a bounded amount, and a purge needs no space.
+
+use crate::harness::{DAY, Harness, OFFLINE_PEER, create_send};
+use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack};
+use crate::quotas::QUOTA_BYTES;
+use listcast_group::{ErrorCode, GroupSettings, Operation};
+
+const OFFLINE: u8 = OFFLINE_PEER.0[0];
+const MEMBER_COUNT: u64 = 4096;
+
+/// Returns a harness whose group `chat` has only archived members. Their first message has expired.
+fn create_archived_members() -> Harness {
+    let mut harness = Harness::new(PERIOD);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    let members = Vec::from_iter((1..MEMBER_COUNT).map(create_absent_peer).chain([OFFLINE_PEER]));
+    harness.create_group("chat", &members, GroupSettings::default());
+    harness.send_text("chat", "x");
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(harness.host.statistics().archived_recipients, MEMBER_COUNT);
+    harness
+}
+
+/// Has another program take the free space, and a little more.
+fn take_free_space(harness: &mut Harness) {
+    harness.restart_intact_host();
+    harness.disk.set_quota(Some(harness.get_stored_bytes() / 8 * 7));
+}
+
+#[test]
+fn tombstones_stop_growing_when_the_disk_is_full() {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+    (0..20_000).for_each(|_| _ = harness.send_text("chat", ""));
+    harness.restart_intact_host();
+    harness.advance_time(10 * SECOND);
+    harness.disk.set_quota(Some(harness.get_stored_bytes() + 64_000));
+    let mut delete_message =
+        |sequence| harness.call_group("chat", Operation::DeleteMessage { sequence, requires_sender: false });
+    let deleted_count = (1..=20_000).take_while(|&sequence| delete_message(sequence).is_ok()).count() as u64;
+    assert!((500..1100).contains(&deleted_count), "{deleted_count} messages were deleted");
+    assert_eq!([1, 20_000].map(|sequence| delete_message(sequence).err()), [None, Some(ErrorCode::StorageFull)]);
+}
+
+#[test]
+fn purge_frees_a_full_disk_without_restoring_the_archived_members() {
+    let mut harness = create_archived_members();
+    for _ in 0..2 {
+        (0..200).for_each(|_| _ = harness.call_group("chat", create_send()).unwrap());
+        take_free_space(&mut harness);
+        harness.call_group("chat", Operation::Purge).unwrap();
+        assert_eq!(harness.host.statistics().archived_recipients, MEMBER_COUNT);
+        harness.advance_time(5 * SECOND);
+        assert!(harness.get_stored_bytes() < 200_000);
+        harness.disk.set_quota(Some(QUOTA_BYTES));
+    }
+    harness.send_text("chat", "x");
+    harness.advance_time(SECOND);
+    harness.announce_arrival(OFFLINE);
+    let (status, sequences) = harness.fetch_backlog(OFFLINE, "chat");
+    assert_eq!((status.expired_through, status.purged_ranges, sequences), (401, vec![(2, 401)], vec![402]));
+    harness.call_as_peer(OFFLINE, "chat", create_ack(402)).unwrap();
+    assert_eq!(harness.describe_group("chat").retained_message_count, 1);
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(harness.describe_group("chat").retained_message_count, 0);
+}
+
+#[test]
+fn full_disk_refuses_the_calls_that_would_restore_a_whole_group() {
+    let mut harness = create_archived_members();
+    take_free_space(&mut harness);
+    let receipts = Operation::GetReceipts { sequence: 1, after: None, limit: 10, wait: Default::default() };
+    for operation in [Operation::Delete, Operation::ListMembers { after: None, limit: 10 }, receipts] {
+        assert_eq!(harness.call_group("chat", operation), Err(ErrorCode::StorageFull));
+    }
+    harness.call_group("chat", Operation::DescribeBacklog).unwrap();
+    assert_eq!(harness.host.statistics().archived_recipients, MEMBER_COUNT);
+    harness.announce_arrival(OFFLINE);
+    assert_eq!(harness.fetch_backlog(OFFLINE, "chat").0.expired_through, 1);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    harness.call_group("chat", Operation::Delete).unwrap();
+}
+
+#[test]
+fn removals_of_archived_members_take_a_bounded_part_of_a_full_disk() {
+    let mut harness = create_archived_members();
+    take_free_space(&mut harness);
+    let remove_member = |harness: &mut Harness, number| {
+        harness.call_group("chat", Operation::Leave { peer: Some(create_absent_peer(number)) })
+    };
+    let first_refused = (1..MEMBER_COUNT).find(|&number| remove_member(&mut harness, number).is_err()).unwrap();
+    assert!((100..=257).contains(&first_refused), "{first_refused}");
+    assert_eq!(remove_member(&mut harness, first_refused), Err(ErrorCode::StorageFull));
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    harness.advance_time(SECOND);
+    remove_member(&mut harness, first_refused).unwrap();
+}
