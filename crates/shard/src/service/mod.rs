@@ -183,6 +183,7 @@ impl Server<'_> {
         self.run_decommissions();
         self.run_absent_backlog();
         self.run_scans();
+        self.resume_removal_waiters();
         self.run_session_reviews();
         self.count_earlier_keys();
         self.run_segments();

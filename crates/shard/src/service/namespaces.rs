@@ -15,6 +15,9 @@ const URGENT_REPORT_DIVISOR: u32 = 50;
 /// A new primary waits this many report intervals for the other parts, which is longer than a new leader waits for them.
 /// An outage of the controllers then delays its sends no further.
 const MAX_AWAITED_REPORT_COUNT: u32 = 4;
+/// A value that a former member is owed stays after its replacement. Replacements that are no larger may therefore exceed a
+/// quota, but only by this fraction, because joins and leaves could repeat that without end.
+const SHRINKING_EXCESS_DIVISOR: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Namespaces {
@@ -57,10 +60,13 @@ impl Server<'_> {
         let other_bytes =
             self.service.namespaces.other_byte_counts.as_ref().and_then(|counts| counts.get(&id)).copied().unwrap_or(0);
         let own_bytes = self.state.namespace_sizes.get_byte_count(id).saturating_sub(released_bytes);
-        let free_bytes = max_bytes.saturating_sub(other_bytes).saturating_sub(own_bytes);
-        if get_retained_size(send.key, send.payload) <= free_bytes
-            || self.state.groups[name].compute_growth(sender, send) <= free_bytes
-        {
+        let (group, size) = (&self.state.groups[name], get_retained_size(send.key, send.payload));
+        let get_free_bytes = |limit: u64| limit.saturating_sub(other_bytes).saturating_sub(own_bytes);
+        let replaced = group.get_compaction().zip(send.key).and_then(|(compaction, key)| compaction.find_latest(key));
+        let is_shrinking = group.is_compact && replaced.is_some_and(|(_, replaced_bytes)| size <= replaced_bytes);
+        let limit =
+            if is_shrinking { max_bytes.saturating_add(max_bytes / SHRINKING_EXCESS_DIVISOR) } else { max_bytes };
+        if size <= get_free_bytes(limit) || group.compute_growth(sender, send) <= get_free_bytes(limit) {
             return Ok(());
         }
         // The other shards may have freed space.

@@ -1,7 +1,7 @@
 //! How long a history lasts, and what `max_bytes` drops of it.
 
 use crate::harness::{DAY, Harness, OFFLINE_PEER};
-use crate::operations::{CALLER_ID, SECOND, create_ack, create_text_send};
+use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
 use listcast_directory::{Change, ClusterSettings};
 use listcast_group::{ErrorCode, GroupSettings, GroupUpdate, Operation, SendOptions};
 
@@ -124,4 +124,21 @@ fn activation_of_version_6_prolongs_only_the_history_that_is_still_owed() {
     harness.announce_change(Change::ActivateVersion { version: 6 });
     harness.call_group("chat", create_ack(3)).unwrap();
     assert_eq!(count_retained_after(&mut harness, [5, 5, 5, 5]), [3, 1, 1, 0]);
+}
+
+#[test]
+fn max_bytes_drops_the_history_between_the_messages_of_many_former_members() {
+    const FORMER_COUNT: u64 = 40_000;
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[], create_settings(HOUR_MS, None));
+    for peer in (0..FORMER_COUNT).map(create_absent_peer).map(Some) {
+        for operation in [Operation::Join { peer }, Operation::Leave { peer }] {
+            harness.call_group("chat", operation).unwrap();
+            send_messages(&mut harness, "chat", 1);
+        }
+        harness.advance_time(SECOND / 10_000);
+    }
+    set_max_bytes(&mut harness, (FORMER_COUNT + 1) * MESSAGE_BYTES);
+    send_messages(&mut harness, "chat", 1);
+    assert_eq!(harness.describe_group("chat").retained_message_count, FORMER_COUNT + 1);
 }

@@ -98,3 +98,14 @@ fn idempotency_key_tells_a_leased_send_from_a_plain_one() {
         assert_eq!(send(is_first_leased), Ok(response));
     }
 }
+
+#[test]
+fn calls_after_a_leave_follow_the_removal_of_all_its_keys() {
+    for is_read_first in [true, false] {
+        let mut harness = Harness::with_presence_group();
+        (0..2000).for_each(|number| _ = harness.send_leased(OWNER, "presence", &number.to_string()).unwrap());
+        harness.call_as_peer(OWNER, "presence", Operation::Leave { peer: None }).unwrap();
+        assert!(!is_read_first || harness.list_present_keys().is_empty());
+        assert_eq!(harness.send_leased(CALLER, "presence", "next"), Ok(Response::Sent { sequence: 4001 }));
+    }
+}

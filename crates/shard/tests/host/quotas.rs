@@ -1,6 +1,6 @@
 //! The shares of the disk, `max_bytes` and purging.
 
-use crate::harness::{DAY, Harness, OFFLINE_PEER, create_send};
+use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_send};
 use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
 use listcast_group::{
     CreateOptions, ErrorCode, GroupOrder, GroupSettings, MAX_COMPACT_MESSAGES, MAX_GROUP_KEYS, Operation, Response,
@@ -319,5 +319,42 @@ fn replaced_removal_in_the_history_makes_room_only_once() {
             result.map(|_| harness.host.statistics().retained_bytes)
         });
         assert_eq!(results, [Ok(288), Ok(287), Ok(920), expected_result]);
+    }
+}
+
+#[test]
+fn full_namespace_replaces_values_that_former_members_are_owed_until_it_is_an_eighth_over() {
+    let mut harness = Harness::new(DAY);
+    let options = CreateOptions { is_compact: true, ..CreateOptions::default() }.into();
+    harness.call_group("team/list", Operation::CreateWithOptions { members: Vec::new(), options }).unwrap();
+    harness.set_team_quota(32 * 100);
+    let replace_value = |harness: &mut Harness, number: u64, key: u64, length: usize| {
+        let (peer, key) = (Some(create_absent_peer(number)), Some(format!("{key:02}")));
+        harness.call_group("team/list", Operation::Join { peer }).unwrap();
+        let send = create_text_send(&"x".repeat(length), SendOptions { key, ..SendOptions::default() });
+        let is_saved = harness.call_group("team/list", send).is_ok();
+        harness.call_group("team/list", Operation::Leave { peer }).unwrap();
+        is_saved
+    };
+    assert_eq!((0..50).take_while(|&number| replace_value(&mut harness, number, number, 66)).count(), 32);
+    assert!(!replace_value(&mut harness, 50, 0, 67));
+    assert_eq!((51..99).take_while(|&number| replace_value(&mut harness, number, 0, 66)).count(), 4);
+}
+
+#[test]
+fn empty_group_between_two_others_keeps_no_admin_of_both_from_purging() {
+    const OTHER: u8 = 2;
+    for (has_message, expected_count) in [(false, 0), (true, 2)] {
+        let mut harness = Harness::new(DAY);
+        harness.admit_peer(OTHER);
+        for (number, is_sender) in [(CALLER, true), (OTHER, has_message)] {
+            let creation = Operation::Create { members: vec![OFFLINE_PEER], is_open: false };
+            for operation in [creation].into_iter().chain(is_sender.then(create_send)).chain([Operation::Delete]) {
+                harness.call_as_peer(number, "chat", operation).unwrap();
+            }
+        }
+        harness.create_group("chat", &[], GroupSettings::default());
+        harness.call_group("chat", Operation::Purge).unwrap();
+        assert_eq!(harness.host.statistics().retained_messages, expected_count);
     }
 }

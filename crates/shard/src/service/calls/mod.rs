@@ -100,7 +100,7 @@ impl Server<'_> {
         }
     }
 
-    /// Returns false if the call must wait for the disk or for its group's fan-out.
+    /// Returns false if the call must wait for the disk, or for its group's fan-out or removal of leased keys.
     fn try_call(&mut self, received: &mut ReceivedCall) -> bool {
         // A call that has waited can outlast its process, and must not follow the removal of its peer from the groups.
         if self.context.directory.find_listed_version(received.from).is_none() {
@@ -131,7 +131,10 @@ impl Server<'_> {
             }
             CallStatus::Retry(verdict) => self.log_call(received, verdict, None),
             // A repeated read is evaluated again.
-            CallStatus::Duplicate(_) if received.call.operation.is_read() && !self.poll_recipients(received) => {
+            CallStatus::Duplicate(_)
+                if received.call.operation.is_read()
+                    && !(self.poll_key_removals(received) && self.poll_recipients(received)) =>
+            {
                 return false;
             }
             CallStatus::Duplicate(Ok(_)) if received.prerequisites.lacks_space => {
@@ -149,6 +152,7 @@ impl Server<'_> {
             {
                 self.request_repetition(received.from, received.call.group.clone())
             }
+            CallStatus::New if !self.poll_key_removals(received) => return false,
             CallStatus::New => {
                 let Some(row) = self.poll_prerequisites(received) else { return false };
                 if received.prerequisites.lacks_space && is_refusable_for_space(&received.call.operation) {

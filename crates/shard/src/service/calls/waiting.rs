@@ -1,4 +1,5 @@
-//! Holds a call while the disk is read for it or its group's fan-out is behind, and the later calls of its peer to its group behind it.
+//! Holds a call while the disk is read for it, or its group's fan-out or removal of leased keys is behind, and
+//! the later calls of its peer to its group behind it.
 
 use super::ReceivedCall;
 use super::decisions::get_protected_sequence;
@@ -14,7 +15,7 @@ use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, decode};
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Further calls that would wait are told to try again.
 const MAX_WAITING_BYTES: usize = 16 << 20;
@@ -67,6 +68,8 @@ pub(super) struct WaitingCalls {
     row_keys: FxHashMap<ReadId, Bytes>,
     /// The queues whose first call waits for recipients.
     restoring_keys: BTreeSet<QueueKey>,
+    /// By group, the queues whose first call waits for the removal of leased keys.
+    removal_waiters: BTreeMap<GroupName, BTreeSet<PeerId>>,
     /// The queues whose first call may be able to go on.
     ready_keys: Vec<QueueKey>,
 }
@@ -139,6 +142,33 @@ impl Server<'_> {
         let is_ready = received.prerequisites.locators.is_empty();
         self.service.calls.waiting.restoring_keys.extend((!is_ready).then(|| received.get_queue_key()));
         is_ready
+    }
+
+    /// Returns false while the call's group has keys whose lease has ended. So no call sees a part of those removals, or
+    /// takes a sequence among them. Acks depend on neither.
+    pub(super) fn poll_key_removals(&mut self, ReceivedCall { caller, call, .. }: &ReceivedCall) -> bool {
+        let is_ready = !self.has_ended_lease(&call.group)
+            || matches!(call.operation, Operation::Ack { .. } | Operation::DeviceAcks(_));
+        if !is_ready {
+            self.service.calls.waiting.removal_waiters.entry(call.group.clone()).or_default().insert(*caller);
+        }
+        is_ready
+    }
+
+    fn has_ended_lease(&self, name: &GroupName) -> bool {
+        self.state.groups.get(name).is_some_and(|group| group.find_ended_lease().is_some())
+    }
+
+    /// Must follow each step of the removal of leased keys.
+    pub(in crate::service) fn resume_removal_waiters(&mut self) {
+        for (name, callers) in std::mem::take(&mut self.service.calls.waiting.removal_waiters) {
+            if self.has_ended_lease(&name) {
+                self.service.calls.waiting.removal_waiters.insert(name, callers);
+            } else {
+                self.service.calls.waiting.ready_keys.extend(callers.into_iter().map(|caller| (caller, name.clone())));
+            }
+        }
+        self.resume_ready_queues();
     }
 
     /// Returns false while archived members are being restored, whose memberships may prove the origin of a key in `row`.

@@ -71,7 +71,7 @@ impl Extras {
         }
         let hold = self.hold.get_or_insert(empty);
         if let Some(held_ranges) = &mut self.held_ranges {
-            ranges.for_each(|range| held_ranges.insert_range(range, hold.after));
+            ranges.for_each(|range| held_ranges.insert_range(range, hold.after, header.has_version_6_rules()));
         }
         hold
     }

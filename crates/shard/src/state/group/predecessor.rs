@@ -16,7 +16,7 @@ pub(crate) struct Predecessor {
     /// The longest of their own retention periods.
     #[n(2)]
     pub retention_millis: u64,
-    /// The peers that were an admin of each.
+    /// The peers that were an admin of each that retained a message when the next was created.
     #[cbor(n(3), with = "as_positional")]
     pub admins: Admins,
 }
@@ -37,7 +37,8 @@ impl Group {
     pub(in crate::state) fn record_predecessor(&mut self, header: &Header) {
         let admins = std::mem::take(&mut self.admins);
         let retained_bytes = self.get_sizes().retained_bytes;
-        if retained_bytes > 0 {
+        // A group without a retained message of its own has nothing to protect, and leaves its predecessor as it is.
+        if retained_bytes > 0 && (self.get_own_bytes() > 0 || !header.has_version_6_rules()) {
             let is_earlier_admin = |&peer: &_| self.get_predecessor().is_none_or(|next| next.admins.contains(peer));
             let (own_millis, earlier) = (self.get_settings().retention_ms, self.get_predecessor());
             let has_only_own_periods = header.is_upgraded()

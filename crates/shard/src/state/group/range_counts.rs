@@ -1,4 +1,4 @@
-//! The union of a multiset of ranges from which any can be removed again, in bounded memory.
+//! The union of a multiset of ranges from which any can be removed again, in memory that grows only with its gaps.
 
 use super::backlog::SequenceRange;
 use itertools::Itertools;
@@ -6,8 +6,10 @@ use listcast_group::Sequence;
 use serde::{Deserialize, Serialize};
 use std::collections::btree_map::{BTreeMap, Entry};
 
-/// Past it, neighboring buckets are merged, and the union may include sequences that are in no range.
+/// Past it, neighboring buckets are merged. The union may then include sequences whose ranges have been removed.
 const MAX_BUCKET_COUNT: usize = if cfg!(test) { 64 } else { 32_768 };
+/// Counting the gaps visits every bucket, so it is done once per this many new ones.
+const CHECK_BUCKET_COUNT: usize = MAX_BUCKET_COUNT / 4;
 
 /// The endpoints within some consecutive sequences. It has a single one unless it was merged.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -29,32 +31,45 @@ impl RangeCounts {
         previous.filter(|(first, bucket)| sequence - **first <= bucket.width).map_or(sequence, |(first, _)| *first)
     }
 
-    /// If buckets must be merged, those up to `obsolete_through` are merged first.
-    pub fn insert_range(&mut self, (first, last): SequenceRange, obsolete_through: Sequence) {
+    /// If buckets must be merged, those up to `obsolete_through` are merged first. With `keeps_gaps`, no other merge changes
+    /// the union, and each range of the union has two buckets beyond the limit.
+    pub fn insert_range(&mut self, (first, last): SequenceRange, obsolete_through: Sequence, keeps_gaps: bool) {
+        let old_step_count = self.0.len() / CHECK_BUCKET_COUNT;
         for (side, sequence) in [first, last].into_iter().enumerate() {
             let bucket = self.0.entry(self.find_key(sequence)).or_insert(Bucket { width: 0, counts: [0; 2] });
             bucket.counts[side] = bucket.counts[side].saturating_add(1);
         }
-        if self.0.len() > MAX_BUCKET_COUNT {
-            let mut max_width = 0u64;
-            while self.0.len() > MAX_BUCKET_COUNT / 4 * 3 {
-                self.merge_buckets(|first, last| last <= obsolete_through || last - first <= max_width);
-                max_width = max_width.saturating_mul(2).max(1);
-            }
+        if self.0.len() <= MAX_BUCKET_COUNT || (keeps_gaps && self.0.len() / CHECK_BUCKET_COUNT == old_step_count) {
+            return;
+        }
+        let extra_count = if keeps_gaps { 2 * self.iter_union().count() } else { 0 };
+        let mut max_width = Some(0u64).filter(|_| self.0.len() > MAX_BUCKET_COUNT + extra_count);
+        while let Some(width) = max_width.filter(|_| self.0.len() > MAX_BUCKET_COUNT / 4 * 3 + extra_count) {
+            self.merge_buckets(|first, last, has_gap| {
+                last <= obsolete_through || (last - first <= width && !(keeps_gaps && has_gap))
+            });
+            max_width = (width < u64::MAX).then(|| width.saturating_mul(2).max(1));
         }
     }
 
-    /// Merges neighbors if `can_merge` accepts the first and last sequence of the result.
-    fn merge_buckets(&mut self, can_merge: impl Fn(Sequence, Sequence) -> bool) {
-        let buckets = std::mem::take(&mut self.0).into_iter().coalesce(|(first, earlier), (later_first, later)| {
+    /// Merges neighbors if `can_merge` accepts the first and last sequence of the result, and whether the union has a gap
+    /// between them.
+    fn merge_buckets(&mut self, can_merge: impl Fn(Sequence, Sequence, bool) -> bool) {
+        let mut open_count = 0u64;
+        let buckets = std::mem::take(&mut self.0).into_iter().map(|(first, bucket)| {
+            let follows_gap = open_count == 0;
+            open_count = (open_count + u64::from(bucket.counts[0])).saturating_sub(bucket.counts[1].into());
+            (first, bucket, follows_gap)
+        });
+        let buckets = buckets.coalesce(|(first, earlier, follows_gap), (later_first, later, has_gap)| {
             let last = later_first.saturating_add(later.width);
             let counts = [0, 1].map(|side| earlier.counts[side].saturating_add(later.counts[side]));
-            match can_merge(first, last) {
-                true => Ok((first, Bucket { width: last - first, counts })),
-                false => Err(((first, earlier), (later_first, later))),
+            match can_merge(first, last, has_gap) {
+                true => Ok((first, Bucket { width: last - first, counts }, follows_gap)),
+                false => Err(((first, earlier, follows_gap), (later_first, later, has_gap))),
             }
         });
-        self.0 = buckets.collect();
+        self.0 = buckets.map(|(first, bucket, _)| (first, bucket)).collect();
     }
 
     /// Removes a range that was inserted.
@@ -112,7 +127,7 @@ mod tests {
                 } else {
                     is_exact &= counts.0.len() + 2 <= MAX_BUCKET_COUNT;
                     ranges.push((first, if length == 39 { Sequence::MAX } else { first + length / 8 }));
-                    counts.insert_range(ranges[ranges.len() - 1], obsolete_through);
+                    counts.insert_range(ranges[ranges.len() - 1], obsolete_through, false);
                 }
                 prop_assert!(counts.0.len() <= MAX_BUCKET_COUNT);
             }
@@ -127,6 +142,20 @@ mod tests {
         }
 
         #[test]
+        fn merges_keep_the_gaps_and_bound_the_other_buckets(
+            ranges in prop::collection::vec((1..2000u64, 0..30u64), 0..600),
+        ) {
+            let (mut counts, mut max_union_count) = (RangeCounts::default(), 0);
+            for &(first, length) in &ranges {
+                counts.insert_range((first, first + length), 0, true);
+                max_union_count = max_union_count.max(counts.iter_union().count());
+                prop_assert!(counts.0.len() <= MAX_BUCKET_COUNT + CHECK_BUCKET_COUNT + 2 * max_union_count);
+            }
+            let expected = ranges.iter().flat_map(|&(first, length)| first..=first + length).sorted().dedup();
+            prop_assert!(counts.iter_union().flat_map(|(first, last)| first..=last).eq(expected));
+        }
+
+        #[test]
         fn truncation_keeps_the_earlier_ranges_and_no_later_sequence(
             ranges in prop::collection::vec((1..400u64, 0..5u64), 0..200),
             through in 0..400u64,
@@ -135,7 +164,7 @@ mod tests {
             let (mut earlier, later): (Vec<_>, Vec<_>) =
                 ranges.filter(|&(first, last)| last <= through || through < first).partition(|range| range.1 <= through);
             let mut counts = RangeCounts::default();
-            earlier.iter().interleave(&later).for_each(|&range| counts.insert_range(range, 0));
+            earlier.iter().interleave(&later).for_each(|&range| counts.insert_range(range, 0, false));
             counts.truncate_ranges(through);
             while let Some(removed) = earlier.pop() {
                 counts.remove_range(removed);

@@ -1,0 +1,13 @@
+# 1108: Above 32,768 former members, history that nobody was owed was retained
+
+**Found by.** A tester, which was a model.
+
+**How it showed.** With 60,000 former members that were owed 2 MB, a group kept 52 MB under a `max_bytes` of 16 MiB, and refused every send.
+
+**Cause.** The ranges of archived recipients are counted in a bounded number of buckets. A merge of two buckets made the messages between them count as owed.
+
+**Fix.** A merge never crosses a gap of the union. Each gap takes up to two more buckets, and needs a span of the backlog anyway.
+
+**Cost.** It needs protocol version 6, and ranges that were merged earlier stay so until they expire. A trim visits every gap. Buckets within the union are still merged, so if the recipient that covered them returns, messages between the others can stay until those expire.
+
+**Test.** `max_bytes_drops_the_history_between_the_messages_of_many_former_members` in crates/shard/tests/host/histories.rs, and `merges_keep_the_gaps_and_bound_the_other_buckets` in range_counts.rs.
