@@ -323,8 +323,7 @@ impl Server<'_> {
         let list_peers = |recipients: &mut dyn Iterator<Item = &Recipient>| {
             recipients.filter(can_archive).map(add_absent_clock).take(MAX_ARCHIVED_COUNT).collect_vec()
         };
-        let mut peers =
-            list_peers(&mut group.iter_members().take(if self.get_free_bytes() > 0 { usize::MAX } else { 0 }));
+        let mut peers = list_peers(&mut group.iter_members());
         let first_absent_clock = peers.iter().map(|&(_, clock)| clock).min();
         if first_absent_clock.is_some_and(|clock| !group.is_partial_page_due(clock, &self.state.header)) {
             peers.truncate(peers.len() - peers.len() % PAGE_MEMBER_COUNT.get());
