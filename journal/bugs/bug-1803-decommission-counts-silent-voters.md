@@ -8,6 +8,6 @@
 
 **Fix.** Before a voter is removed, the other voters are pinged too, and only those that answer count.
 
-**Cost.** The command waits for up to 2 s while a voter is silent.
+**Cost.** The command waits for up to 1.5 s while a voter is silent.
 
 **Test.** `decommission_counts_no_voter_whose_failure_is_not_detected_yet` in testing/sim/tests/scripted/removals.rs.

@@ -69,6 +69,7 @@ struct DiskState {
     completions: VecDeque<(OperationId, io::Result<Vec<u8>>)>,
     are_reads_failing: bool,
     are_writes_failing: bool,
+    are_removals_failing: bool,
     are_reads_hanging: bool,
     are_syncs_hanging: bool,
 }
@@ -101,6 +102,9 @@ impl DiskState {
                 let file = self.find_file(&copy)?;
                 let rest = file.get(offset as usize..).unwrap_or_default();
                 return Ok(rest[..rest.len().min(byte_count)].to_vec());
+            }
+            Operation::Remove(_) if self.are_removals_failing => {
+                return Err(io::Error::other("injected removal error"));
             }
             Operation::Remove(copy) => self.unsynced_removals.extend(self.image.files.remove_entry(&copy)),
             Operation::Discard => self.incoming = Vec::new(),
@@ -174,6 +178,11 @@ impl MemorySegmentStore {
     /// Sets whether reads fail, which changes no byte.
     pub fn set_reads_failing(&self, are_reads_failing: bool) {
         self.lock_state().are_reads_failing = are_reads_failing;
+    }
+
+    /// Sets whether removals fail, as on a read-only volume.
+    pub fn set_removals_failing(&self, are_removals_failing: bool) {
+        self.lock_state().are_removals_failing = are_removals_failing;
     }
 
     /// Sets whether no read completes.

@@ -74,7 +74,8 @@ pub enum Body {
     Place(Box<Order>),
     /// Asks a holder for a [`Self::Report`] of copies that the sender's shard lists.
     Query(Vec<CopyId>),
-    /// Tells a holder that the sender's shard has committed never to list these copies.
+    /// Tells a holder that the sender's shard has committed never to list these copies. Without a quarantine, the answer is
+    /// a [`Self::Report`] of them as absent, except from release 0.5.0.
     Release {
         /// The copies.
         copies: Vec<CopyId>,

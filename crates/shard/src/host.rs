@@ -159,6 +159,7 @@ impl ShardHost {
                 check_budget: Default::default(),
                 sharing: Default::default(),
                 sealing_permit: Default::default(),
+                erasure_queue: Default::default(),
                 needs_checkpoint: false,
             },
             early_calls: Vec::new(),

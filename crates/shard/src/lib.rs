@@ -4,6 +4,7 @@
 //! follow a log entry too, so a deposed primary cannot give them.
 
 mod audit;
+mod erasure_queue;
 mod host;
 mod import;
 mod outbox;

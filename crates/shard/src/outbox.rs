@@ -99,6 +99,8 @@ pub(crate) struct Environment {
     pub sharing: SharingDetector,
     /// The shard that has a clone may build a segment, which it holds in memory.
     pub sealing_permit: std::sync::Arc<()>,
+    /// The first shard of it may build one more, which erases a deleted message.
+    pub erasure_queue: crate::erasure_queue::ErasureQueue,
     /// Whether a shard waits for its messages to become rows.
     pub needs_checkpoint: bool,
 }

@@ -16,8 +16,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
-/// After this time, the commands are planned without the replicas that have not answered.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this time, the commands are planned without the replicas that have not answered. A refusal then still
+/// arrives before the command's timeout of 2 s.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// One question has at most this many expired peers. One that may not go is left out of the questions for the second value.
 const MAX_EXPIRED_PEER_COUNT: usize = 256;
 const EXPIRY_RETRY_DELAY: Duration = Duration::from_secs(10);

@@ -4,6 +4,7 @@ mod health;
 mod pulls;
 mod reads;
 mod releases;
+mod reports;
 mod space;
 
 use crate::{Address, Body, CopyId, CopyState, Operation, OperationId, Output, Role, SegmentId};
@@ -50,7 +51,8 @@ pub struct Holder {
     shedding: space::Shedding,
     pulls: pulls::Pulls,
     reads: reads::Reads,
-    reports: releases::ReportSchedule,
+    removals: releases::Removals,
+    reports: reports::Reports,
     started_operation_count: u64,
     running_operation_count: usize,
     outputs: VecDeque<Output>,
@@ -68,6 +70,7 @@ impl Holder {
             shedding: Default::default(),
             pulls: Default::default(),
             reads: Default::default(),
+            removals: Default::default(),
             reports: Default::default(),
             started_operation_count: 0,
             running_operation_count: 0,
@@ -103,8 +106,7 @@ impl Holder {
                 self.serve_query(from, copies);
             }
             (Body::Release { copies, quarantine }, Role::Primary(shard)) => {
-                copies.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
-                self.update_sizes();
+                self.release_copies(context, (from, shard), copies, quarantine);
             }
             (Body::ListSegments { after }, Role::Primary(shard)) => {
                 self.send_message(from, Body::Segments { after, ids: self.list_segments(shard, after) });
@@ -118,10 +120,12 @@ impl Holder {
     pub fn flush(&mut self, context: &Context, shard_space: Space) {
         while let Some((id, result)) = self.store.poll_completion() {
             self.running_operation_count -= 1;
+            self.finish_removal(context.now, id, result.is_err());
             if let Some(result) = self.handle_disk_read(context, id, result) {
                 self.handle_disk_write(context, id, result);
             }
         }
+        self.repeat_removals(context.now);
         self.run_scrub(context);
         self.review_health(context);
         self.shed_copies(context, shard_space);
@@ -131,7 +135,10 @@ impl Holder {
 
     /// Returns whether [`Self::flush`] has no work before the next message.
     pub fn is_idle(&self) -> bool {
-        self.copies.is_empty() && self.running_operation_count == 0 && self.pulls.is_idle()
+        self.copies.is_empty()
+            && self.running_operation_count == 0
+            && self.pulls.is_idle()
+            && self.removals.retry_time.is_none()
     }
 
     /// Returns the next message to send.
@@ -143,7 +150,7 @@ impl Holder {
     pub fn poll_timeout(&self) -> Option<Time> {
         let periodic_time = (!self.copies.is_empty()).then(|| self.reads.scrub_time.min(self.reports.next_time));
         let shedding_time = periodic_time.filter(|_| self.shedding.is_evacuating).map(|_| self.shedding.next_time);
-        [periodic_time, shedding_time, self.health.poll_timeout(), self.pulls.poll_timeout()]
+        [periodic_time, shedding_time, self.removals.retry_time, self.health.poll_timeout(), self.pulls.poll_timeout()]
             .into_iter()
             .flatten()
             .min()
@@ -182,12 +189,6 @@ impl Holder {
     fn find_best_copy(&self, segment: SegmentId) -> Option<(CopyId, bool)> {
         let copies = self.iter_segment_copies(segment).map(|(id, copy)| (*id, copy.is_damaged));
         copies.min_by_key(|&(_, is_damaged)| is_damaged)
-    }
-
-    /// [`Self::update_sizes`] must follow.
-    fn remove_copy(&mut self, id: &CopyId) {
-        self.copies.remove(id);
-        self.start_operation(Operation::Remove(*id));
     }
 
     fn start_operation(&mut self, operation: Operation) -> OperationId {

@@ -207,7 +207,7 @@ impl Holder {
 
     fn fail_commit(&mut self, now: Time, reason: &str) {
         if let Some(Commit { copy, primary, .. }) = self.pulls.commit.take() {
-            self.start_operation(Operation::Remove(copy));
+            self.remove_copy(&copy);
             self.start_write(now, Operation::Discard);
             self.refuse_order(copy, primary, reason);
         }

@@ -96,7 +96,7 @@ impl Holder {
     }
 
     fn answer_query(&mut self, to: Address, copies: Vec<CopyId>) {
-        self.send_message(to, Body::Report(copies.into_iter().map(|id| (id, self.get_copy_state(&id))).collect()));
+        self.send_message(to, self.create_report(&copies));
     }
 
     /// Reads the first chunk of `blocks`.

@@ -1,25 +1,21 @@
-//! Reports the copies to the primaries of their shards, and deletes those that all of them have released.
-//!
-//! A primary answers a report of a copy that it does not list with a release. So orphans, and releases that were lost or
-//! that a restart has forgotten, need no state on the disk.
+//! Deletes the copies that all their shards have released.
 
 use super::Holder;
-use crate::{Address, Body, CopyId, MAX_LISTED_SEGMENT_COUNT, Role, SegmentId};
-use listcast_directory::{Context, Directory, ShardId};
-use listcast_wire::{Backoff, Threshold, ThresholdKind, Time};
+use crate::{Address, Body, CopyId, CopyState, MAX_LISTED_SEGMENT_COUNT, Operation, OperationId, SegmentId};
+use listcast_directory::{Context, ShardId};
+use listcast_wire::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The interval between reports doubles from the first value to the second. The primaries may be down at the start.
-const FIRST_REPORT_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_REPORT_INTERVAL: Threshold<Duration> =
-    Threshold::new(ThresholdKind::Segment, Duration::from_secs(3600), Duration::from_secs(8));
-const MAX_REPORT_LENGTH: usize = 1024;
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 
+/// The files that have yet to be deleted. After a restart, they are orphans.
 #[derive(Default)]
-pub(super) struct ReportSchedule {
-    pub next_time: Time,
-    backoff: Backoff,
+pub(super) struct Removals {
+    running: BTreeMap<OperationId, CopyId>,
+    failed: Vec<CopyId>,
+    /// When those that have failed are repeated.
+    pub retry_time: Option<Time>,
 }
 
 /// The release of a copy by one shard.
@@ -42,16 +38,52 @@ fn is_covered(mut released: impl Iterator<Item = ShardId> + Clone, shard: ShardI
             && shard.get_children().is_some_and(|children| children.iter().all(|&half| is_covered(all.clone(), half))))
 }
 
-/// Returns the shards of `directory` that overlap `shard`, which may have been split.
-fn iter_current_shards(directory: &Directory, shard: ShardId) -> impl Iterator<Item = ShardId> {
-    std::iter::successors(Some(directory.find_shard(*shard.get_hash_range().start())), move |previous| {
-        let hash = previous.get_hash_range().end().checked_add(1)?;
-        shard.contains_hash(hash).then(|| directory.find_shard(hash))
-    })
-}
-
 impl Holder {
-    pub(super) fn release_copy(&mut self, now: Time, id: &CopyId, shard: ShardId, quarantine: Duration) {
+    /// Handles a [`Body::Release`] of `shard`, and confirms it unless it has a `quarantine`.
+    pub(super) fn release_copies(
+        &mut self,
+        context: &Context,
+        (primary, shard): (Address, ShardId),
+        ids: Vec<CopyId>,
+        quarantine: Duration,
+    ) {
+        let is_first_release = |id: &CopyId| self.copies.get(id).is_some_and(|copy| copy.releases.is_empty());
+        let mut shared_ids = Vec::from_iter(ids.iter().copied().filter(is_first_release));
+        ids.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
+        self.update_sizes();
+        if quarantine.is_zero() {
+            self.send_message(primary, Body::Report(ids.into_iter().map(|id| (id, CopyState::Absent)).collect()));
+            // The other half of a split may never have listed such a copy, and then releases it only after a report.
+            shared_ids.retain(|id| self.copies.contains_key(id));
+            self.send_to_shards(context, shared_ids, |other| other != shard, Self::create_report);
+        }
+    }
+
+    /// [`Self::update_sizes`] must follow.
+    pub(super) fn remove_copy(&mut self, id: &CopyId) {
+        self.copies.remove(id);
+        let operation_id = self.start_operation(Operation::Remove(*id));
+        self.removals.running.insert(operation_id, *id);
+    }
+
+    /// Records the end of the operation `id`, if it is a removal.
+    pub(super) fn finish_removal(&mut self, now: Time, id: OperationId, has_failed: bool) {
+        if let Some(copy) = self.removals.running.remove(&id).filter(|_| has_failed) {
+            self.removals.failed.push(copy);
+            self.removals.retry_time.get_or_insert(now + REMOVAL_RETRY_DELAY);
+        }
+    }
+
+    pub(super) fn repeat_removals(&mut self, now: Time) {
+        if self.removals.retry_time.take_if(|time| *time <= now).is_some() {
+            let mut ids = std::mem::take(&mut self.removals.failed);
+            // A repeated order may have stored the copy again.
+            ids.retain(|id| self.get_copy_state(id) == CopyState::Absent);
+            ids.iter().for_each(|id| self.remove_copy(id));
+        }
+    }
+
+    fn release_copy(&mut self, now: Time, id: &CopyId, shard: ShardId, quarantine: Duration) {
         let Some(copy) = self.copies.get_mut(id).filter(|_| is_overlapping(shard, id.placement.shard)) else { return };
         let index = copy.releases.iter().position(|release| release.shard == shard).unwrap_or_else(|| {
             copy.releases.push(Release { shard, first_time: now, is_final: false });
@@ -88,40 +120,5 @@ impl Holder {
         ids.dedup();
         ids.truncate(MAX_LISTED_SEGMENT_COUNT.get());
         ids
-    }
-
-    pub(super) fn send_due_reports(&mut self, context: &Context) {
-        if self.reports.next_time <= context.now && !self.copies.is_empty() {
-            let interval = self.reports.backoff.next_delay(FIRST_REPORT_INTERVAL, MAX_REPORT_INTERVAL.get());
-            self.reports.next_time = context.now + interval;
-            self.send_reports(context, self.copies.keys().copied().collect());
-        }
-    }
-
-    /// Reports the state of each of `ids` to every shard that may list it.
-    pub(super) fn send_reports(&mut self, context: &Context, ids: Vec<CopyId>) {
-        self.send_to_shards(context, ids, |holder, ids| {
-            Body::Report(ids.iter().map(|id| (*id, holder.get_copy_state(id))).collect())
-        });
-    }
-
-    /// Sends every shard messages about those of `ids` that it may list.
-    pub(super) fn send_to_shards(
-        &mut self,
-        context: &Context,
-        ids: Vec<CopyId>,
-        create_body: fn(&Self, &[CopyId]) -> Body,
-    ) {
-        let mut shard_ids = BTreeMap::<ShardId, Vec<_>>::new();
-        for id in ids {
-            iter_current_shards(context.directory, id.placement.shard)
-                .for_each(|shard| shard_ids.entry(shard).or_default().push(id));
-        }
-        for (shard, ids) in shard_ids {
-            let Some(endpoint) = context.directory.get_primary(shard) else { continue };
-            for part in ids.chunks(MAX_REPORT_LENGTH) {
-                self.send_message(Address { endpoint, role: Role::Primary(shard) }, create_body(self, part));
-            }
-        }
     }
 }

@@ -35,6 +35,7 @@ impl Holder {
     pub(super) fn update_sizes(&mut self) {
         (self.statistics.stored_bytes, self.statistics.copies) =
             (self.measure_stored_bytes(), self.copies.len() as u64);
+        self.reports.set_placing_shards(self.copies.keys().map(|id| id.placement.shard).collect());
     }
 
     /// Returns whether `added_bytes` more fill at most `percent` of `space` and the copies together.
@@ -70,7 +71,12 @@ impl Holder {
         if (is_evacuating || !self.is_within_limit(shard_space, 0, NEW_DATA_PERCENT))
             && context.directory.is_version_5_active()
         {
-            self.send_to_shards(context, self.copies.keys().copied().collect(), |_, ids| Body::Shed(ids.to_vec()));
+            self.send_to_shards(
+                context,
+                self.copies.keys().copied().collect(),
+                |_| true,
+                |_, ids| Body::Shed(ids.to_vec()),
+            );
         }
     }
 }

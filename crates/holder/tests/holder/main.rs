@@ -3,10 +3,11 @@
 mod harness;
 
 use harness::{DATA_BYTES, Harness, PRIMARY, RELAY, SECOND, create_copy_id, get_shard};
-use listcast_directory::ShardId;
+use listcast_directory::{Change, ShardId};
 use listcast_holder::CopyState::{Absent, Damaged, Intact, Pending};
 use listcast_holder::{Body, CopyId, MemorySegmentStore, ORDER_LIFETIME, SegmentId};
 use listcast_storage::FileFault;
+use listcast_wire::PeerIndex;
 use std::time::Duration;
 
 /// Makes [`FileFault`] hit this sector of the only file.
@@ -137,6 +138,41 @@ fn copy_is_reported_to_every_descendant_shard_and_deleted_once_all_have_released
     harness.received.clear();
     harness.advance_time(SECOND);
     assert_eq!(harness.find_reported_state(0, copy), Some(Intact));
+}
+
+#[test]
+fn release_is_confirmed_is_reported_to_the_other_half_and_outlasts_a_failed_removal() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.place_copy(0, copy, &[PRIMARY]);
+    harness.advance_time(300 * SECOND);
+    harness.received.clear();
+    harness.machines[0].store.set_removals_failing(true);
+    harness.release_copy(2, 0, copy, Duration::ZERO);
+    assert!(matches!(
+        &harness.received[..],
+        [(_, _, Body::Report(confirmed)), (_, shard, Body::Report(reported))]
+            if *confirmed == [(copy, Absent)] && *shard == get_shard(3) && *reported == [(copy, Intact)]
+    ));
+    harness.release_copy(3, 0, copy, Duration::ZERO);
+    harness.advance_time(20 * SECOND);
+    assert!(harness.has_data(0, copy));
+    harness.machines[0].store.set_removals_failing(false);
+    harness.advance_time(5 * SECOND);
+    assert!(!harness.has_data(0, copy) && harness.machines[0].holder.is_idle());
+}
+
+#[test]
+fn old_process_reports_its_copies_to_a_new_primary() {
+    let (mut harness, copy) = (Harness::new(), create_copy_id(0, 1));
+    harness.place_copy(0, copy, &[PRIMARY]);
+    harness.advance_time(300 * SECOND);
+    harness.received.clear();
+    harness
+        .directory
+        .apply_changes(vec![Change::SetPrimary { shard: get_shard(3), primary: Some(PeerIndex(2)) }])
+        .unwrap();
+    harness.advance_time(18 * SECOND);
+    assert_eq!(Vec::from_iter(harness.received.iter().map(|(_, shard, _)| u32::from(*shard))), [3]);
 }
 
 #[test]

@@ -106,9 +106,9 @@ impl Server<'_> {
         segment.placements.iter().map(describe_copy).collect()
     }
 
-    /// Returns the number of hosts that are not draining and have confirmed an intact copy of `segment`.
-    pub(super) fn count_confirmed_copies(&self, segment: &Segment) -> usize {
-        list_counted_holders(&self.list_copies(segment), &[Status::Intact]).len()
+    /// Returns whether a live holder has confirmed an intact copy of `segment`.
+    pub(super) fn has_intact_copy(&self, segment: &Segment) -> bool {
+        self.list_copies(segment).iter().any(|copy| copy.status == Status::Intact)
     }
 
     /// Returns whether a holder has an unlisted copy of the segment `id`, and no repair of that has failed.
@@ -272,8 +272,8 @@ impl Server<'_> {
 
     /// Returns whether `id` is listed without an intact copy. A failed order then says nothing about its holder.
     pub(super) fn postpone_sourceless_repair(&mut self, id: SegmentId) -> bool {
-        let has_no_source = |segment| self.list_copies(segment).iter().all(|copy| copy.status != Status::Intact);
-        let is_sourceless = self.state.segments.find_segment(id).is_some_and(|(_, segment)| has_no_source(segment));
+        let is_sourceless =
+            self.state.segments.find_segment(id).is_some_and(|(_, segment)| !self.has_intact_copy(segment));
         if is_sourceless {
             self.service.segments.copies.failed_repairs.insert(id, self.context.now + REFUSAL_DURATION.get());
         }

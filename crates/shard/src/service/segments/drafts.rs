@@ -1,4 +1,5 @@
-//! Has holders pull a new segment, and logs it. A host has one such *draft* at a time, in memory.
+//! Has holders pull a new segment, and logs it. A shard has one such *draft* at a time, in memory. A process has one,
+//! and one more for an [erasure](super::erasure).
 //!
 //! Whatever fails, the rows or the segments that it was built from stay, and it is built again later.
 
@@ -24,6 +25,8 @@ use std::time::Duration;
 /// The second applies at once while no shard of this primary's process has saved a send for `IDLE_DURATION`.
 const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
 const MAX_BYTES_PER_SECOND: u64 = 64 << 20;
+/// The lowest rate while a segment of the shard waits for its erasure. The holders then pull 32 MiB in 4 s.
+const ERASURE_BYTES_PER_SECOND: u64 = 16 << 20;
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 /// After this many failed orders, a draft gets no further holder.
 const MAX_FAILED_ORDER_COUNT: usize = 32;
@@ -41,6 +44,8 @@ pub(super) enum Purpose {
     Rebuild,
     /// It replaces a segment that an operator has given up by the extents that are still readable, also in unlisted segments.
     Salvage,
+    /// It replaces a segment that may have a deleted message, by its rows or by its other messages.
+    Erasure,
     /// It is the next segment of the run.
     Run,
     /// It replaces sparse or small segments.
@@ -49,7 +54,7 @@ pub(super) enum Purpose {
 
 /// The segment that is being built or placed.
 pub(super) struct Draft {
-    /// A clone of [`Environment::sealing_permit`](crate::outbox::Environment::sealing_permit).
+    /// A clone of [`Environment::sealing_permit`](crate::outbox::Environment::sealing_permit), or the ticket of an erasure.
     _permit: Arc<()>,
     pub purpose: Purpose,
     pub region: Region,
@@ -82,6 +87,12 @@ pub(super) struct Drafts {
     retries: BTreeMap<Purpose, (Time, Backoff)>,
     /// The process's count of sends, and the first review that has seen it.
     last_send: Option<(u64, Time)>,
+    /// Present while the shard waits in the [`ErasureQueue`](crate::erasure_queue::ErasureQueue).
+    pub erasure_ticket: Option<Arc<()>>,
+    /// The segment of the last erasure, if that has failed. The later ones go next.
+    pub failed_erasure_index: SegmentIndex,
+    /// Whether the last draft was an erasure, so that a run or a rewrite goes next.
+    follows_erasure: bool,
 }
 
 impl Drafts {
@@ -114,24 +125,30 @@ impl Server<'_> {
         last_send.take_if(|(count, _)| *count != send_count);
         last_send.get_or_insert((send_count, self.context.now));
         self.continue_scan();
-        for purpose in [Purpose::Rebuild, Purpose::Salvage, Purpose::Run, Purpose::Rewrite] {
-            if Arc::strong_count(&self.environment.sealing_permit) > 1 {
-                return;
-            }
+        if let Some(Draft { phase: Phase::Placing(placing), .. }) = self.service.segments.drafts.current.as_deref() {
+            let (id, is_awaited) = (placing.id, self.find_erased_segment().is_some());
+            self.service.segments.orders.raise_rate(id, if is_awaited { ERASURE_BYTES_PER_SECOND } else { 0 });
+        }
+        let mut purposes = [Purpose::Rebuild, Purpose::Salvage, Purpose::Erasure, Purpose::Run, Purpose::Rewrite];
+        purposes[2..].rotate_left(self.service.segments.drafts.follows_erasure.into());
+        for purpose in purposes {
             match purpose {
-                _ if self
-                    .service
-                    .segments
-                    .drafts
-                    .retries
-                    .get(&purpose)
-                    .is_some_and(|next| self.context.now < next.0) => {}
-                Purpose::Rebuild => lost_index.into_iter().for_each(|index| self.start_rebuild(index)),
+                Purpose::Erasure if self.start_erasure() => return,
+                Purpose::Erasure => {}
+                _ if !self.can_start_draft(purpose) => {}
+                Purpose::Rebuild => lost_index.into_iter().for_each(|index| self.start_rebuild(purpose, index)),
                 Purpose::Salvage => self.start_salvage(),
                 Purpose::Run => self.continue_run(),
                 Purpose::Rewrite => self.start_rewrite(),
             }
         }
+    }
+
+    pub(super) fn can_start_draft(&self, purpose: Purpose) -> bool {
+        let Drafts { current, retries, .. } = &self.service.segments.drafts;
+        current.is_none()
+            && retries.get(&purpose).is_none_or(|&(retry_time, _)| retry_time <= self.context.now)
+            && (purpose == Purpose::Erasure || Arc::strong_count(&self.environment.sealing_permit) == 1)
     }
 
     /// Returns whether enough hosts can take a draft. Otherwise `purpose` is postponed.
@@ -146,7 +163,11 @@ impl Server<'_> {
     }
 
     pub(super) fn start_draft(&mut self, purpose: Purpose, region: Region, replaced: Vec<SegmentIndex>, phase: Phase) {
-        let (_permit, replaced_extents) = (self.environment.sealing_permit.clone(), Vec::new());
+        let drafts = &mut self.service.segments.drafts;
+        drafts.follows_erasure = purpose == Purpose::Erasure;
+        let ticket = drafts.erasure_ticket.take().filter(|_| purpose == Purpose::Erasure);
+        let (_permit, replaced_extents) =
+            (ticket.unwrap_or_else(|| self.environment.sealing_permit.clone()), Vec::new());
         self.service.segments.drafts.current =
             Some(Draft { _permit, purpose, region, replaced, replaced_extents, needs_erasure: false, phase }.into());
     }
@@ -162,14 +183,19 @@ impl Server<'_> {
         match purpose {
             Purpose::Rebuild | Purpose::Salvage => 1,
             Purpose::Run | Purpose::Rewrite => self.get_min_copy_count(),
+            // While hosts are down, that is also what a new message gets.
+            Purpose::Erasure => {
+                let replica_count = self.log.get_assignment().get_members().len();
+                self.get_min_copy_count().min(self.context.directory.settings().get_write_quorum(replica_count)).max(1)
+            }
         }
     }
 
     fn get_fill_limit(&self, purpose: Purpose) -> FillLimit {
         match purpose {
             Purpose::Run => FillLimit::NewData,
-            Purpose::Rewrite if !self.is_space_scarce() => FillLimit::Repair,
-            Purpose::Rebuild | Purpose::Salvage | Purpose::Rewrite => FillLimit::Replacement,
+            Purpose::Erasure | Purpose::Rewrite if !self.is_space_scarce() => FillLimit::Repair,
+            Purpose::Rebuild | Purpose::Salvage | Purpose::Erasure | Purpose::Rewrite => FillLimit::Replacement,
         }
     }
 
@@ -183,6 +209,9 @@ impl Server<'_> {
     pub(super) fn postpone_draft(&mut self, reason: &str) {
         let Some(draft) = self.service.segments.drafts.current.take() else { return };
         self.postpone_purpose(draft.purpose, reason);
+        if draft.purpose == Purpose::Erasure {
+            self.service.segments.drafts.failed_erasure_index = draft.replaced[0];
+        }
         if let Phase::Placing(Placing { id, copies, .. }) = draft.phase {
             self.service.segments.orders.cancel_orders(id);
             self.release_placements(id, copies.iter().map(|(_, placement)| placement));
@@ -231,7 +260,11 @@ impl Server<'_> {
             draft.replaced.iter().all(|&index| match draft.purpose {
                 Purpose::Rebuild => self.is_replaceable(index),
                 Purpose::Salvage => self.is_given_up(index),
-                Purpose::Run | Purpose::Rewrite => self.state.segments.get_segment(index).is_some(),
+                // The rows may have been dropped during the scan.
+                Purpose::Erasure if matches!(draft.phase, Phase::Scanning(_)) => {
+                    self.state.segments.get_segment(index).is_some_and(|segment| self.has_all_rows_of(segment))
+                }
+                Purpose::Erasure | Purpose::Run | Purpose::Rewrite => self.state.segments.get_segment(index).is_some(),
             })
         })
     }
@@ -240,6 +273,9 @@ impl Server<'_> {
         let segments = &mut self.service.segments;
         let draft = segments.drafts.current.take().expect("the caller has a draft");
         segments.drafts.retries.remove(&draft.purpose);
+        if draft.purpose == Purpose::Erasure {
+            segments.drafts.failed_erasure_index = 0;
+        }
         segments.review_time = Some(self.context.now);
         *draft
     }
@@ -282,7 +318,8 @@ impl Server<'_> {
         let quarter_count = (self.state.estimate_sealable_row_bytes() + self.state.estimate_key_row_bytes())
             .saturating_sub(seal_bytes)
             / (seal_bytes / 4).max(1);
-        (MIN_BYTES_PER_SECOND << quarter_count.min(16)).min(MAX_BYTES_PER_SECOND)
+        let min_rate = self.find_erased_segment().map_or(MIN_BYTES_PER_SECOND, |_| ERASURE_BYTES_PER_SECOND);
+        (MIN_BYTES_PER_SECOND << quarter_count.min(16)).clamp(min_rate, MAX_BYTES_PER_SECOND)
     }
 
     /// Orders the missing copies of the draft `id`, and logs it once no order is left. Only the first holder pulls from
@@ -343,7 +380,9 @@ impl Server<'_> {
         }
         match purpose {
             Purpose::Run | Purpose::Rebuild => self.environment.statistics.sealed_bytes += u64::from(id.data_bytes),
-            Purpose::Rewrite | Purpose::Salvage => self.environment.statistics.segment_rewrite_count += 1,
+            Purpose::Erasure | Purpose::Rewrite | Purpose::Salvage => {
+                self.environment.statistics.segment_rewrite_count += 1
+            }
         }
     }
 }

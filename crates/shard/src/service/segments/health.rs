@@ -96,12 +96,15 @@ impl Server<'_> {
     /// Returns whether the segment at `index` has no usable copy, and its rows may replace it. If rows have been given up,
     /// an absent holder may have the only copy of some messages, so that needs the operator's consent too.
     pub(super) fn is_replaceable(&self, index: SegmentIndex) -> bool {
+        let segment = self.state.segments.get_segment(index);
+        segment.is_some_and(|segment| self.has_all_rows_of(segment) && !has_usable_copy(&self.list_copies(segment)))
+    }
+
+    /// Returns whether the rows have everything that `segment` has, or an operator has given up the rest.
+    pub(super) fn has_all_rows_of(&self, segment: &Segment) -> bool {
         let sealing = &self.state.header.sealing;
-        self.state.segments.get_segment(index).is_some_and(|segment| {
-            !sealing.has_dropped_rows_of(segment)
-                && (sealing.loss_index < *segment.region.indexes.start() || segment.placements.is_empty())
-                && !has_usable_copy(&self.list_copies(segment))
-        })
+        !sealing.has_dropped_rows_of(segment)
+            && (sealing.loss_index < *segment.region.indexes.start() || segment.placements.is_empty())
     }
 
     pub(super) fn is_given_up(&self, index: SegmentIndex) -> bool {

@@ -6,6 +6,7 @@
 
 mod copies;
 mod drafts;
+mod erasure;
 mod expiry;
 mod health;
 mod key_reads;
@@ -62,6 +63,7 @@ pub(super) struct Segments {
     expiry: expiry::Expiry,
     missing_scans: missing::MissingScans,
     removals: removals::Removals,
+    releases: orphans::Releases,
     /// Present while segments are given up.
     unlisted_search: Option<Box<unlisted::UnlistedSearch>>,
     reader: RangeReader,
@@ -102,6 +104,7 @@ impl Server<'_> {
         let has_work = self.state.segments.len() > 0
             || segments.copies.under_replicated_count > 0
             || segments.drafts.current.is_some()
+            || !segments.releases.is_empty()
             || self.log.get_assignment().sealed_since.is_some();
         self.service.segments.is_sealing = self.is_sealing_due();
         if self.service.segments.review_time.is_none() && (has_work || self.service.segments.is_sealing) {
@@ -122,6 +125,9 @@ impl Server<'_> {
             self.review_expiry();
             self.review_drop();
             self.review_drafts(lost_index);
+            self.repeat_releases();
+        } else {
+            self.service.segments.drafts.erasure_ticket = None;
         }
     }
 
@@ -156,6 +162,7 @@ impl Server<'_> {
     fn handle_copy_report(&mut self, from: Endpoint, mut states: Vec<(CopyId, CopyState)>) {
         let Some(holder) = placement::Holder::find_live(self.context.directory, from) else { return };
         self.service.segments.removals.silent_holders.remove(&from);
+        self.service.segments.releases.confirm_releases(&holder, &states);
         states.retain(|&(copy, state)| {
             let is_known = self.record_order_state(&holder, copy, state)
                 || self.record_new_copy_state(&holder, copy, state)

@@ -59,6 +59,13 @@ impl Orders {
         }
     }
 
+    /// Gives the orders for `segment` at least `bytes_per_second`, from their next repetition on.
+    pub fn raise_rate(&mut self, segment: SegmentId, bytes_per_second: u64) {
+        for running in self.running.iter_mut().filter(|running| running.order.copy.segment == segment) {
+            running.order.bytes_per_second = running.order.bytes_per_second.max(bytes_per_second);
+        }
+    }
+
     pub fn cancel_orders(&mut self, segment: SegmentId) {
         self.running.retain(|running| running.order.copy.segment != segment);
     }

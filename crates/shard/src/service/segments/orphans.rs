@@ -1,18 +1,68 @@
 //! Releases the copies that the shard does not list. Every release waits for the commit of an entry of this epoch, after
 //! which no other primary of this history can list them.
+//!
+//! A release is repeated until its holder confirms it. After a restart or a failover, the holder reports the copy instead.
 
 use super::placement::Holder;
 use crate::service::Server;
 use crate::state::segments::Placement;
 use listcast_directory::is_loss_between;
 use listcast_holder::{Address, Body, CopyId, CopyState, SegmentId};
-use listcast_wire::Endpoint;
+use listcast_wire::{Endpoint, PeerId, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A copy that another history may list, or that may be of a segment that was given up, is kept for this many retention periods.
 const QUARANTINE_PERIOD_COUNT: u32 = 7;
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_REPEATED_COUNT: usize = 1024;
+
+/// The releases that their holders have not confirmed.
+#[derive(Default)]
+pub(super) struct Releases {
+    unconfirmed: BTreeMap<PeerId, BTreeSet<CopyId>>,
+    repeat_time: Time,
+}
+
+impl Releases {
+    pub fn is_empty(&self) -> bool {
+        self.unconfirmed.is_empty()
+    }
+
+    pub fn confirm_releases(&mut self, holder: &Holder, states: &[(CopyId, CopyState)]) {
+        if let Some(ids) = self.unconfirmed.get_mut(&holder.peer) {
+            states.iter().filter(|(_, state)| *state == CopyState::Absent).for_each(|(id, _)| _ = ids.remove(id));
+        }
+    }
+}
 
 impl Server<'_> {
+    pub(super) fn repeat_releases(&mut self) {
+        let (directory, releases) = (self.context.directory, &mut self.service.segments.releases);
+        if self.context.now < releases.repeat_time {
+            return;
+        }
+        releases.repeat_time = self.context.now + REPEAT_INTERVAL;
+        releases.unconfirmed.retain(|peer, ids| !ids.is_empty() && directory.find_index(peer).is_some());
+        let repeated = releases.unconfirmed.iter().filter_map(|(peer, ids)| {
+            Some((directory.find_live_endpoint(peer)?, ids.iter().copied().take(MAX_REPEATED_COUNT).collect()))
+        });
+        for (holder, ids) in Vec::from_iter(repeated) {
+            self.hold_release(holder, ids, Duration::ZERO);
+        }
+    }
+
+    /// Releases `ids` at `peer`, now or when it is live again.
+    fn release_until_confirmed(&mut self, peer: PeerId, ids: Vec<CopyId>) {
+        // A holder of release 0.5.0 confirms nothing.
+        if self.context.directory.is_version_6_active() && !ids.is_empty() {
+            self.service.segments.releases.unconfirmed.entry(peer).or_default().extend(&ids);
+        }
+        if let Some(holder) = self.context.directory.find_live_endpoint(&peer) {
+            self.hold_release(holder, ids, Duration::ZERO);
+        }
+    }
+
     /// Handles the reported copies that are neither listed nor being placed.
     pub(super) fn handle_unlisted_copies(&mut self, holder: &Holder, states: Vec<(CopyId, CopyState)>) {
         let stored = states.into_iter().filter(|(_, state)| matches!(state, CopyState::Intact | CopyState::Damaged));
@@ -64,20 +114,18 @@ impl Server<'_> {
                 && self.state.header.sealing.loss_index <= position.index
         });
         let quarantine = self.context.directory.settings().retention.saturating_mul(QUARANTINE_PERIOD_COUNT);
-        self.hold_release(holder.endpoint, own_ids, Duration::ZERO);
+        self.release_until_confirmed(holder.peer, own_ids);
         self.hold_release(holder.endpoint, foreign_ids, quarantine);
     }
 
-    /// Releases copies that the last entry does not list. A holder that is down reports its copy when it returns.
+    /// Releases copies that the last entry does not list.
     pub(super) fn release_placements<'a>(
         &mut self,
         segment: SegmentId,
         placements: impl Iterator<Item = &'a Placement>,
     ) {
         for placement in placements {
-            if let Some(holder) = Holder::find_by_peer(self.context.directory, placement.peer) {
-                self.hold_release(holder.endpoint, vec![placement.get_copy_id(segment)], Duration::ZERO);
-            }
+            self.release_until_confirmed(placement.peer, vec![placement.get_copy_id(segment)]);
         }
     }
 

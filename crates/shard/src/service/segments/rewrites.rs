@@ -1,5 +1,5 @@
-//! Builds one segment from the retained messages of sparse or small ones whose rows are dropped. One with a deleted
-//! message counts as sparse.
+//! Builds one segment from the retained messages of sparse or small ones whose rows are dropped, or from those of one
+//! with a deleted message.
 //!
 //! It reads their lists, and then their live extents in key order, one paced range at a time.
 //! A salvage also reads the [unlisted](super::unlisted) extents that overlap those of its segment.
@@ -39,6 +39,14 @@ enum Source {
     Unlisted(SegmentId),
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    first_key: Bytes,
+    index: SegmentIndex,
+    size_permille: u64,
+    is_sparse: bool,
+}
+
 struct LiveExtent {
     source: Source,
     name: GroupName,
@@ -71,26 +79,38 @@ pub(super) struct Rewrite {
 }
 
 impl Server<'_> {
-    /// Starts a rewrite with the first sparse or small segment and those that follow it in key order.
+    /// Starts a rewrite with the first sparse or small segment.
     pub(super) fn start_rewrite(&mut self) {
+        let candidates = self.list_rewrite_candidates();
+        let first_sparse = candidates.iter().find(|candidate| candidate.is_sparse);
+        if let Some(first) = first_sparse.or(candidates.first().filter(|_| candidates.len() >= MIN_MERGED_COUNT)) {
+            self.start_copying(Purpose::Rewrite, self.list_merged_segments(first.index));
+        }
+    }
+
+    /// Returns the readable segments that are sparse or small, in key order.
+    fn list_rewrite_candidates(&self) -> Vec<Candidate> {
         let (now, table) = (self.context.now, &self.state.segments);
         let candidates = self.service.segments.expiry.usages.iter().filter_map(|(&index, usage)| {
             let segment = table.get_segment(index)?;
-            let is_sparse = segment.needs_erasure || usage.rewrite_time.is_some_and(|time| time <= now);
-            (is_sparse || usage.size_permille < SMALL_PERMILLE).then_some(())?;
-            let is_readable =
-                self.state.header.sealing.has_dropped_rows_of(segment) && self.count_confirmed_copies(segment) > 0;
-            is_readable.then_some((&segment.region.keys.start, index, usage.size_permille, is_sparse))
+            let is_sparse = usage.rewrite_time.is_some_and(|time| time <= now);
+            (is_sparse || segment.needs_erasure || usage.size_permille < SMALL_PERMILLE).then_some(())?;
+            let is_readable = self.state.header.sealing.has_dropped_rows_of(segment) && self.has_intact_copy(segment);
+            let (first_key, size_permille) = (segment.region.keys.start.clone(), usage.size_permille);
+            is_readable.then_some(Candidate { first_key, index, size_permille, is_sparse })
         });
-        let candidates = candidates.sorted().collect_vec();
-        let first_sparse = candidates.iter().position(|&(.., is_sparse)| is_sparse);
-        let Some(start) = first_sparse.or((candidates.len() >= MIN_MERGED_COUNT).then_some(0)) else { return };
-        let (mut indexes, mut total_permille) = (Vec::new(), 0);
-        for &(_, index, size_permille, _) in candidates[start..].iter().take(MAX_INPUT_COUNT) {
+        candidates.sorted().collect()
+    }
+
+    /// Returns `first_index`, and the candidates that follow it in key order and fit into one segment with it.
+    pub(super) fn list_merged_segments(&self, first_index: SegmentIndex) -> Vec<SegmentIndex> {
+        let candidates = self.list_rewrite_candidates().into_iter().skip_while(|next| next.index != first_index);
+        let (mut indexes, mut total_permille) = (vec![first_index], 0);
+        for Candidate { index, size_permille, .. } in candidates.take(MAX_INPUT_COUNT) {
             total_permille += size_permille;
-            indexes.extend((indexes.is_empty() || total_permille <= 1000).then_some(index));
+            indexes.extend((index != first_index && total_permille <= 1000).then_some(index));
         }
-        self.start_copying(Purpose::Rewrite, indexes);
+        indexes
     }
 
     pub(super) fn start_salvage(&mut self) {
@@ -145,7 +165,7 @@ impl Server<'_> {
         rewrite.read_time = rewrite.location_scan.is_none().then_some(self.context.now);
     }
 
-    fn start_copying(&mut self, purpose: Purpose, indexes: Vec<SegmentIndex>) {
+    pub(super) fn start_copying(&mut self, purpose: Purpose, indexes: Vec<SegmentIndex>) {
         let regions = indexes.iter().filter_map(|&index| Some(self.state.segments.get_segment(index)?.region.clone()));
         let region = regions.reduce(|first, second| Region {
             keys: KeyRange { start: first.keys.start.min(second.keys.start), end: first.keys.end.max(second.keys.end) },

@@ -63,12 +63,12 @@ impl Server<'_> {
     }
 
     /// Starts building the segment at `index` again from its rows.
-    pub(super) fn start_rebuild(&mut self, index: SegmentIndex) {
+    pub(super) fn start_rebuild(&mut self, purpose: Purpose, index: SegmentIndex) {
         let segment = self.state.segments.get_segment(index);
         if let Some(region) = segment.and_then(|next| next.region.intersect(&get_shard_keys(self.state.shard).into()))
-            && self.check_candidate_hosts(Purpose::Rebuild)
+            && self.check_candidate_hosts(purpose)
         {
-            self.start_row_scan(Purpose::Rebuild, region, vec![index]);
+            self.start_row_scan(purpose, region, vec![index]);
         }
     }
 
