@@ -63,6 +63,17 @@ impl Simulation {
         self.copy_segment_image(peer).iter_copies().collect()
     }
 
+    /// Returns the running peers that have `payload` in a copy of a sealed segment.
+    pub fn find_sealed_payload(&self, payload: &[u8]) -> Vec<PeerNumber> {
+        let has_payload = |&peer: &PeerNumber| {
+            let image = self.copy_segment_image(peer);
+            let mut files = image.iter_copies().filter_map(|id| image.read_data(&id, &(0..id.segment.data_bytes)));
+            self.cluster.machines[peer].process.is_some()
+                && files.any(|data| data.windows(payload.len()).any(|window| window == payload))
+        };
+        (0..self.cluster.machines.len()).filter(has_payload).collect()
+    }
+
     /// Kills `peer`, and turns its rows of `group` whose keys have the byte `kind` into a hole, as the loss of their blocks does.
     pub fn lose_rows(&mut self, peer: PeerNumber, group: GroupNumber, kind: u8) {
         self.lose_named_rows(peer, &format_group_name(group), kind);

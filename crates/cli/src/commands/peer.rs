@@ -36,19 +36,33 @@ pub enum PeerCommand {
 }
 
 pub async fn run_peer(command: PeerCommand, output: Output) -> anyhow::Result<()> {
-    let (connection, path, text) = match command {
+    let (connection, peer, action, mut text) = match command {
         PeerCommand::List { absent: true, connection } => return list_absent_peers(&connection, output).await,
         PeerCommand::List { absent: false, connection } => return list_peers(&connection, output).await,
         PeerCommand::Drain(connection) => return super::drain::run_drain(&connection, output).await,
         PeerCommand::Decommission { peer, connection } => {
-            (connection, format!("/v1/peers/{peer}/decommission"), format!("decommissioned {peer}"))
+            (connection, peer, "decommission", format!("decommissioned {peer}"))
         }
-        PeerCommand::Revoke { peer, connection } => {
-            (connection, format!("/v1/peers/{peer}/revoke"), format!("revoked {peer}"))
-        }
+        PeerCommand::Revoke { peer, connection } => (connection, peer, "revoke", format!("revoked {peer}")),
     };
-    let result: Value = connection.call_route(Method::POST, &path).await?;
+    // A group can list an ID that no node has ever had, so an unknown one is not refused.
+    if is_known_peer(&connection, peer).await.is_ok_and(|is_known| !is_known) {
+        text += ", but no live or absent peer had this ID: compare it with `listcast peer list` and its `--absent`";
+    }
+    let result: Value = connection.call_route(Method::POST, &format!("/v1/peers/{peer}/{action}")).await?;
     Ok(output.print_result(&result, text)?)
+}
+
+async fn is_known_peer(connection: &ConnectionArguments, peer_id: PeerId) -> anyhow::Result<bool> {
+    let page: PeerPageBody =
+        connection.call_route(Method::GET, &format!("/v1/peers?peer_ids={peer_id}&host_names=false")).await?;
+    if !page.peers.is_empty() {
+        return Ok(true);
+    }
+    let after = PeerId(u128::from_be_bytes(peer_id.0).saturating_sub(1).to_be_bytes());
+    let page: AbsentPeerPageBody =
+        connection.call_route(Method::GET, &format!("/v1/absent-peers?after={after}")).await?;
+    Ok(page.peers.first().is_some_and(|absent| absent.peer.peer_id == peer_id))
 }
 
 async fn list_peers(connection: &ConnectionArguments, output: Output) -> anyhow::Result<()> {

@@ -9,6 +9,7 @@ mod devices;
 mod disks;
 mod drains;
 mod dropped_rows;
+mod erasure;
 mod failover;
 mod histories;
 mod home_sites;

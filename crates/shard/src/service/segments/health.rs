@@ -4,7 +4,7 @@
 
 use super::copies::{ListedCopy, Status, has_usable_copy, list_counted_holders};
 use crate::service::Server;
-use crate::state::segments::{SegmentEntry, SegmentIndex};
+use crate::state::segments::{Segment, SegmentEntry, SegmentIndex};
 use itertools::Itertools;
 use listcast_directory::{SegmentSummary, ShardReport};
 use listcast_group::GroupName;
