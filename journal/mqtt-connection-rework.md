@@ -40,13 +40,14 @@ The first delivery at QoS 1 of a resumed persistent session waits for one commit
 
 ## Takeover
 
-Discarding the will first would only shorten the race, and would still lose the publications before the DISCONNECT. So a claim asks the live owner to release the session, and repeats that for up to 1 s. The owner reads its socket until the kernel has nothing more.
-A device whose edge has died and is not yet marked down waits that second.
+Discarding the will first would only shorten the race, and would still lose the publications before the DISCONNECT. So a claim asks the live owner to release the session, and repeats that for up to 3 s. The owner reads its socket until the kernel has nothing more.
+A device whose edge has died and is not yet marked down waits until either ends.
 
 ## Abandoned connections
 
 Dropping every connection whose socket has ended would drop the sensors that write CONNECT, PUBLISH and DISCONNECT at once. The kernel's `TCP_INFO` separates the two: a connection is abandoned if its end came 50 ms after its last data, or that data is 500 ms old.
-This is checked before the claim, and until the CONNACK. A claim that is already on its way when the client gives up can still displace a later connection. Closing that needs a claim that names the epoch which the edge has read while the socket was open.
+This is checked before the claim, and until the CONNACK. The first version stopped there, but a claim that is on its way during a failover or a partition could still follow that of the client's next connection.
+So the edge first reads the session's epoch, and the claim takes effect only under that epoch. It costs one more round trip per CONNECT. A short timeout of the call was the alternative, but it recalls no datagram.
 
 ## Session Present and restores
 

@@ -1,11 +1,12 @@
 """A connection handles the packets that have arrived before it ends, and an abandoned one has no effect."""
 
+import socket
 import time
 
 import pytest
 
 from harness import wait_until
-from harness.mqtt import add_edge
+from harness.mqtt import MqttClient, add_edge
 from harness.raw_mqtt import PacketType, RawClient, encode_packet, encode_publish
 
 DISCONNECT = encode_packet(PacketType.DISCONNECT)
@@ -70,3 +71,36 @@ def test_client_may_close_right_behind_its_packets(edges):
         return list_payloads(edges[0])
 
     wait_until(publish_message, "a saved message")
+
+
+def test_publication_does_not_overtake_one_whose_refusal_closes_the_connection(edges):
+    edges[0].create_group("orders", [], max_bytes=5000)
+    receiver, sender = MqttClient(edges[0], "receiver"), MqttClient(edges[0], "sender", version=3)
+    assert receiver.subscribe("orders") == 1
+    receiver.disconnect()
+    assert sender.publish("orders", "1".ljust(3000)) == 0
+    # The backlog leaves room for the third message, but not for the second. Both share a segment.
+    connection = sender.paho.socket()
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    sender.start_publish("orders", "2".ljust(3000))
+    sender.start_publish("orders", "3")
+    time.sleep(0.1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+    wait_until(lambda: not sender.paho.is_connected(), "the refusal")
+    receiver = MqttClient(edges[0], "receiver")
+    wait_until(lambda: all(edges[0].get_cursors("orders").values()), "the ack of the backlog")
+    assert sender.resume_session(edges[0])
+    assert [int(receiver.receive_message().payload) for _ in range(3)] == [1, 2, 3]
+
+
+def test_revoked_device_can_neither_send_nor_join_nor_connect(start_cluster):
+    edge = add_edge(start_cluster(init_arguments=["--replicas", "1"]), "--mqtt-anonymous")
+    edge.create_group("room", [])
+    client = MqttClient(edge, "phone")
+    assert client.subscribe("room") == 1
+    (device_id,) = edge.get_cursors("room")
+    client.unsubscribe("room")
+    wait_until(lambda: not edge.get_cursors("room"), "the end of the membership")
+    edge.run_command("peer", "revoke", device_id)
+    assert [client.publish("room", "text"), client.subscribe("room")] == [0x87, 0x87]
+    assert MqttClient(edge, "phone").code == 0x87

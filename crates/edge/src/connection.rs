@@ -12,7 +12,7 @@ use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_group::device::{
     DeviceAction, DeviceCall, DeviceSend, Epoch, Filter, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, SessionTerms,
-    StoredWill, is_transient,
+    StoredWill,
 };
 use listcast_group::edge::Attachment;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
@@ -22,7 +22,7 @@ use std::time::Duration;
 
 /// The intervals at which a claim asks again whether the earlier connection has ended.
 const MIN_CLAIM_DELAY: Duration = Duration::from_millis(4);
-const MAX_CLAIM_DELAY: Duration = Duration::from_millis(100);
+const MAX_CLAIM_DELAY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Identity {
     pub session: GroupName,
@@ -100,10 +100,12 @@ enum ConnectionCall {
     Release,
 }
 
-/// A claim that leaves the session to an earlier connection until `deadline`.
+/// A claim that reads the session's epoch before each attempt, and takes effect only under that epoch.
 struct PendingClaim {
     terms: SessionTerms,
-    deadline: Time,
+    /// How long it waits for an earlier connection, from its first attempt on.
+    timeout: Duration,
+    deadline: Option<Time>,
     backoff: Backoff,
 }
 
@@ -173,18 +175,29 @@ impl Connection {
     }
 
     pub fn start_claim(&mut self, context: &Context, shared: &mut Shared, terms: SessionTerms, timeout: Duration) {
-        self.claim = Some(PendingClaim { terms, deadline: context.now + timeout, backoff: Backoff::default() }.into());
-        self.send_claim(context, shared);
+        if timeout.is_zero() || !context.directory.is_version_6_active() {
+            return self.start_call(shared, ConnectionCall::Claim, DeviceAction::Claim(self.get_owner(context), terms));
+        }
+        self.claim = Some(PendingClaim { terms, timeout, deadline: None, backoff: Backoff::default() }.into());
+        self.request_epoch(context, shared);
     }
 
-    /// Makes the next attempt to claim the session, unless the connection is closing.
-    pub fn send_claim(&mut self, context: &Context, shared: &mut Shared) {
-        let Some(claim) = self.claim.as_ref().filter(|_| self.closing.is_none()) else { return };
-        let create_action = match context.now < claim.deadline && context.directory.is_version_6_active() {
-            true => DeviceAction::ClaimIfReleased,
-            false => DeviceAction::Claim,
-        };
-        self.start_call(shared, ConnectionCall::Claim, create_action(self.get_owner(context), claim.terms.clone()));
+    /// Starts the next attempt to claim the session, unless the connection is closing.
+    pub fn request_epoch(&mut self, context: &Context, shared: &mut Shared) {
+        if self.closing.is_none() {
+            let name = self.identity.session.clone();
+            self.attach_id = Some(self.open_link(context, shared).0.attach(&name, false));
+        }
+    }
+
+    fn send_conditional_claim(&mut self, context: &Context, shared: &mut Shared, epoch: Epoch) {
+        let owner = self.get_owner(context);
+        let Some(claim) = &mut self.claim else { return };
+        let waits_for_release = context.now < *claim.deadline.get_or_insert(context.now + claim.timeout);
+        let action = DeviceAction::ConditionalClaim { owner, terms: claim.terms.clone(), waits_for_release };
+        let operation = Operation::Device(DeviceCall { device: self.identity.device, epoch, action }.into());
+        shared.outbox.start_call(Caller::Connection(self.id), &self.identity.session, operation, false);
+        (self.attach_id, self.call) = (None, Some(ConnectionCall::Claim));
     }
 
     pub fn request_release(&self, shared: &mut Shared) {
@@ -277,9 +290,9 @@ impl Connection {
                 self.fail(context, shared, OperationError::refused(ErrorCode::InvalidRequest, message));
             }
             DeviceCommand::Publish(token, publication) => {
-                let group = publication.group.clone();
+                let (group, is_refusal_fatal) = (publication.group.clone(), publication.is_refusal_fatal);
                 let send = self.identity.check_group(&group).and(publication.encode(&self.identity.session));
-                self.publications.push_send(Some(token), group, send.map(|(_, send)| send));
+                self.publications.push_send(Some(token), group, send.map(|(_, send)| send), is_refusal_fatal);
             }
             _ if self.phase != Phase::Established => self.deferred_commands.push(command),
             DeviceCommand::SaveState(token, state) => self.unsaved_states.push_back((token, state)),
@@ -392,17 +405,17 @@ impl Connection {
         if self.phase == Phase::Established && self.window.size == 0 && self.streams.is_empty() {
             self.begin_closing(context, shared, false, None);
         }
-        while let Some((token, result)) = self.publications.poll_answer() {
+        while let Some((token, result, has_failed)) = self.publications.poll_answer() {
             let error = result.as_ref().err().cloned();
             match (token, &error) {
                 (Some(token), _) => self.push_event(shared, DeviceEvent::Published(token, result)),
                 (None, Some(error)) => tracing::debug!(session = ?self.identity.session, %error, "a will was refused"),
                 (None, None) => {}
             }
-            error.filter(is_transient).into_iter().for_each(|error| self.fail(context, shared, error));
+            error.filter(|_| has_failed).into_iter().for_each(|error| self.fail(context, shared, error));
         }
         self.verify_ownership(context, shared);
-        self.publications.start_round(&mut shared.outbox, self.id, &self.identity);
+        self.publications.start_round(context, &mut shared.outbox, self.id, &self.identity);
         if self.call.is_some() || self.is_superseded {
             return;
         }
@@ -440,7 +453,9 @@ impl Connection {
     pub fn handle_attachment(&mut self, context: &Context, shared: &mut Shared, attachment: Attachment) {
         let Attachment { epoch, status, session, .. } = attachment;
         let (name, is_session) = (status.group.clone(), status.group == self.identity.session);
-        if epoch > self.identity.epoch || (is_session && epoch < self.identity.epoch) {
+        if self.phase == Phase::Claiming {
+            self.send_conditional_claim(context, shared, epoch);
+        } else if epoch > self.identity.epoch || (is_session && epoch < self.identity.epoch) {
             self.handle_takeover(context, shared);
         } else if is_session {
             (self.attach_id, self.verified_index) = (None, status.log_index);
@@ -470,7 +485,7 @@ impl Connection {
             .is_none_or(|token| !crate::is_token_kicked(context.directory.tenancy(), &token.user, token.issued_at_ms))
         {
             let send = DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send };
-            self.publications.push_send(None, group, Ok(send));
+            self.publications.push_send(None, group, Ok(send), false);
         }
         self.phase = Phase::SendingWill;
     }

@@ -317,7 +317,7 @@ impl Edge {
                 Timer::SaveAcks => self.save_acks(),
                 Timer::RepeatCall(token) => outbox.repeat_call(token),
                 Timer::RepeatClaim(id) => {
-                    self.update_connection(context, id, |connection, shared| connection.send_claim(context, shared));
+                    self.update_connection(context, id, |connection, shared| connection.request_epoch(context, shared));
                 }
                 Timer::RepeatAttach(id) => routes.repeat_attach(id),
                 Timer::RepeatFetch(id) => {

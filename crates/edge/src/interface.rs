@@ -46,7 +46,8 @@ pub struct ConnectOptions {
     pub window: u32,
     /// Whether the deliveries wait for [`DeviceCommand::StartDeliveries`].
     pub is_paused: bool,
-    /// How long an earlier connection may take to end by itself, after its [`DeviceEvent::ReleaseRequested`].
+    /// How long an earlier connection may take to end by itself, after its [`DeviceEvent::ReleaseRequested`]. Unless it is
+    /// zero, a connection that is disconnected before [`DeviceEvent::Connected`] also displaces no later one.
     pub takeover_timeout: Duration,
 }
 
@@ -98,17 +99,29 @@ pub struct Publication {
     pub idempotency_key: Option<String>,
     /// Whether a retained value creates its group, if that is absent.
     pub creates_group: bool,
+    /// Whether a refusal other than `group_not_found` closes the connection as an open outcome does, because the device
+    /// will repeat the publication.
+    pub is_refusal_fatal: bool,
 }
 
 impl Publication {
     /// Returns a publication without options.
     pub fn new(group: GroupName, subject: impl Into<String>, payload: impl Into<Bytes>) -> Self {
         let (subject, payload, properties) = (subject.into(), payload.into(), Vec::new());
-        Self { group, subject, payload, properties, is_retained: false, idempotency_key: None, creates_group: false }
+        Self {
+            group,
+            subject,
+            payload,
+            properties,
+            is_retained: false,
+            idempotency_key: None,
+            creates_group: false,
+            is_refusal_fatal: false,
+        }
     }
 
     pub(crate) fn encode(self, session: &GroupName) -> Result<(GroupName, DeviceSend), OperationError> {
-        let Self { group, subject, payload, properties, is_retained, idempotency_key, creates_group } = self;
+        let Self { group, subject, payload, properties, is_retained, idempotency_key, creates_group, .. } = self;
         check_subject(&subject)?;
         let key = is_retained.then(|| get_value_key(&subject));
         let creates_group = creates_group && is_retained && !payload.is_empty();

@@ -6,6 +6,7 @@
 use crate::ConnectionId;
 use crate::connection::Identity;
 use crate::outbox::{Caller, Outbox};
+use listcast_directory::Context;
 use listcast_group::device::{ChainLink, DeviceAction, DeviceSend, is_transient};
 use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
 use std::collections::VecDeque;
@@ -27,6 +28,15 @@ struct QueuedSend {
     token: Option<u64>,
     group: GroupName,
     progress: Progress,
+    is_refusal_fatal: bool,
+}
+
+impl QueuedSend {
+    /// Returns whether no later send may start, and the connection must close.
+    fn has_failed(&self) -> bool {
+        let Progress::Decided(Err(error)) = &self.progress else { return false };
+        is_transient(error) || (self.is_refusal_fatal && error.code != ErrorCode::GroupNotFound)
+    }
 }
 
 #[derive(Default)]
@@ -51,9 +61,15 @@ impl Publications {
     }
 
     /// An invalid publication waits for its turn too, so that the answers are in order.
-    pub fn push_send(&mut self, token: Option<u64>, group: GroupName, send: Result<DeviceSend, OperationError>) {
+    pub fn push_send(
+        &mut self,
+        token: Option<u64>,
+        group: GroupName,
+        send: Result<DeviceSend, OperationError>,
+        is_refusal_fatal: bool,
+    ) {
         let progress = send.map_or_else(|error| Progress::Decided(Err(error)), Progress::Sending);
-        self.sends.push_back(QueuedSend { token, group, progress });
+        self.sends.push_back(QueuedSend { token, group, progress, is_refusal_fatal });
     }
 
     /// Ensures that no further call starts.
@@ -62,26 +78,25 @@ impl Publications {
     }
 
     /// Starts the calls of the waiting sends, unless a round is in flight.
-    pub fn start_round(&mut self, outbox: &mut Outbox, id: ConnectionId, identity: &Identity) {
+    pub fn start_round(&mut self, context: &Context, outbox: &mut Outbox, id: ConnectionId, identity: &Identity) {
         if self.in_flight_count > 0 || self.is_idle() {
             return;
         }
-        let has_failed =
-            |send: &QueuedSend| matches!(&send.progress, Progress::Decided(Err(error)) if is_transient(error));
-        let sends = self.sends.iter().take(MAX_ROUND_LENGTH).take_while(|send| !has_failed(send)).enumerate();
+        let sends = self.sends.iter().take(MAX_ROUND_LENGTH).take_while(|send| !send.has_failed()).enumerate();
         let round = sends.filter(|(_, send)| !matches!(send.progress, Progress::Decided(_)));
         let round = smallvec::SmallVec::<[_; 4]>::from_iter(round);
         self.round_count += 1;
         let get_link_id = |index: usize| self.round_count * MAX_ROUND_LENGTH as u64 + index as u64;
         let mut absent_groups = Vec::new();
-        for (position, &(index, QueuedSend { token, group, progress })) in round.iter().enumerate() {
+        for (position, &(index, QueuedSend { token, group, progress, is_refusal_fatal })) in round.iter().enumerate() {
             let is_in_group = |(_, other): &&(usize, &QueuedSend)| other.group == *group;
             let action = match progress {
                 _ if absent_groups.contains(&group) => continue,
                 Progress::Sending(send) => {
                     let previous = round[..position].iter().rfind(is_in_group).map(|&(index, _)| get_link_id(index));
                     let id = round[position + 1..].iter().find(is_in_group).map(|_| get_link_id(index));
-                    DeviceAction::Send(send.clone(), ChainLink { previous, id })
+                    let ends_at_refusal = *is_refusal_fatal && id.is_some() && context.directory.is_version_6_active();
+                    DeviceAction::Send(send.clone(), ChainLink { previous, id, ends_at_refusal })
                 }
                 _ => {
                     absent_groups.push(group);
@@ -111,8 +126,9 @@ impl Publications {
         matches!(progress, Progress::Decided(Ok(_)))
     }
 
-    /// Removes the first send if it is decided, and returns its token and its result.
-    pub fn poll_answer(&mut self) -> Option<(Option<u64>, SendResult)> {
+    /// Removes the first send if it is decided, and returns its token, its result, and whether that closes the connection.
+    pub fn poll_answer(&mut self) -> Option<(Option<u64>, SendResult, bool)> {
+        let has_failed = self.sends.front()?.has_failed();
         let QueuedSend { token, progress: Progress::Decided(result), .. } =
             self.sends.pop_front_if(|send| matches!(send.progress, Progress::Decided(_)))?
         else {
@@ -122,6 +138,6 @@ impl Publications {
         if self.sends.is_empty() {
             self.sends = VecDeque::new();
         }
-        Some((token, result))
+        Some((token, result, has_failed))
     }
 }

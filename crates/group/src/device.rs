@@ -56,13 +56,17 @@ pub struct DeviceSend {
 }
 
 /// Makes a send depend on an earlier one of its connection to the same group. The primary keeps the IDs in memory.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ChainLink {
     /// The send is refused as a sequence conflict unless the primary has given the one with this ID a final verdict.
     pub previous: Option<u64>,
     /// Present if a later send depends on this one.
     pub id: Option<u64>,
+    /// Whether that one is refused after a refusal of this one, except for an absent group. Needs protocol version 6.
+    pub ends_at_refusal: bool,
 }
+
+implement_extended_serde!(ChainLink { previous, [id + ends_at_refusal] });
 
 /// Returns whether a repetition of the call may have another result.
 pub fn is_transient(error: &OperationError) -> bool {
@@ -153,9 +157,17 @@ pub enum DeviceAction {
     Send(DeviceSend, ChainLink),
     /// Replaces [`SessionState::front_end_state`].
     SetState(Bytes),
-    /// Like [`Self::Claim`], unless a connection of a live edge owns the session. It then yields 0, and that edge gets
-    /// [`crate::edge::ToEdge::RequestRelease`]. Needs protocol version 6.
-    ClaimIfReleased(Owner, SessionTerms),
+    /// Like [`Self::Claim`], but yields 0 and has no effect unless the session still has the call's epoch. So it cannot
+    /// follow the claim of a later connection. Needs protocol version 6.
+    ConditionalClaim {
+        /// The connection.
+        owner: Owner,
+        /// What it asks for.
+        terms: SessionTerms,
+        /// Whether it also yields 0 while a connection of a live edge owns the session. That edge then gets
+        /// [`crate::edge::ToEdge::RequestRelease`].
+        waits_for_release: bool,
+    },
 }
 
 /// An operation of an edge for one device. The edge has authorized it.
@@ -216,9 +228,9 @@ impl DeviceCall {
             DeviceAction::SetState(state) => check_range("the state length", state.len(), 0..=MAX_STATE_BYTES),
             DeviceAction::Send(send, _)
             | DeviceAction::Claim(_, SessionTerms { will: Some(StoredWill { send, .. }), .. })
-            | DeviceAction::ClaimIfReleased(_, SessionTerms { will: Some(StoredWill { send, .. }), .. }) => {
-                send.check_limits(max_payload_bytes)
-            }
+            | DeviceAction::ConditionalClaim {
+                terms: SessionTerms { will: Some(StoredWill { send, .. }), .. }, ..
+            } => send.check_limits(max_payload_bytes),
             DeviceAction::SetFilters(_, Some(filters)) => {
                 check_range("the filter count", filters.len(), 0..=MAX_STORED_FILTER_COUNT)?;
                 let longest = filters.iter().map(|filter| filter.pattern.len()).max();
@@ -230,7 +242,7 @@ impl DeviceCall {
 
     pub(crate) fn get_heap_bytes(&self) -> usize {
         match &self.action {
-            DeviceAction::Claim(_, terms) | DeviceAction::ClaimIfReleased(_, terms) => {
+            DeviceAction::Claim(_, terms) | DeviceAction::ConditionalClaim { terms, .. } => {
                 terms.will.as_ref().map_or(0, |will| will.send.payload.len())
             }
             DeviceAction::SetState(state) => state.len(),

@@ -47,6 +47,8 @@ pub enum RefusalReason {
     MessageNotRetained,
     NotSender,
     TooManyDeletedMessages,
+    /// From version 6 on.
+    DeviceRevoked,
 }
 
 /// A shard's refusal of a call.
@@ -73,6 +75,7 @@ impl Refusal {
             GroupNotFound => (Code::GroupNotFound, format!("group {group:?} does not exist")),
             GroupExists => (Code::GroupExists, format!("group {group:?} exists already")),
             NotMember => (Code::NotMember, format!("this peer is not a member of group {group:?}")),
+            DeviceRevoked => (Code::Forbidden, "the ID of this device's session has been revoked".into()),
             NotAdmin => (Code::Forbidden, format!("this peer is not an admin of group {group:?}")),
             OutsideLimits => (Code::InvalidRequest, format!("a parameter for group {group:?} is outside its limits")),
             PayloadTooLarge => (Code::PayloadTooLarge, "the payload exceeds the cluster's limit".into()),

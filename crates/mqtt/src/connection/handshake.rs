@@ -15,7 +15,7 @@ use std::time::Duration;
 /// The window of a client that names no Receive Maximum.
 const DEFAULT_WINDOW: u32 = 128;
 /// The time in which a session's connection on another node can read its last packets, and end.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const TAKEOVER_TIMEOUT: Duration = super::CLOSE_TIMEOUT;
 /// The most topics that a connection replaces by aliases.
 const MAX_ALIAS_COUNT: u16 = 16;
 /// With this user property in its CONNECT, a client gets the group, the position and the sender of each message.

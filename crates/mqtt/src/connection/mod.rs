@@ -28,6 +28,8 @@ use std::time::{Duration, Instant};
 
 /// The time for the claim of the session.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
+/// The packets of a client that has closed without waiting for its CONNACK count only for this long.
+pub(crate) const MAX_INPUT_AGE: Duration = Duration::from_millis(500);
 /// The time in which a closing connection saves its requests and acks. Its device continues without it afterwards.
 pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// With this much unwritten output, the connection sends no delivery.
@@ -136,7 +138,9 @@ impl Connection {
         let lifetime_ms = grant.expiry_seconds.map(|seconds| ((seconds * 1000.0) as u64).saturating_sub(time_ms));
         Self {
             codec,
-            phase: Phase::Claiming(Claim { answer: *answer, is_loaded: false, end_cause: None }.into()),
+            phase: Phase::Claiming(
+                Claim { answer: *answer, deadline: now + CLAIM_TIMEOUT, is_loaded: false, end_cause: None }.into(),
+            ),
             is_accepted: false,
             policy,
             grant,
@@ -179,6 +183,13 @@ impl Connection {
     /// Returns whether the connection has yet to send its CONNACK.
     pub fn is_claiming(&self) -> bool {
         matches!(self.phase, Phase::Claiming(_))
+    }
+
+    /// Shortens the time for the claim, because the client has closed the connection and may soon have a later one.
+    pub fn handle_early_end(&mut self) {
+        if let Phase::Claiming(claim) = &mut self.phase {
+            claim.deadline = self.start_time.0 + MAX_INPUT_AGE;
+        }
     }
 
     /// Returns whether the cluster keeps the connection from reading, which does not count against the client.
@@ -375,7 +386,7 @@ impl Connection {
     /// Returns when [`Self::handle_timeout`] must be called next. An input may change that time.
     pub fn poll_timeout(&self) -> Option<Instant> {
         match &self.phase {
-            Phase::Claiming(_) => Some(self.last_packet_time + CLAIM_TIMEOUT),
+            Phase::Claiming(claim) => Some(claim.deadline),
             Phase::Open => {
                 let timeout = self.idle_timeout.filter(|_| !self.is_waiting_for_cluster());
                 let idle_deadline = timeout.map(|timeout| self.last_packet_time + timeout);
@@ -397,9 +408,7 @@ impl Connection {
                 return (closing.is_orderly, closing.deadline) = (false, now + CLOSE_TIMEOUT);
             }
             Phase::Closing(_) | Phase::Finished(_) => return self.finish(None),
-            Phase::Claiming(_) => {
-                Reason::ServerBusy.with_message(format!("the session's shard was silent for {CLAIM_TIMEOUT:?}"))
-            }
+            Phase::Claiming(_) => Reason::ServerBusy.with_message("the session's shard has not answered in time"),
             Phase::Open if self.token_deadline.is_some_and(|deadline| deadline <= now) => {
                 Reason::MaximumConnectTime.with_message("the token has expired")
             }

@@ -244,12 +244,17 @@ impl Connection {
             .and_then(|()| self.grant.check_publish(&publish.topic))
             .and_then(|()| find_target(&self.policy.tenancy, &self.policy.topic_prefix, &publish.topic))
             .and_then(|target| create_publication(target, publish));
+        // No packet can carry the refusal, so no later publication may start.
+        let is_refusal_fatal = packet_id.is_none() || !self.codec.is_version_5();
         match publication {
+            Err(refusal) if is_refusal_fatal => return Err(refusal),
             Ok(_) if is_repeated && exchange_key.is_none() => self.requests.push_answered(request, true),
             Ok(publication) => {
                 let idempotency_key = publication.idempotency_key.or(exchange_key);
-                self.requests
-                    .push_request(request, Ok(Command::Publish(Publication { idempotency_key, ..publication })));
+                self.requests.push_request(
+                    request,
+                    Ok(Command::Publish(Publication { idempotency_key, is_refusal_fatal, ..publication })),
+                );
             }
             Err(refusal) => self.requests.push_request(request, Err(refusal)),
         }

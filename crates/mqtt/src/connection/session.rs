@@ -14,6 +14,7 @@ use std::time::Instant;
 /// A connection that has yet to send its CONNACK.
 pub(super) struct Claim {
     pub answer: ConnectAck,
+    pub deadline: Instant,
     /// Whether the device has its session. The CONNACK then waits for the revocations.
     pub is_loaded: bool,
     /// Why the session ends after the CONNACK.

@@ -196,7 +196,7 @@ impl Client {
                 return true;
             }
             // A client may write all its packets at once, and close. Its end is read again after them.
-            Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned() => {}
+            Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned() => connection.handle_early_end(),
             Poll::Ready(Err(_)) => connection.close(now, None),
             Poll::Pending if connection.needs_drained_input() && !transport.has_unread_input() => {
                 connection.handle_drained_input(now);

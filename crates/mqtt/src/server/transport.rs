@@ -1,6 +1,7 @@
 //! The byte stream under a connection: TCP or TLS, with or without WebSocket.
 
 use super::websocket::Framer;
+use crate::connection::MAX_INPUT_AGE;
 use bytes::{Buf, BytesMut};
 use listcast_node::measure_input_ages;
 use listcast_tls::{ServerStream, TlsAcceptor};
@@ -20,8 +21,6 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 const READ_BYTES: usize = 16 << 10;
 /// A client that closes this long after its last packet has waited for an answer, and has given up.
 const MIN_WAIT_TIME: Duration = Duration::from_millis(50);
-/// A client that has closed without waiting may have a later connection after this time.
-const MAX_INPUT_AGE: Duration = Duration::from_millis(500);
 /// Ends the connection of a vanished client that has no Keep Alive.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(600)).with_interval(Duration::from_secs(10)).with_retries(6);

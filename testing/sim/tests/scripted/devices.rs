@@ -676,7 +676,7 @@ fn claim_waits_for_the_earlier_connection_until_its_timeout() -> TestResult {
     wait_for_event(&mut simulation, first, |event| (*event == DeviceEvent::ReleaseRequested).then_some(()))?;
     simulation.advance_time(SECOND)?;
     disconnect(&mut simulation, first, true)?;
-    simulation.advance_time(SECOND / 2)?;
+    simulation.advance_time(MILLISECOND * 700)?;
     assert!(matches!(simulation.get_history().devices.iter_events(second).next(), Some(DeviceEvent::Connected { .. })));
     connect(&mut simulation, EDGES[0], options)?;
     assert_eq!(wait_for_closing(&mut simulation, second)?, Err(ErrorCode::TakenOver));
@@ -726,5 +726,25 @@ fn slow_device_skips_a_cached_value_that_was_deleted_and_replaced() -> TestResul
         _ => None,
     });
     assert_eq!(Vec::from_iter(payloads), [(1, 5), (3, 0), (5, 0)]);
+    Ok(())
+}
+
+#[test]
+fn delayed_claim_of_a_disconnected_device_displaces_no_later_connection() -> TestResult {
+    // The edge is cut off at each step of its claim.
+    for step_count in 0..12 {
+        let mut simulation = start_with_group(|_| {})?;
+        let options = ConnectOptions { takeover_timeout: SECOND, ..create_options("phone") };
+        let abandoned = simulation.connect_device(EDGES[0], options.clone()).unwrap();
+        simulation.advance_time(MILLISECOND * step_count)?;
+        simulation.apply_fault(Fault::Partition(isolate_peer(EDGES[0])))?;
+        simulation.advance_time(MILLISECOND * 50)?;
+        simulation.send_device_command(abandoned, DeviceCommand::Disconnect { discards_will: true, expiry: None });
+        let connection = connect_subscriber(&mut simulation, EDGES[1], options)?;
+        simulation.heal_faults()?;
+        simulation.advance_time(SECOND * 5)?;
+        let is_displaced = |event: &_| matches!(event, DeviceEvent::ReleaseRequested | DeviceEvent::Closed(_));
+        assert!(!simulation.get_history().devices.iter_events(connection).any(is_displaced), "after {step_count} ms");
+    }
     Ok(())
 }

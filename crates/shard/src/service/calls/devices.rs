@@ -9,7 +9,8 @@ use crate::state::devices::{DeviceEntry, DeviceKey};
 use crate::state::entry::{Entry, Verdict};
 use crate::state::{ShardState, rows};
 use listcast_group::RefusalReason::{
-    GroupNotFound, OutsideLimits, PredecessorKey, SequenceConflict, Superseded, TooManyMembers,
+    DeviceRevoked, GroupNotFound, NotMember, OutsideLimits, PredecessorKey, SequenceConflict, Superseded,
+    TooManyMembers,
 };
 use listcast_group::device::{
     DeviceAck, DeviceAction, DeviceCall, MAX_STORED_FILTER_COUNT, Owner, SessionTerms, is_transient,
@@ -60,13 +61,19 @@ impl Server<'_> {
     pub(super) fn decide_device_call(&mut self, call: &Call, device_call: &DeviceCall, row: StoredRow) -> Decision {
         let (name, &DeviceCall { device, epoch, ref action }) = (&call.group, device_call);
         let key = (name.get_hash(), device);
+        self.check_revocation(device_call)?;
         let number = match *action {
-            DeviceAction::ClaimIfReleased(owner, _) if let Some(other) = self.find_other_connection(key, owner) => {
-                self.send_to_edge(other.edge, ToEdge::RequestRelease { connection: other.connection });
-                0
-            }
-            DeviceAction::Claim(owner, ref terms) | DeviceAction::ClaimIfReleased(owner, ref terms) => {
-                self.claim_session(name, device, owner, Some(terms))?
+            DeviceAction::Claim(owner, ref terms) => self.claim_session(name, device, owner, Some(terms))?,
+            DeviceAction::ConditionalClaim { owner, ref terms, waits_for_release } => {
+                let is_owner = self.state.devices.find_session(key).is_some_and(|next| next.owner == Some(owner));
+                if !is_owner && self.state.devices.get_epoch(key) != epoch {
+                    0
+                } else if let Some(other) = self.find_other_connection(key, owner).filter(|_| waits_for_release) {
+                    self.send_to_edge(other.edge, ToEdge::RequestRelease { connection: other.connection });
+                    0
+                } else {
+                    self.claim_session(name, device, owner, Some(terms))?
+                }
             }
             DeviceAction::Adopt(owner) => {
                 self.require_session(key, epoch)?;
@@ -144,12 +151,21 @@ impl Server<'_> {
         let is_in_turn = link.previous.is_none_or(|id| links.remove(&(device, epoch, id)));
         let is_repeated = |refusal: Refusal| match refusal.reason {
             GroupNotFound => send.creates_group,
-            _ => is_transient(&refusal.into_error(&call.group)),
+            _ => link.ends_at_refusal || is_transient(&refusal.into_error(&call.group)),
         };
         if links.len() >= MAX_LINK_COUNT {
             links.clear();
         }
         links.extend(link.id.filter(|_| is_in_turn && !verdict.is_err_and(is_repeated)).map(|id| (device, epoch, id)));
+    }
+
+    /// A revoked device can only leave its groups, and end its session.
+    fn check_revocation(&self, call: &DeviceCall) -> Result<(), Refusal> {
+        use DeviceAction::{Claim, ConditionalClaim, Create, Join, Send};
+        let is_restricted =
+            matches!(call.action, Claim(..) | ConditionalClaim { .. } | Create | Join { .. } | Send(..));
+        let reason = if self.context.directory.is_version_6_active() { DeviceRevoked } else { NotMember };
+        require(!(is_restricted && self.context.directory.is_revoked(&call.device)), reason)
     }
 
     /// Refuses an earlier epoch than that of `key`, and records a later one.
