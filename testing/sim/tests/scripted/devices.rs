@@ -737,7 +737,7 @@ fn delayed_claim_of_a_disconnected_device_displaces_no_later_connection() -> Tes
         let options = ConnectOptions { takeover_timeout: SECOND, ..create_options("phone") };
         let abandoned = simulation.connect_device(EDGES[0], options.clone()).unwrap();
         simulation.advance_time(MILLISECOND * step_count)?;
-        simulation.apply_fault(Fault::Partition(isolate_peer(EDGES[0])))?;
+        simulation.apply_fault(Fault::AddPartition(isolate_peer(EDGES[0])))?;
         simulation.advance_time(MILLISECOND * 50)?;
         simulation.send_device_command(abandoned, DeviceCommand::Disconnect { discards_will: true, expiry: None });
         let connection = connect_subscriber(&mut simulation, EDGES[1], options)?;
