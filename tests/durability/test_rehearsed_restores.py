@@ -1,5 +1,7 @@
 """Each restore is a history of its own, which shares no destination, secret or log with another."""
 
+import re
+import secrets
 import shutil
 import time
 
@@ -127,3 +129,75 @@ def test_peer_that_has_expired_since_the_backup_joins_the_successor(start_cluste
     assert not poll_until(lambda: not member.is_running(), 3), member.log_file.read_text()
     second_node.start()
     member.wait_until_ready()
+
+
+def test_recovery_refuses_to_choose_between_live_disks_and_a_rehearsal(start_cluster):
+    """One of two hosts is lost, and a spare with the data directory of a rehearsal replaces it."""
+    cluster = start_cluster(2, 1)
+    (member,), (survivor, lost_node), source = cluster.member_nodes, cluster.storage_nodes, cluster.directory / "b"
+    survivor.create_group("room", [member], public=True)
+    survivor.run_command("cluster", "backup", source)
+    _, spare = rehearsal_nodes = restore_parts(cluster, source, "rehearsal-secret", 2)
+    cluster.start_nodes(rehearsal_nodes)
+    spare.save_message("room", "rehearsal")
+    cluster.stop_nodes(rehearsal_nodes)
+    saved = survivor.save_messages(["room"], 3)
+
+    lost_node.kill_process()
+    survivor.create_successor_secret()
+    move_node(spare, survivor)
+    spare.start_process()
+    wait_until(lambda: spare.address in survivor.try_command("status")[1], "the status to name the spare")
+    exit_code, output = survivor.try_command("cluster", "recover", "--accept-data-loss")
+    assert exit_code == 3 and f"[{survivor.address}] are of the original cluster" in output, output
+
+    spare.kill_process()
+    spare.erase_disk()
+    spare.start_process()
+    wait_until(lambda: "are of the original" not in survivor.try_command("status")[1], "the spare's report")
+    survivor.run_command("cluster", "recover", "--accept-data-loss")
+    member.wait_until_ready()
+    assert find_delivery_error(member.receive_through(saved, 30), saved) is None
+
+
+def test_rehearsal_sends_nothing_to_the_live_cluster_and_repeats_no_token_id(start_cluster):
+    cluster = start_cluster(1, 3, init_arguments=["--replicas", "1"])
+    live_nodes, source = list(cluster.nodes), cluster.directory / "backups"
+    live_nodes[0].run_command("cluster", "backup", source)
+    token_arguments = ["token", "create", "--prefix", "team-", "--rights", "read"]
+    undone_token = live_nodes[0].run_command(*token_arguments)
+    (restored_node,) = restore_parts(cluster, source, "rehearsal-secret", 1)
+    restored_node.start()
+    token = restored_node.run_command(*token_arguments)
+    restored_node.try_command("token", "revoke", undone_token)
+    assert restored_node.send_http("GET", "/v1/status", headers={"Authorization": f"Bearer {token}"})[0] == 200
+    time.sleep(8)
+    assert [node.get_metric("transport_wrong_secret_datagrams_total") for node in live_nodes] == [0] * 4
+
+
+def test_member_that_missed_the_restore_joins_with_a_rotated_secret(start_cluster):
+    cluster = start_cluster(1, 1, init_arguments=["--replicas", "1"])
+    (node, member), source = cluster.nodes, cluster.directory / "backups"
+    node.create_group("room", [member])
+    member.stop_process()
+    saved = node.save_messages(["room"], 5)
+    node.run_command("cluster", "backup", source)
+    node.kill_process()
+    (restored_node,) = restore_parts(cluster, source, "new-secret", 1)
+    restored_node.start()
+
+    secret_file, accepted_file = restored_node.secret_file, cluster.directory / "new-secret.accepted"
+    accepted_file.touch(0o600)
+    accepted_file.write_text(secrets.token_hex(32))
+    exit_code, output = restored_node.try_command("secret", "reload")
+    assert exit_code == 3, output
+    (prefix,) = re.findall("listcast-rotated-[0-9a-f]{16}-", output)
+    old_secret, new_secret = secret_file.read_text(), prefix + secrets.token_hex(32)
+    for current, accepted in [(old_secret, new_secret), (new_secret, old_secret), (new_secret, None)]:
+        secret_file.write_text(current)
+        accepted_file.write_text(accepted) if accepted else accepted_file.unlink()
+        restored_node.run_command("secret", "reload")
+    cluster.restart_nodes([restored_node])
+    move_node(member, restored_node)
+    member.start()
+    assert get_messages(member.receive_through(saved, 30)) == saved

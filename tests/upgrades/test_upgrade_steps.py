@@ -109,3 +109,17 @@ def test_cluster_with_drained_peers_serves_after_decommission_or_recovery(
         assert cluster.get_status()["outage"]
         sender.run_command("cluster", "recover", timeout_s=15)
     assert is_serving()
+
+
+def test_repeated_init_accepts_segment_copies_of_fourth_release(start_cluster, find_release):
+    """Release 0.4.0 has accepted a value below the write quorum, and must still do so after going back."""
+    option, previous = "--segment-copies=2", find_release("0.4.0")
+    cluster = start_cluster(3, executable=previous, init_arguments=[option], storage_arguments=[option])
+    founder = cluster.nodes[0]
+    for executable in (RELEASE_EXECUTABLE, previous):
+        founder.stop_process()
+        founder.executable = executable
+        exit_code, output = founder.try_command("init", "--secret-file", founder.secret_file, option)
+        assert exit_code == 0, output
+        founder.start()
+        cluster.wait_until_settled()

@@ -55,8 +55,9 @@ impl ExpectedSettings {
         restored_version: u64,
         data_directory: &Path,
     ) -> anyhow::Result<()> {
-        let (actual_values, recorded_values) = (format_values(settings), read_record(data_directory));
-        let expected_values = format_values(&self.override_settings(settings.clone()));
+        let (actual_values, recorded_values) = (format_values(settings), read_record(data_directory, settings));
+        let expected_settings = self.override_settings(settings.clone());
+        let expected_values = format_values(&expected_settings);
         let origin = format!("{restored_version}/{}", listcast_node::read_chain_id(data_directory));
         let is_restored = recorded_values.get(ORIGIN_KEY).map_or(restored_version > 0, |recorded| *recorded != origin);
         for (key, value) in expected_values.iter().filter(|(key, value)| actual_values[*key] != **value) {
@@ -75,6 +76,9 @@ impl ExpectedSettings {
         let mut new_values: Values = recorded_values.clone().into_iter().chain(expected_values).collect();
         new_values.insert(ORIGIN_KEY.into(), origin);
         if new_values != recorded_values {
+            // Release 0.4.0 compares the configured value, which it has not raised to the write quorum.
+            let copy_count = expected_settings.segment_copy_count;
+            new_values.extend(copy_count.map(|count| (SEGMENT_COPIES_KEY.into(), count.to_string())));
             write_record(data_directory, &new_values);
         }
         Ok(())
@@ -97,7 +101,7 @@ impl ExpectedSettings {
 /// Fails if `settings` differ from those with which `data_directory` was initialized. The retention may also be that of
 /// the node's last configuration.
 pub fn verify_repeated_init(data_directory: &Path, settings: &ClusterSettings) -> anyhow::Result<()> {
-    let recorded_values = read_record(data_directory);
+    let recorded_values = read_record(data_directory, settings);
     for (key, value) in format_values(settings) {
         let initial_key = if key == RETENTION_KEY { INITIAL_RETENTION_KEY } else { &key };
         let initial_value = recorded_values.get(initial_key).unwrap_or(&value);
@@ -124,8 +128,15 @@ fn write_record(data_directory: &Path, values: &Values) {
     }
 }
 
-fn read_record(data_directory: &Path) -> Values {
-    serde_json::from_slice(&fs::read(data_directory.join(RECORD_FILE_NAME)).unwrap_or_default()).unwrap_or_default()
+/// Returns the recorded values as they apply in a cluster with `settings`.
+fn read_record(data_directory: &Path, settings: &ClusterSettings) -> Values {
+    let contents = fs::read(data_directory.join(RECORD_FILE_NAME)).unwrap_or_default();
+    let mut values: Values = serde_json::from_slice(&contents).unwrap_or_default();
+    if let Some(value) = values.get_mut(SEGMENT_COPIES_KEY) {
+        let recorded_settings = ClusterSettings { segment_copy_count: value.parse().ok(), ..settings.clone() };
+        *value = recorded_settings.get_segment_copy_count().to_string();
+    }
+    values
 }
 
 fn format_values(settings: &ClusterSettings) -> Values {

@@ -33,7 +33,9 @@ pub(crate) fn sample_down_peer(now: Time, directory: &Directory, local: Endpoint
     let hash = spread_number(spread_number(local.index.0.into()) ^ now.0);
     let index = PeerIndex((hash >> 32) as u32 % directory.index_limit().max(1));
     let record = directory.get_peer(index).filter(|record| !record.is_live() && index != local.index)?;
-    Some(Recipient { address: record.address, endpoint: Some(record.get_endpoint(index)) })
+    // A process of the predecessor has another secret.
+    (record.incarnation > directory.restored_version())
+        .then(|| Recipient { address: record.address, endpoint: Some(record.get_endpoint(index)) })
 }
 
 /// Returns the primary, or else the controller, whose answers show `local` that the cluster hears it. Its ring neighbors

@@ -49,6 +49,9 @@ pub struct Outage {
     pub lost_version: Option<u64>,
     /// Whether a recovery with [`RecoveryMode::AcceptDataLoss`] would start a successor cluster from that log.
     pub can_start_successor: bool,
+    /// The addresses of the answering nodes that have a predecessor's log, by the version at which that predecessor has
+    /// started. Each version is a history of its own.
+    pub predecessor_addresses: BTreeMap<u64, Vec<SocketAddr>>,
 }
 
 /// One member in an [`Outage`].
@@ -236,7 +239,19 @@ impl<M: StateMachine> Consensus<M> {
             required_mode: self.find_required_mode(log, &reports),
             lost_version: self.find_lost_version(log),
             can_start_successor: self.can_start_successor(),
+            predecessor_addresses: self.group_predecessor_addresses(now),
         })
+    }
+
+    fn group_predecessor_addresses(&self, now: Time) -> BTreeMap<u64, Vec<SocketAddr>> {
+        let reports = self.environment.contacts.iter_reports(now).map(|(origin, report)| (origin.address, report));
+        let mut addresses = BTreeMap::<_, Vec<_>>::new();
+        for (address, report) in reports.chain([(self.environment.options.address, self.create_report())]) {
+            if let Some(version) = report.log.and_then(|log| log.predecessor_version) {
+                addresses.entry(version).or_default().push(address);
+            }
+        }
+        addresses
     }
 }
 

@@ -71,6 +71,7 @@ impl ControllerImage {
             ..Batch::default()
         })?;
         state.start_generation(generation_id, Some(Loss { final_id, wall_time }), &mut Vec::new())?;
+        state.directory.skip_lost_tenancy_ids();
         listcast_consensus::create_group(storage, founder, state, Some(final_id));
         Ok(())
     }

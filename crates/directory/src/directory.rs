@@ -421,7 +421,13 @@ impl Contents {
                 Arc::make_mut(&mut self.lineage).start_generation(self.version, generation_id, &self.settings);
             }
             Change::SetFinalId { final_id } => Arc::make_mut(&mut self.lineage).final_id = Some(final_id),
-            Change::Restore => Arc::make_mut(&mut self.lineage).restored_version = self.version,
+            Change::Restore => {
+                Arc::make_mut(&mut self.lineage).restored_version = self.version;
+                // The directory is the same on every replica and in every replay, so an earlier entry keeps its effect.
+                if self.active_version >= 6 {
+                    Arc::make_mut(&mut self.tenancy).raise_revision(self.version);
+                }
+            }
             Change::AcceptShardLoss => Arc::make_mut(&mut self.lineage).shard_loss_version = self.version,
             Change::MarkFounderUnproven => Arc::make_mut(&mut self.lineage).is_founder_unproven = true,
             Change::TrustLogs { version } => {

@@ -236,6 +236,9 @@ pub struct ControllerOutage {
     /// Whether the nodes have a successor secret, and an accepted loss would start that cluster.
     #[n(2)]
     pub can_start_successor: bool,
+    /// The number of predecessors of which the nodes have logs, if there are several. `reason` then names those nodes.
+    #[n(3)]
+    pub history_count: Option<usize>,
 }
 
 /// A peer whose return would end an outage or help to.

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Each change raises the revision by 1, and the controllers apply it only at the revision that its author has seen. So
 //!   a delayed copy has no effect, and no ID is used twice in one history.
+//! - A successor continues from its restored version, so it repeats no ID of the lost history.
 //! - No prefix of a namespace starts with that of another, so a name is in at most one.
 //! - A namespace that gives names another [home](Homes) is only proposed, until every shard has found its prefix unused.
 
@@ -214,7 +215,7 @@ impl Tenancy {
     /// The most kicked users of a cluster.
     pub const MAX_KICK_COUNT: usize = 16_384;
 
-    /// The number of changes so far.
+    /// It grows with each change.
     pub fn revision(&self) -> u64 {
         self.revision
     }
@@ -326,6 +327,10 @@ impl Tenancy {
             TenancyChange::EndProposal(_) => self.proposal.is_none(),
             TenancyChange::DeleteNamespace(prefix) => !self.namespaces.contains_key(prefix),
         }
+    }
+
+    pub(crate) fn raise_revision(&mut self, revision: u64) {
+        self.revision = self.revision.max(revision);
     }
 
     /// The controllers have called [`Self::check_change`].

@@ -34,7 +34,10 @@ pub struct InitOutcome {
 /// Creates a cluster: writes its first node's data directory, and the secret file if that is absent. It blocks until
 /// both are durable. A directory that a node or a finished `init` has used is refused.
 pub fn init_cluster(options: InitOptions) -> Result<InitOutcome, NodeError> {
-    validate_settings(&options.settings)?;
+    // An earlier release may have accepted other settings.
+    if !belongs_to_cluster(&options.data_directory) {
+        validate_settings(&options.settings)?;
+    }
     let data_directory = DataDirectory::open(&options.data_directory)?;
     let [marker_file, controller_store] =
         [UNFINISHED_INIT_FILE, CONTROLLER_STORE].map(|name| options.data_directory.join(name));

@@ -126,6 +126,13 @@ impl Node {
                         ClusterStatus::SUCCESSOR_PROCEDURE
                     )));
                 }
+                if is_stable && let Some(outage) = status.outage.as_ref().filter(|next| next.history_count.is_some()) {
+                    return Err(refuse_invalid(format!(
+                        "{}. A successor continues one history and overwrites the others, such as a rehearsal's: stop \
+                         the nodes of those, and start them only after the recovery",
+                        outage.reason
+                    )));
+                }
                 if is_stable && status.may_recovery_lose_data() && !accepts_data_loss {
                     let (waits, risk) =
                         (status.describe_waits().join("; "), ClusterStatus::describe_recovery_risk(true));

@@ -43,6 +43,21 @@ impl Secrets {
                 <secret file>.accepted; swap the two files; delete <secret file>.accepted";
             return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
         }
+        // Only the secret tells a peer that is still in the predecessor to move.
+        if is_rotation_step
+            && let Some(secret) = next.accepted.as_deref().filter(|secret| !self.accepts_secret(secret))
+            && let Some(prefix) = peer
+                .get_directory()
+                .and_then(|directory| directory.get_successor_hash())
+                .map(ClusterSecret::format_rotated_prefix)
+            && !secret.starts_with(prefix.as_bytes())
+        {
+            let message = format!(
+                "this cluster is a successor, so the secret in <secret file>.accepted must start with {prefix} to let \
+                 the absent peers of its predecessor join"
+            );
+            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+        }
         *self = next;
         self.apply_to_peer(peer);
         let (current, accepted) = (format_fingerprint(&self.current), self.accepted.as_deref().map(format_fingerprint));

@@ -49,7 +49,7 @@ fn read_token(path: PathBuf) -> Result<String, NodeError> {
 
 pub(crate) fn read_secret(path: &Path) -> Result<Vec<u8>, NodeError> {
     let secret = read_trimmed_file(path)?;
-    let length = secret.strip_prefix(ClusterSecret::SUCCESSOR_PREFIX.as_bytes()).unwrap_or(&secret).len();
+    let length = ClusterSecret::count_secret_bytes(&secret);
     if length < MIN_SECRET_BYTES {
         return Err(NodeError::SecretTooShort { path: path.into(), length });
     }

@@ -73,22 +73,46 @@ pub(crate) fn copy_prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
 pub struct ClusterSecret {
     current: MacKey,
     accepted: Option<MacKey>,
-    is_successor: bool,
+    successor_hash: Option<[u8; 8]>,
 }
 
 impl ClusterSecret {
     /// The start of a secret that assigns its holders to a successor cluster.
     pub const SUCCESSOR_PREFIX: &str = "listcast-successor-";
+    /// The start of a secret that keeps its holders in a successor cluster after a rotation. See [`Self::format_rotated_prefix`].
+    const ROTATED_PREFIX: &str = "listcast-rotated-";
+
+    /// Returns the start of each later secret of the successor cluster whose first one has `successor_hash`.
+    pub fn format_rotated_prefix(successor_hash: [u8; 8]) -> String {
+        format!("{}{:016x}-", Self::ROTATED_PREFIX, u64::from_be_bytes(successor_hash))
+    }
+
+    /// Splits a secret into the hash in its [prefix](Self::format_rotated_prefix) and the rest.
+    fn split_rotated_prefix(bytes: &[u8]) -> Option<([u8; 8], &[u8])> {
+        let (digits, rest) = bytes.strip_prefix(Self::ROTATED_PREFIX.as_bytes())?.split_first_chunk::<16>()?;
+        let hash = u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?;
+        Some((hash.to_be_bytes(), rest.strip_prefix(b"-")?))
+    }
+
+    /// Returns the length of the secret `bytes` without a prefix that names a cluster, which is public.
+    pub fn count_secret_bytes(bytes: &[u8]) -> usize {
+        let rest = Self::split_rotated_prefix(bytes).map(|(_, rest)| rest);
+        rest.or(bytes.strip_prefix(Self::SUCCESSOR_PREFIX.as_bytes())).unwrap_or(bytes).len()
+    }
 
     /// Uses exactly `bytes`, which must have high entropy: they are not stretched.
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        let is_successor = bytes.starts_with(Self::SUCCESSOR_PREFIX.as_bytes());
-        Self { current: MacKey::from_secret(bytes), accepted: None, is_successor }
+        let current = MacKey::from_secret(bytes);
+        let successor_hash = match bytes.starts_with(Self::SUCCESSOR_PREFIX.as_bytes()) {
+            true => Some(current.compute_mac(Purpose::SuccessorId, &[])),
+            false => Self::split_rotated_prefix(bytes).map(|(hash, _)| hash),
+        };
+        Self { current, accepted: None, successor_hash }
     }
 
     /// Returns the final ID of the successor cluster that this secret names, if it names one.
     pub fn get_successor_id(&self) -> Option<FinalId> {
-        self.is_successor.then(|| create_successor_id(self.compute_mac(Purpose::SuccessorId, &[])))
+        self.successor_hash.map(create_successor_id)
     }
 
     /// Also accepts datagrams that were made with the secret `bytes`.

@@ -58,7 +58,7 @@ pub async fn run_token(command: TokenCommand, output: Output) -> anyhow::Result<
         TokenCommand::List(connection) => {
             let TokenListBody { tokens } = connection.call_route(Method::GET, "/v1/tokens").await?;
             output.print_progress(format!(
-                "{:<6}  {:<20}  {:<20}  {:<20}  PREFIX",
+                "{:<12}  {:<20}  {:<20}  {:<20}  PREFIX",
                 "ID", "RIGHTS", "CREATED", "EXPIRES"
             ))?;
             for token @ TokenBody { id, prefix, rights, .. } in &tokens {
@@ -66,7 +66,7 @@ pub async fn run_token(command: TokenCommand, output: Output) -> anyhow::Result<
                     [token.created_at_ms, token.expires_at_ms.unwrap_or(u64::MAX)].map(format_time);
                 let rights = rights.join(",");
                 output
-                    .print_result(token, format!("{id:<6}  {rights:<20}  {creation:<20}  {expiry:<20}  {prefix:?}"))?;
+                    .print_result(token, format!("{id:<12}  {rights:<20}  {creation:<20}  {expiry:<20}  {prefix:?}"))?;
             }
         }
         TokenCommand::Revoke { id, connection } => {

@@ -97,6 +97,14 @@ pub(crate) fn create_outage_status(now: Time, state: &State, outage: &Outage, lo
         reason += &format!("; the disk of {peer_id} has yet to store the recovery (if it has failed, stop that node)");
         awaited_peers.insert(peer_id);
     }
+    let history_count =
+        Some(outage.predecessor_addresses.len()).filter(|&count| outage.can_start_successor && count > 1);
+    for (version, addresses) in outage.predecessor_addresses.iter().filter(|_| history_count.is_some()) {
+        reason += &match version {
+            0 => format!("; the disks at {addresses:?} are of the original cluster"),
+            _ => format!("; the disks at {addresses:?} are of its successor since directory version {version}"),
+        };
+    }
     let builder = StatusBuilder {
         now,
         state,
@@ -111,6 +119,7 @@ pub(crate) fn create_outage_status(now: Time, state: &State, outage: &Outage, lo
             reason,
             may_lose_data: outage.required_mode == RecoveryMode::AcceptDataLoss,
             can_start_successor: outage.can_start_successor,
+            history_count,
         }),
         ..builder.build_status(controllers.collect())
     }

@@ -138,6 +138,7 @@ async fn check_restored_contents(store: &MemoryStore) {
     assert!(node.send(&group, "new").await.unwrap() > 1 << 45);
     let cluster = node.get_directory().await.unwrap();
     assert_eq!(cluster.settings().retention, RETENTION);
+    assert_eq!(cluster.tenancy().revision(), cluster.restored_version());
     assert_eq!(cluster.tenancy().find_namespace(group.as_str()).unwrap().max_bytes, Some(1 << 30));
     let is_refused = |result| matches!(result, Err(NodeError::RestoreOverData(_)));
     let source = NodeSource(node, Instant::now());
