@@ -23,7 +23,12 @@ pub trait EventQueue: Send + Sync {
     /// Appends an event, after [`Self::has_room`].
     fn push_event(&mut self, event: Event);
     /// See [`EventSink::erase_payloads`].
-    fn erase_payloads(&mut self, group: &GroupName, sequences: &[Sequence], outdated_sequence: Sequence) -> Option<Sequence>;
+    fn erase_payloads(
+        &mut self,
+        group: &GroupName,
+        sequences: &[Sequence],
+        outdated_sequence: Sequence,
+    ) -> Option<Sequence>;
     /// Ends the subscription.
     fn end_with(self: Box<Self>, error: OperationError);
 }
@@ -145,7 +150,12 @@ impl<S: Stream> EventSink for Dispatcher<S> {
     }
 
     /// A connection's events are encoded, and count as sent.
-    fn erase_payloads(&mut self, group: &GroupName, sequences: &[Sequence], outdated_sequence: Sequence) -> Option<Sequence> {
+    fn erase_payloads(
+        &mut self,
+        group: &GroupName,
+        sequences: &[Sequence],
+        outdated_sequence: Sequence,
+    ) -> Option<Sequence> {
         let queues = self.clients.local_queues.values_mut();
         queues.filter_map(|queue| queue.erase_payloads(group, sequences, outdated_sequence)).min()
     }

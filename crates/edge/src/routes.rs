@@ -273,7 +273,7 @@ impl Routes {
             is_ignored: false,
             wait_millis: None,
             declines_multicasts: false,
-status_index: 0,
+            status_index: 0,
         };
         let fetch = Fetch {
             id: outbox.create_id(),

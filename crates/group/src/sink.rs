@@ -84,7 +84,12 @@ pub trait EventSink {
     /// Marks the messages of `group` with the ascending `sequences` as deleted, as far as their subscriber has yet to take
     /// them. If such a message up to `outdated_sequence` has a payload, drops it and the group's later events, and returns its
     /// sequence. The member then writes those again.
-    fn erase_payloads(&mut self, _group: &GroupName, _sequences: &[Sequence], _outdated_sequence: Sequence) -> Option<Sequence> {
+    fn erase_payloads(
+        &mut self,
+        _group: &GroupName,
+        _sequences: &[Sequence],
+        _outdated_sequence: Sequence,
+    ) -> Option<Sequence> {
         None
     }
 

@@ -135,7 +135,12 @@ impl EventQueue for SubscriptionQueue {
         });
     }
 
-    fn erase_payloads(&mut self, name: &GroupName, sequences: &[Sequence], outdated_sequence: Sequence) -> Option<Sequence> {
+    fn erase_payloads(
+        &mut self,
+        name: &GroupName,
+        sequences: &[Sequence],
+        outdated_sequence: Sequence,
+    ) -> Option<Sequence> {
         let mut first_dropped = None;
         self.0.buffer.lock().events.retain_mut(|event| match event {
             Event::Message { group, sequence, payload, is_deleted, .. } if group == name => {

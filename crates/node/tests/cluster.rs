@@ -71,7 +71,10 @@ async fn subscription_returns_no_payload_that_was_deleted_before_it_was_read() {
             match run_with_timeout(subscription.recv()).await.unwrap() {
                 Event::Message { sequence, payload, is_deleted, .. } => {
                     let is_expected = deleted.contains(&sequence);
-                    assert_eq!((sequence, is_deleted, payload.is_empty()), (expected_sequence, is_expected, is_expected));
+                    assert_eq!(
+                        (sequence, is_deleted, payload.is_empty()),
+                        (expected_sequence, is_expected, is_expected)
+                    );
                 }
                 event => assert!(expected_sequence == 0 && matches!(event, Event::Joined { .. }), "{event:?}"),
             }

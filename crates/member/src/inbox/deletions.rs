@@ -57,7 +57,10 @@ impl Inbox {
         for (key, membership) in &self.table.entries {
             for &sequence in membership.get_rare_fields().deletions.iter().flat_map(|deletions| &deletions.sequences) {
                 if let Lookup::Found(message) = self.buffers.find_message(key, sequence) {
-                    assert!(message.is_deleted || message.sequence > sequence, "deleted message {sequence} has its payload");
+                    assert!(
+                        message.is_deleted || message.sequence > sequence,
+                        "deleted message {sequence} has its payload"
+                    );
                 }
             }
         }

@@ -45,16 +45,21 @@ impl Server<'_> {
     }
 
     /// Must follow the entry with which the primary has saved the removal of `key` as the message `sequence` of `sender`.
-    pub(super) fn announce_removal(&mut self, name: &GroupName, key: &str, sender: PeerId, (sequence, saved_at_ms): (Sequence, Option<u64>)) {
-            self.schedule_expiry(name);
-            let send =
-                SendRef { payload: &Bytes::new(), idempotency_key: None, key: Some(key), expected_sequence: None };
-            self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
-            if let Some(fan_out) = self.begin_fan_out(name, sequence, saved_at_ms) {
-                let body = fan_out.encode_message(name, sequence, sender, send);
-                let destinations = fan_out.destinations;
-                self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, body }, None);
-                self.confirm_fan_out(name, sequence);
-            }
+    pub(super) fn announce_removal(
+        &mut self,
+        name: &GroupName,
+        key: &str,
+        sender: PeerId,
+        (sequence, saved_at_ms): (Sequence, Option<u64>),
+    ) {
+        self.schedule_expiry(name);
+        let send = SendRef { payload: &Bytes::new(), idempotency_key: None, key: Some(key), expected_sequence: None };
+        self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
+        if let Some(fan_out) = self.begin_fan_out(name, sequence, saved_at_ms) {
+            let body = fan_out.encode_message(name, sequence, sender, send);
+            let destinations = fan_out.destinations;
+            self.hold_output(ShardOutput::Multicast { destinations, lane: Lane::Data, body }, None);
+            self.confirm_fan_out(name, sequence);
+        }
     }
 }

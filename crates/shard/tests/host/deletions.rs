@@ -5,7 +5,10 @@ use crate::operations::{CALLER_ID, CallResult, SECOND, create_absent_peer, creat
 use listcast_directory::ClusterSettings;
 use listcast_group::delivery::Report;
 use listcast_group::protocol::ToShard;
-use listcast_group::{CreateOptions, Position, get_head_position, ErrorCode, GroupSettings, MessageInfo, Operation, Response, SendOptions, Sequence};
+use listcast_group::{
+    CreateOptions, ErrorCode, GroupSettings, MessageInfo, Operation, Position, Response, SendOptions, Sequence,
+    get_head_position,
+};
 use listcast_storage::{CrashOutcome, KeyRange, MemoryStorage, Read, Storage};
 use listcast_wire::{PeerId, decode, encode};
 
@@ -175,7 +178,9 @@ fn status_lists_a_replaced_value_as_deleted_until_its_sequence_is_acknowledged()
 #[test]
 fn notice_of_a_deletion_or_a_purge_is_repeated_until_it_is_confirmed_also_by_a_new_primary() {
     let deletion = Operation::DeleteMessage { sequence: 1, requires_sender: false };
-    for (operation, has_failover) in [deletion, Operation::Purge].into_iter().flat_map(|next| [(next.clone(), false), (next, true)]) {
+    for (operation, has_failover) in
+        [deletion, Operation::Purge].into_iter().flat_map(|next| [(next.clone(), false), (next, true)])
+    {
         // Enough members are behind for a reminder to be a multicast of the head.
         let mut harness = Harness::new(DAY);
         let numbers = READER..READER + 70;

@@ -271,6 +271,6 @@ pub fn create_report(group: GroupName, acknowledged: Position) -> Report {
         is_ignored: false,
         wait_millis: None,
         declines_multicasts: false,
-status_index: 0,
+        status_index: 0,
     }
 }

@@ -11,9 +11,8 @@ const SECRET: &str = "secret";
 
 fn call_group(simulation: &mut Simulation, operation: Operation) -> Result<Response, Violation> {
     simulation.start_feature_call(SENDER, NAME, operation);
-    let find_response = |simulation: &Simulation| {
-        Some(simulation.get_history().features.calls.last()?.get_response()?.1.clone())
-    };
+    let find_response =
+        |simulation: &Simulation| Some(simulation.get_history().features.calls.last()?.get_response()?.1.clone());
     simulation.wait_until(SECOND * 10, |simulation| find_response(simulation).is_some())?;
     Ok(find_response(simulation).expect("the call succeeds"))
 }

@@ -9,7 +9,7 @@ use crate::state::rows;
 use bytes::Bytes;
 use listcast_group::RefusalReason::{DiskFull, GroupNotFound, MessageNotRetained, NotSender, TooManyDeletedMessages};
 use listcast_group::protocol::{Call, Message};
-use listcast_group::{MAX_DELETED_MESSAGES, Operation, Refusal, Sequence};
+use listcast_group::{GroupName, MAX_DELETED_MESSAGES, Operation, Refusal, Sequence};
 use listcast_storage::ReadResult;
 use listcast_wire::PeerId;
 
@@ -40,9 +40,9 @@ impl Server<'_> {
         let acts_as_admin = is_admin(group, caller, call) && sequence > get_protected_sequence(group, caller, call);
         if message.sender != caller && (requires_sender || !acts_as_admin) {
             return Err(Refusal { reason: NotSender, value: sequence });
-        } else if message.is_deleted {
+        } else if message.is_deleted && group.find_removed_key(message, &self.state.header).is_none() {
             return Ok((sequence, None));
-        } else if !group.has_room_for_deletion() {
+        } else if !group.has_room_for_deletion(&self.state.header) {
             return Err(Refusal { reason: TooManyDeletedMessages, value: MAX_DELETED_MESSAGES as u64 });
         }
         // A tombstone grows the group's record before its payload is freed.
@@ -50,6 +50,13 @@ impl Server<'_> {
         let tombstone = Message { payload: Bytes::new(), is_deleted: true, ..message.clone() }.into();
         self.mark_draft_for_erasure(&rows::get_message_key(&call.group, sequence), row_index);
         Ok((sequence, Some(Effect::DeleteMessage { tombstone, row_index })))
+    }
+
+    /// Returns the key and the sequence of the removal that `effect` appends, if it deletes a current value.
+    pub(super) fn find_appended_removal(&self, name: &GroupName, effect: &Effect) -> Option<(String, Sequence)> {
+        let Effect::DeleteMessage { tombstone, .. } = effect else { return None };
+        let (group, header) = (self.state.groups.get(name)?, &self.state.header);
+        Some((group.find_removed_key(tombstone, header)?.to_owned(), group.get_next_sequence(header)))
     }
 
     /// Removes the rows of deleted messages from `result`. Its reader finds those messages in memory.

@@ -221,9 +221,13 @@ impl Server<'_> {
         // These say nothing about the request that the session's counter stands for.
         let is_foreign = |reason| matches!(reason, RefusalReason::CounterReused | RefusalReason::SessionExpired);
         let session = call.session.filter(|_| !verdict.is_err_and(|refusal| is_foreign(refusal.reason)));
-        let outdates_edges = matches!(effect, Some(Effect::Delete | Effect::DeleteMessage { .. }))
+        let removes_payloads = matches!(effect, Some(Effect::Purge { .. } | Effect::DeleteMessage { .. }));
+        let outdates_edges = removes_payloads
+            || matches!(effect, Some(Effect::Delete))
             || matches!(effect, Some(Effect::Leave(peer)) if peer.is_device());
-        let saved_at_ms = (is_effective && call.operation.as_send().is_some()).then(|| self.read_save_time()).flatten();
+        let removal = effect.as_ref().and_then(|effect| self.find_appended_removal(name, effect));
+        let saves_message = removal.is_some() || (is_effective && call.operation.as_send().is_some());
+        let saved_at_ms = saves_message.then(|| self.read_save_time()).flatten();
         let entry = CallEntry {
             caller,
             incarnation: from.incarnation,
@@ -260,6 +264,12 @@ impl Server<'_> {
             _ => {}
         }
         changed_recipients.into_iter().for_each(|peer| self.handle_recipient_change(name, peer));
+        if removes_payloads {
+            self.require_notice_confirmations(name);
+        }
+        if let Some((key, sequence)) = removal {
+            self.announce_removal(name, &key, caller, (sequence, saved_at_ms));
+        }
         if matches!(call.operation, Operation::Leave { .. }) {
             self.remove_leased_keys(name);
         }

@@ -257,7 +257,8 @@ impl Server<'_> {
             watch.declining_members.take_if(|members| members.remove(&endpoint) && members.is_empty());
         }
         let reported = watch.reports.entry(peer).or_default();
-        reported.status_index = (endpoint.incarnation, report.status_index).max((reported.incarnation, reported.status_index)).1;
+        reported.status_index =
+            (endpoint.incarnation, report.status_index).max((reported.incarnation, reported.status_index)).1;
         let received = (endpoint.incarnation, report.received.unwrap_or(report.acknowledged));
         (reported.incarnation, reported.received) = received.max((reported.incarnation, reported.received));
         // Waits are logged unasked, because the node may be down when the messages are due.

@@ -17,12 +17,20 @@ impl ShardState {
     }
 
     /// `row_index` is that of the message's row, or any within the region of the segment that it was read from.
-    pub(super) fn apply_deletion(&mut self, target: Target, name: &GroupName, (tombstone, row_index): (Message, u64), (caller, saved_at_ms): (PeerId, Option<u64>)) {
+    pub(super) fn apply_deletion(
+        &mut self,
+        target: Target,
+        name: &GroupName,
+        (tombstone, row_index): (Message, u64),
+        (caller, saved_at_ms): (PeerId, Option<u64>),
+    ) {
         let (sequence, index) = (tombstone.sequence, target.1);
         if !self.groups.get(name).is_some_and(|group| group.is_retained(sequence)) {
             return;
         }
-        self.update_group(target, name, |group, header| group.delete_message((caller, tombstone), (index, saved_at_ms), header));
+        self.update_group(target, name, |group, header| {
+            group.delete_message((caller, tombstone), (index, saved_at_ms), header)
+        });
         let key = rows::get_message_key(name, sequence);
         self.segments.mark_for_erasure(self.shard, &key, row_index);
         self.erased_keys.push(key.into());

@@ -221,7 +221,7 @@ impl Group {
             });
             extras.held_ranges.take_if(|_| extras.hold.is_none());
             self.update_predecessor();
-            self.trim_tombstones();
+            self.trim_tombstones(&retained, header);
         }
     }
 
