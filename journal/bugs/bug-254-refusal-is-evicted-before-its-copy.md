@@ -6,8 +6,6 @@
 
 **Cause.** The queue holds 65,536 commands, and the record of refusals 4,096.
 
-**Fix.** If the queue is longer than one batch, the copies of refused commands go first. A copy that the network delays for over 4,096 refusals is still decided anew.
-
-**Cost.** One sort of such a queue per batch.
+**Fix.** At first, the copies of refused commands went to the front of a long queue, which left a copy that the network delayed. The floors of [bug 1810](bug-1810-accepted-command-runs-again.md) have replaced that.
 
 **Test.** `retransmission_that_waits_behind_more_refusals_than_are_recorded_has_no_effect` in crates/controller.

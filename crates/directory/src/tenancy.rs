@@ -225,6 +225,12 @@ impl Tenancy {
         &self.tokens
     }
 
+    /// Returns whether the token `id` has been removed. That is false for a token of a later revision.
+    #[inline]
+    pub fn is_token_revoked(&self, id: TokenId) -> bool {
+        id <= self.revision && !self.tokens.contains_key(&id)
+    }
+
     /// The namespaces, by their prefixes.
     pub fn namespaces(&self) -> &BTreeMap<Prefix, Namespace> {
         &self.namespaces

@@ -303,6 +303,9 @@ pub struct Request {
     /// Whether the caller acts as an admin of any group. The node sets it from the client's token.
     #[serde(skip)]
     pub is_operator: bool,
+    /// The ID of the client's token, if that is a team's. The node sets it.
+    #[serde(skip)]
+    pub token_id: Option<std::num::NonZeroU64>,
     /// The connection that the request came from, or the default for any other source. The node sets it.
     #[serde(skip)]
     pub source: SubscriberId,
@@ -312,7 +315,7 @@ impl Request {
     /// Creates a request without a session and with [`DEFAULT_TIMEOUT`].
     pub fn new(group: GroupName, operation: Operation) -> Self {
         let source = SubscriberId::default();
-        Self { group, operation, session: None, timeout: DEFAULT_TIMEOUT, is_operator: false, source }
+        Self { group, operation, session: None, timeout: DEFAULT_TIMEOUT, is_operator: false, token_id: None, source }
     }
 
     /// Creates a request for [`Operation::CountUnread`], which ignores [`Self::group`].

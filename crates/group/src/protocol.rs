@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// An operation with the numbers that make it take effect once and in call order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Call {
     /// Counts the calls of the sender's incarnation, from 1.
     pub counter: u64,
@@ -22,11 +22,15 @@ pub struct Call {
     pub session: Option<SessionTag>,
     /// Whether the caller acts as an admin of any group.
     pub is_operator: bool,
+    /// The team's token that has authorized the call. It is `None` before protocol version 6.
+    pub token_id: Option<std::num::NonZeroU64>,
     /// The group.
     pub group: GroupName,
     /// What to do.
     pub operation: Operation,
 }
+
+listcast_wire::implement_extended_serde!(Call { counter, previous, floor, session, [is_operator + token_id], group, operation });
 
 /// A message to a group's primary.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -49,6 +49,8 @@ pub enum RefusalReason {
     TooManyDeletedMessages,
     /// From version 6 on.
     DeviceRevoked,
+    /// From version 6 on.
+    TokenRevoked,
 }
 
 /// A shard's refusal of a call.
@@ -76,6 +78,7 @@ impl Refusal {
             GroupExists => (Code::GroupExists, format!("group {group:?} exists already")),
             NotMember => (Code::NotMember, format!("this peer is not a member of group {group:?}")),
             DeviceRevoked => (Code::Forbidden, "the ID of this device's session has been revoked".into()),
+            TokenRevoked => (Code::Unauthorized, format!("the token with the ID {value} has been revoked")),
             NotAdmin => (Code::Forbidden, format!("this peer is not an admin of group {group:?}")),
             OutsideLimits => (Code::InvalidRequest, format!("a parameter for group {group:?} is outside its limits")),
             PayloadTooLarge => (Code::PayloadTooLarge, "the payload exceeds the cluster's limit".into()),

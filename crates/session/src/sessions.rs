@@ -143,6 +143,7 @@ impl Sessions {
         mut request: Request,
     ) -> Result<Progress, OperationError> {
         (request.source, request.is_operator) = (caller.id, caller.identity.acts_as_admin(&request.operation));
+        request.token_id = caller.identity.grant.as_ref().and_then(|grant| grant.id.try_into().ok());
         let ack = if let Operation::Ack { sequence, event_id } = request.operation {
             Some((sequence, event_id))
         } else {

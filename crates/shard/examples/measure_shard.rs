@@ -97,6 +97,7 @@ impl Measurement {
             floor: counter,
             session,
             is_operator: true,
+            token_id: None,
             group: group.clone(),
             operation,
         };

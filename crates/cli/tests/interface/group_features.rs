@@ -81,14 +81,15 @@ async fn commands_create_on_join_page_backward_count_unread_and_delete_a_message
 }
 
 #[tokio::test]
-async fn state_names_the_key_of_a_deleted_value() {
+async fn state_omits_the_key_of_a_deleted_value() {
     let cluster = start_cluster(1).await;
     run_json(&cluster, &["group", "create", "presence", "--compact"]).await;
     run_json(&cluster, &["send", "presence", "online", "--key", "alice"]).await;
+    run_json(&cluster, &["send", "presence", "away", "--key", "bob"]).await;
     run_json(&cluster, &["group", "delete-message", "presence", "1"]).await;
     let peer_id = cluster.get_peer_id(0).await.unwrap();
     let text = get_stdout(run_on_node(&cluster, &["group", "state", "presence"]).await);
-    assert_eq!(text, format!("\"presence\" 1 key \"alice\" from {peer_id} was deleted\n"));
+    assert_eq!(text, format!("\"presence\" 2 key \"bob\" from {peer_id}: away\n"));
 }
 
 #[tokio::test]

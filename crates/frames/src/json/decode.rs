@@ -228,6 +228,7 @@ impl Fields<'_> {
         };
         let request = Request {
             is_operator: false,
+            token_id: None,
             source: Default::default(),
             group: take_field(&mut self.group, "group")?,
             operation,

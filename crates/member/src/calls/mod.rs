@@ -360,7 +360,7 @@ impl Calls {
             self.retries.set(group.clone(), context.now + reply_timeout);
         }
         let lane = if window.is_pipeline { Lane::Data } else { Lane::Recoverable };
-        send_call(&self.pending, outbox, (queue, queue.sent_count), lane);
+        send_call(context, &self.pending, outbox, (queue, queue.sent_count), lane);
         queue.sent_count += 1;
         queue.sent_bytes += size;
     }
@@ -516,7 +516,7 @@ impl Calls {
         let lane = if is_sampled || queue.backoff.attempt_count() >= 3 { Lane::Data } else { Lane::Recoverable };
         for index in 0..queue.repeated_count {
             self.pending.get_mut(queue.ids[index]).into_iter().for_each(|call| call.is_repeated = true);
-            send_call(&self.pending, outbox, (queue, index), lane);
+            send_call(context, &self.pending, outbox, (queue, index), lane);
         }
         outbox.statistics.call_retry_count += queue.repeated_count as u64;
         if queue.repeated_count > 0 {
@@ -626,14 +626,21 @@ impl Calls {
 }
 
 /// Sends the call at `index` of `queue` to the queue's primary.
-fn send_call(pending: &PendingCalls, outbox: &mut Outbox, (queue, index): (&GroupQueue, usize), lane: Lane) {
+fn send_call(
+    context: &Context,
+    pending: &PendingCalls,
+    outbox: &mut Outbox,
+    (queue, index): (&GroupQueue, usize),
+    lane: Lane,
+) {
     let call = &pending[queue.ids[index]];
     let counter = call.counter.expect("a transmitted call has a counter");
     let previous = index.checked_sub(1).and_then(|index| pending[queue.ids[index]].counter);
     let floor = pending.get_lowest_counter().unwrap_or(counter);
-    let Request { mut group, operation, session, is_operator, .. } = call.request.clone();
+    let Request { mut group, operation, session, is_operator, token_id, .. } = call.request.clone();
+    let token_id = token_id.filter(|_| context.directory.is_version_6_active());
     group.set_home(call.first_home);
-    let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, group, operation });
+    let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, token_id, group, operation });
     outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);
 }
 

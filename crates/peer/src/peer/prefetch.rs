@@ -3,7 +3,7 @@
 
 use super::PeerCore;
 use listcast_group::SessionTag;
-use listcast_wire::{Time, decode};
+use listcast_wire::{Extended, Time, decode};
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(super) const MIN_FRAME_COUNT: usize = 3;
 
 /// The fields of a [`listcast_group::protocol::Call`] up to its group.
-type CallHead<'a> = (u64, Option<u64>, u64, Option<SessionTag>, bool, &'a [u8]);
+type CallHead<'a> = (u64, Option<u64>, u64, Option<SessionTag>, Extended<(), Option<u64>>, &'a [u8]);
 
 /// Returns the hash of the group, if `frame` is a call.
 fn find_call_hash(frame: &[u8]) -> Option<u64> {
@@ -47,8 +47,16 @@ mod tests {
         let (group, operation): (GroupName, _) = ("room".parse().unwrap(), Operation::Describe);
         let (expected_hash, probe) = (group.get_hash(), ToShard::Probe(group.clone()));
         let session = Some(SessionTag { id: Default::default(), counter: 300, floor: 200, is_retry: false });
-        let call =
-            Call { counter: 900, previous: Some(800), floor: 700, session, is_operator: false, group, operation };
+        let call = Call {
+            counter: 900,
+            previous: Some(800),
+            floor: 700,
+            session,
+            is_operator: false,
+            token_id: 600.try_into().ok(),
+            group,
+            operation,
+        };
         let hashes = [ToShard::Call(call), probe].map(|message| find_call_hash(&encode(&Message::ToShard(message))));
         assert_eq!(hashes, [Some(expected_hash), None]);
     }

@@ -35,6 +35,7 @@ fn create_call(counter: u64, operation: Operation) -> ToShard {
         floor: counter,
         session: None,
         is_operator: false,
+        token_id: None,
         group: get_group_name(),
         operation,
     })

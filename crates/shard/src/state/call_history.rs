@@ -399,7 +399,7 @@ mod tests {
             is_retry,
         });
         let (group, operation) = ("room".parse().unwrap(), Operation::Delete);
-        Call { counter, previous, floor: 1, session, is_operator: false, group, operation }
+        Call { counter, previous, floor: 1, session, is_operator: false, token_id: None, group, operation }
     }
 
     fn record_call(history: &mut CallHistory, incarnation: Incarnation, call: Call, verdict: Verdict) {

@@ -52,7 +52,16 @@ impl Harness {
     pub fn create_call(&mut self, name: &str, operation: Operation) -> Call {
         self.call_count += 1;
         let (counter, group) = (self.call_count, name.parse().unwrap());
-        Call { counter, previous: None, floor: counter, session: None, is_operator: false, group, operation }
+        Call {
+            counter,
+            previous: None,
+            floor: counter,
+            session: None,
+            is_operator: false,
+            token_id: None,
+            group,
+            operation,
+        }
     }
 
     /// Empties the outputs, and returns the results among them.

@@ -40,6 +40,12 @@ impl Server<'_> {
         if let Err(error) = call.operation.check_limits(self.context.directory.settings().max_payload_bytes) {
             return Err(if error.code == ErrorCode::PayloadTooLarge { PayloadTooLarge } else { OutsideLimits }.into());
         }
+        // The caller's node may have been cut off since before the revocation.
+        if let Some(id) =
+            call.token_id.map(u64::from).filter(|&id| self.context.directory.tenancy().is_token_revoked(id))
+        {
+            return Err(Refusal { reason: TokenRevoked, value: id });
+        }
         if let Operation::Device(device_call) = &call.operation {
             return self.decide_device_call(call, device_call, row);
         }
@@ -72,7 +78,7 @@ impl Server<'_> {
             operation => {
                 let group = self.state.groups.get(name).ok_or(GroupNotFound)?;
                 let is_purge = *operation == Operation::Purge;
-                let purges_keys = is_purge && call.is_operator && group.has_purgeable_keys();
+                let purges_keys = is_purge && call.is_operator && call.token_id.is_none() && group.has_purgeable_keys();
                 let has_data = purges_keys || (is_purge && group.get_sizes().message_count > 0);
                 require(group.lifecycle == Lifecycle::Live || has_data, GroupNotFound)?;
                 let decision = self.decide_change(caller, call, group)?;
