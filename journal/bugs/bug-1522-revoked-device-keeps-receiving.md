@@ -6,6 +6,6 @@
 
 **Cause.** The removal of decommissioned peers did not make the group's edges attach again, as a device's leave does.
 
-**Fix.** `remove_peers` raises the status floor of each group that loses a device.
+**Fix.** `remove_peers` raises the status floor of each group that loses a device. A primary refuses a revoked device's claims, creations, joins and sends.
 
-**Test.** `test_removed_device_receives_no_later_message` in tests/mqtt/test_mqtt_keys.py.
+**Test.** `test_removed_device_receives_no_later_message` and `test_revoked_device_cannot_publish_subscribe_or_connect` in tests/mqtt/test_mqtt_keys.py.

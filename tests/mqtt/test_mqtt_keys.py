@@ -98,3 +98,49 @@ def test_removed_device_receives_no_later_message(edge, issuer, command):
     edge.save_message("room", "after")
     time.sleep(3)
     assert [message.payload for message in device.messages.queue if message.topic == "room"] == []
+
+
+def test_revoked_device_cannot_publish_subscribe_or_connect(edge, issuer):
+    edge.create_group("room", [])
+    device = MqttClient(edge, "phone", issuer.create_token())
+    require([device.subscribe(topic) for topic in ["room", "$listcast/gap"]] == [1, 1], "a subscription was refused")
+    (device_id,) = edge.get_cursors("room")
+    edge.run_command("peer", "revoke", device_id)
+    assert json.loads(device.receive_message().payload)["reason"] == "removed"
+    assert [device.publish("room", "after"), device.subscribe("lobby")] == [0x87, 0x87]
+    assert MqttClient(edge, "phone", issuer.create_token()).code == 0x87
+
+
+def test_will_of_a_kicked_user_stays_cancelled_after_the_kick_is_forgotten(edge, issuer):
+    edge.create_group("room", [edge])
+    client = MqttClient(edge, "phone", issuer.create_token(), will=("room", "gone"), will_delay_s=8)
+    edge.run_command("user", "kick", "alice")
+    client.wait_for_disconnect()
+    time.sleep(2)
+    edge.run_command("user", "forget", "alice")
+    time.sleep(9)
+    assert edge.read_retained_messages(["room"]) == {}
+
+
+@pytest.mark.known_issue(1523)
+def test_tenants_with_distinct_prefixes_share_no_session(start_cluster, tmp_path):
+    cluster, issuers = start_cluster(3), {name: Issuer(tmp_path / f"{name}.json") for name in "ab"}
+    presence_flags = []
+    for name, issuer in issuers.items():
+        cluster.nodes[0].run_command("namespace", "create", f"{name}/")
+        edge = add_edge(cluster, "--mqtt-jwks", issuer.key_file, "--mqtt-prefix", f"{name}/", is_storage=False)
+        client = MqttClient(edge, "phone", issuer.create_token("1"))
+        presence_flags.append(client.is_session_present)
+        if name == "a":
+            require(client.subscribe("room/#") == 1, "the subscription was refused")
+            client.disconnect()
+    assert presence_flags == [False, False]
+
+
+@pytest.mark.known_issue(1537)
+def test_token_of_a_key_on_p_521_connects(start_cluster, tmp_path):
+    key, key_file = ec.generate_private_key(ec.SECP521R1()), tmp_path / "keys.json"
+    key_file.write_text(json.dumps({"keys": [jwt.algorithms.ECAlgorithm.to_jwk(key.public_key(), as_dict=True)]}))
+    edge = add_edge(start_cluster(init_arguments=["--replicas", "1"]), "--mqtt-jwks", key_file)
+    claims = {"sub": "alice", "aud": "listcast", "exp": int(time.time()) + 3600}
+    assert MqttClient(edge, "a", jwt.encode(claims, jwt.Key.load(key, "ES512"), "ES512")).code == 0

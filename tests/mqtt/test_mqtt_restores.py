@@ -2,9 +2,11 @@
 
 import json
 import shutil
+import time
 
 import pytest
 
+from harness import poll_until, require
 from harness.mqtt import MqttClient, add_edge
 from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_publish
 
@@ -87,3 +89,38 @@ def test_identifier_that_the_receiver_holds_is_released_before_its_reuse(cluster
             break
         notices.append(json.loads(publish.payload)["reason"])
     assert (publish.payload, publish.packet_id in held_ids, notices) == (b"after", False, ["restored", "lost"])
+
+
+def test_gap_subscription_outlives_its_membership(edge):
+    """A backup that copies the gap group before the subscribe, and the session after it, has the same effect."""
+    client = RawClient(edge, "phone")
+    client.subscribe_filters("room", GAP_TOPIC)
+    client.disconnect()
+    (device_id,) = edge.get_cursors("room")
+    edge.run_command("group", "delete", "--operator", f"{GAP_TOPIC}/{device_id}")
+    client = RawClient(edge, "phone")
+    time.sleep(1)
+    edge.run_command("group", "delete", "--operator", "room")
+    assert json.loads(client.receive_payloads(1)[0])["group"] == "room"
+
+
+@pytest.mark.known_issue(1533, is_intermittent=True)
+def test_restore_leaves_no_membership_without_a_session(start_cluster, tmp_path):
+    cluster = start_cluster(init_arguments=["--replicas", "1", "--shards=16"])
+    edge = add_edge(cluster, "--mqtt-anonymous")
+    history_groups, groups = [f"history-{index}" for index in range(100)], [f"room-{index}" for index in range(40)]
+    for group in history_groups + groups:
+        edge.create_group(group, [], history_ms=3_600_000)
+    edge.save_messages(history_groups, 10, 4000)
+    backup = cluster.start_process(edge.build_command("cluster", "backup", tmp_path / "backup", "--max-rate=512KiB"))
+    time.sleep(1)
+    for group in groups:
+        client = RawClient(edge, f"device-of-{group}")
+        client.subscribe_filters(group)
+        client.disconnect()
+        time.sleep(0.1)
+    require(backup.wait(120) == 0, "the backup has failed")
+    restore_cluster(cluster, edge, tmp_path / "backup")
+    for group in groups:
+        RawClient(edge, f"device-of-{group}", is_clean=True).disconnect()
+    assert poll_until(lambda: not any(map(edge.get_cursors, groups)), 15, 1)

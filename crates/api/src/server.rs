@@ -4,7 +4,8 @@ use crate::{
     grants::follow_revocations, http::build_router, listener::Listener, state::ApiState, stream::create_hooks,
 };
 use axum::Router;
-use listcast_frames::NodeAddresses;
+use listcast_frames::{NodeAddresses, OperationKind};
+use listcast_group::OperationError;
 use listcast_node::{Node, NodeError, load_tokens};
 use listcast_tls::TlsAcceptor;
 use listcast_unix_socket::bind_listener;
@@ -74,6 +75,15 @@ impl ApiServer {
         }
         let connections = listener.serve_connections(self.state.clone(), self.router.clone());
         self.state.tasks.spawn(self.state.stopped.clone().run_until_cancelled_owned(connections));
+    }
+
+    /// Returns a function that counts a send of another protocol in `/metrics`, by its duration and its error.
+    pub fn create_send_observer(&self) -> impl Fn(Duration, Option<&OperationError>) + Send + Sync + use<> {
+        let state = Arc::downgrade(&self.state);
+        move |duration, error| {
+            let result = error.map_or(Ok(()), Err);
+            state.upgrade().inspect(|state| state.metrics.record_request(OperationKind::Send, duration, result));
+        }
     }
 
     /// Drains and stops the node while the API still answers, then closes the connections. Fails as

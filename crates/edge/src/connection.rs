@@ -118,6 +118,8 @@ struct Closing {
 pub(crate) struct Connection {
     id: ConnectionId,
     pub identity: Identity,
+    /// The epoch under which the session was offered, if this is an adoption.
+    pub adopted_epoch: Option<Epoch>,
     phase: Phase,
     claim: Option<Box<PendingClaim>>,
     /// Whether a device gets the events. That ends with [`DeviceEvent::Closed`].
@@ -148,6 +150,7 @@ impl Connection {
         Self {
             id,
             identity,
+            adopted_epoch: None,
             phase: Phase::Claiming,
             claim: None,
             has_device: window.size > 0,
@@ -171,6 +174,7 @@ impl Connection {
     }
 
     pub fn start_adoption(&mut self, context: &Context, shared: &mut Shared) {
+        self.adopted_epoch = Some(self.identity.epoch);
         self.start_call(shared, ConnectionCall::Claim, DeviceAction::Adopt(self.get_owner(context)));
     }
 
@@ -426,7 +430,11 @@ impl Connection {
             _ if !self.publications.is_idle() => {}
             (None, &Some(Closing { discards_will, expiry, is_released: false })) => {
                 let owner = self.get_owner(context);
-                let action = DeviceAction::Release { owner, discards_will, expiry_millis: expiry.map(get_millis) };
+                let is_withdrawn = self.adopted_epoch.is_none() && self.phase != Phase::Established && expiry.is_none();
+                let action = match is_withdrawn && context.directory.is_version_6_active() {
+                    true => DeviceAction::Withdraw(owner),
+                    false => DeviceAction::Release { owner, discards_will, expiry_millis: expiry.map(get_millis) },
+                };
                 self.start_call(shared, ConnectionCall::Release, action);
             }
             (None, None) if self.phase == Phase::SendingWill => {
@@ -481,9 +489,7 @@ impl Connection {
         let Some((epoch, StoredWill { group, send, token, .. })) = due_will else {
             return self.establish(context, shared);
         };
-        if token
-            .is_none_or(|token| !crate::is_token_kicked(context.directory.tenancy(), &token.user, token.issued_at_ms))
-        {
+        if token.is_none_or(|token| !token.is_kicked(context.directory.tenancy().kicks())) {
             let send = DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send };
             self.publications.push_send(None, group, Ok(send), false);
         }

@@ -4,23 +4,27 @@ use crate::cache::Content;
 use crate::connection::{Connection, Identity, get_millis};
 use crate::outbox::{Caller, EdgeOutput, Outbox, Timer};
 use crate::routes::Routes;
+use crate::stream::ACK_DELAY;
 use crate::window::Window;
-use crate::{ConnectOptions, ConnectionId, DeviceCommand, DeviceEvent, MAX_WINDOW, Will, get_device_id};
+use crate::{ConnectOptions, ConnectionId, DeviceCommand, DeviceEvent, DeviceMessage, MAX_WINDOW, Will, get_device_id};
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::{FetchAnswer, MessageBatch};
-use listcast_group::device::{DeviceAck, MAX_ACK_COUNT, SessionTerms, StoredWill};
+use listcast_group::device::{DeviceAck, Epoch, MAX_ACK_COUNT, SessionTerms, StoredWill};
 use listcast_group::edge::{EdgeUpdate, FromEdge, ToEdge};
 use listcast_group::protocol::Message;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
-use listcast_wire::Time;
+use listcast_wire::{PeerId, Threshold, ThresholdKind, Time};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Further connections are refused as `overloaded`. Those that are closing count too.
 const MAX_CONNECTION_COUNT: usize = 1 << 20;
+/// Further offers of sessions are ignored, and their primaries repeat them. An adoption takes about 5 KiB.
+const MAX_ADOPTION_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 8192, 8);
 /// What a cached batch takes besides its messages.
 const BATCH_BYTES: usize = 128;
 
@@ -64,6 +68,10 @@ pub(crate) struct Shared {
 pub struct Edge {
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     shared: Shared,
+    /// The device and the offered epoch of each adoption.
+    adoptions: BTreeSet<(PeerId, Epoch)>,
+    /// The groups with streams whose cursors have yet to pass messages that they do not match.
+    lagging_routes: BTreeSet<GroupName>,
     last_connection_number: u64,
     /// Why the edge takes no connection, once its peer stops.
     stop_error: Option<OperationError>,
@@ -135,6 +143,9 @@ impl Edge {
         connection.advance(context, &mut self.shared);
         if connection.is_finished() {
             connection.dismiss_device(&mut self.shared, Ok(()));
+            if let Some(epoch) = connection.adopted_epoch {
+                self.adoptions.remove(&(connection.identity.device, epoch));
+            }
             self.connections.remove(&id);
         }
     }
@@ -179,11 +190,10 @@ impl Edge {
         });
     }
 
-    /// Lets every connection of `name` take its next steps. Returns the last sequence that none of them needs.
-    fn advance_route(&mut self, context: &Context, name: &GroupName) -> Sequence {
-        let ids = self.shared.routes.get_route(name).map(|route| Vec::from_iter(route.connections.iter().copied()));
+    /// Lets the streams of `ids` in `name` take their next steps. Returns the last sequence that none of them needs.
+    fn advance_streams(&mut self, context: &Context, name: &GroupName, ids: Vec<ConnectionId>) -> Sequence {
         let mut delivered = Sequence::MAX;
-        for id in ids.into_iter().flatten() {
+        for id in ids {
             self.update_connection(context, id, |connection, shared| {
                 connection.advance_stream(context, shared, name);
                 delivered = connection.find_stream(name).map_or(delivered, |next| next.get_delivered().min(delivered));
@@ -192,21 +202,58 @@ impl Edge {
         delivered
     }
 
-    /// Offers `batch`, and the lost messages up to `lost_through` after it, to all devices of `name`.
-    fn fan_out_batch(&mut self, context: &Context, name: &GroupName, batch: MessageBatch, lost_through: Sequence) {
+    /// The same, for every connection of `name`.
+    fn advance_route(&mut self, context: &Context, name: &GroupName) -> Sequence {
+        let ids = self.shared.routes.get_route(name).map(|route| Vec::from_iter(route.connections.iter().copied()));
+        self.advance_streams(context, name, ids.unwrap_or_default())
+    }
+
+    /// Offers `batch`, and the lost messages up to `lost_through` after it, to the devices of `name`. If `is_appended`,
+    /// nothing else has changed, so the devices that it cannot match pass it only before the next acks.
+    fn fan_out_batch(
+        &mut self,
+        context: &Context,
+        name: &GroupName,
+        (batch, lost_through): (MessageBatch, Sequence),
+        is_appended: bool,
+    ) {
         let Some(route) = self.shared.routes.get_route_mut(name) else { return };
-        let (after, through) = (batch.after, batch.through);
-        let byte_count = BATCH_BYTES + batch.messages.iter().map(Message::get_size).sum::<usize>();
-        route.cache.insert_batch(batch);
+        let MessageBatch { after, through, messages } = batch;
+        let byte_count = BATCH_BYTES + messages.iter().map(Message::get_size).sum::<usize>();
+        let messages = Vec::from_iter(messages.into_iter().map(|message| Arc::new(DeviceMessage::from(message))));
+        let mut ids: Vec<_> = match is_appended {
+            true => messages.iter().flat_map(|message| route.iter_listeners(&message.headers.subject)).collect(),
+            false => route.connections.iter().copied().collect(),
+        };
+        ids.sort_unstable();
+        ids.dedup();
+        route.cache.insert_batch(after, through, messages);
         route.cache.insert_range(through, lost_through, Content::Lost);
-        let delivered = self.advance_route(context, name);
+        let is_lagging = ids.len() < route.connections.len();
+        let mut delivered = self.advance_streams(context, name, ids);
+        if is_lagging {
+            delivered = 0;
+            self.lagging_routes.insert(name.clone());
+            self.shared.outbox.start_timer(Timer::SaveAcks, context.now + ACK_DELAY);
+        }
         self.shared.routes.trim_cache(name, delivered, (after, through.max(lost_through)), byte_count);
+    }
+
+    fn advance_lagging_routes(&mut self, context: &Context) {
+        for name in std::mem::take(&mut self.lagging_routes) {
+            let delivered = self.advance_route(context, &name);
+            self.shared.routes.discard_cached(&name, delivered);
+        }
     }
 
     /// Handles a multicast to the edges of a name.
     pub fn handle_update(&mut self, context: &Context, EdgeUpdate { name, head, batch }: EdgeUpdate) {
+        let is_appended = self.shared.routes.get_route(&name).is_some_and(|route| {
+            (route.head.status_floor, route.head.last_sequence) == (head.status_floor, batch.after)
+                && head.last_sequence == batch.through
+        });
         self.shared.routes.raise_head(&name, head);
-        self.fan_out_batch(context, &name, batch, 0);
+        self.fan_out_batch(context, &name, (batch, 0), is_appended);
     }
 
     /// Handles the answer to one of this edge's fetches.
@@ -221,7 +268,7 @@ impl Edge {
         }
         let stream = self.connections.get_mut(&connection).and_then(|connection| connection.find_stream(&name));
         stream.into_iter().for_each(|stream| stream.handle_fetched_status(status.clone()));
-        self.fan_out_batch(context, &name, batch, lost_through);
+        self.fan_out_batch(context, &name, (batch, lost_through), false);
     }
 
     /// Handles any other message from a primary.
@@ -247,7 +294,10 @@ impl Edge {
                     .extend(heads.into_iter().filter(|(name, head)| routes.raise_head(name, *head)).map(|next| next.0));
             }
             ToEdge::Adopt { name, device, epoch } => {
-                if let Ok(id) = self.check_readiness(context).and_then(|()| self.create_connection_id()) {
+                if self.adoptions.len() < MAX_ADOPTION_COUNT.get()
+                    && let Ok(id) = self.check_readiness(context).and_then(|()| self.create_connection_id())
+                    && self.adoptions.insert((device, epoch))
+                {
                     let identity = Identity { session: name, device, epoch };
                     let mut adoption = Connection::new(id, identity, Window::new(0, false, context.now));
                     adoption.start_adoption(context, &mut self.shared);
@@ -314,7 +364,10 @@ impl Edge {
                     // The devices of a peer that is cut off do better at another edge.
                     self.check_readiness(context).unwrap_or_else(|error| self.close_connections(context, &error));
                 }
-                Timer::SaveAcks => self.save_acks(),
+                Timer::SaveAcks => {
+                    self.advance_lagging_routes(context);
+                    self.save_acks();
+                }
                 Timer::RepeatCall(token) => outbox.repeat_call(token),
                 Timer::RepeatClaim(id) => {
                     self.update_connection(context, id, |connection, shared| connection.request_epoch(context, shared));
@@ -356,11 +409,35 @@ impl Edge {
 
     /// Panics if the connections and the routes are inconsistent. It holds after each flush.
     pub fn check_invariants(&self) {
+        let adoptions = self.connections.values().filter(|connection| connection.adopted_epoch.is_some());
+        assert_eq!(adoptions.count(), self.adoptions.len(), "the number of adoptions");
         self.connections.values().for_each(|connection| connection.check_invariants(&self.shared));
         for (name, route) in self.shared.routes.iter_routes() {
             let is_used =
                 !route.connections.is_empty() && route.connections.iter().all(|id| self.connections.contains_key(id));
+            assert!(route.listeners.iter().all(|(_, id)| route.connections.contains(id)), "the listeners of {name:?}");
             assert!(is_used, "the route of {name:?} has the connections {:?}", route.connections);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use listcast_directory::{ClusterSettings, Directory, NetworkConditions};
+    use listcast_wire::{Endpoint, PeerIndex};
+
+    #[test]
+    fn offers_start_one_adoption_per_session_up_to_the_limit() {
+        let (directory, mut edge) = (Directory::new([0; 16], ClusterSettings::default()), Edge::default());
+        let (local, network) = (Endpoint { index: PeerIndex(0), incarnation: 1 }, &NetworkConditions::UNMEASURED);
+        let context = Context { now: Time(0), directory: &directory, local, local_id: PeerId::default(), network };
+        let counts = [100, 100, 100_000].map(|session_count| {
+            for name in (0..session_count).map(|index| format!("session-{index}").parse().unwrap()) {
+                edge.handle_shard_message(&context, ToEdge::Adopt { device: get_device_id(&name), name, epoch: 1 });
+            }
+            edge.statistics().connections
+        });
+        assert_eq!(counts, [100, 100, MAX_ADOPTION_COUNT.value as u64]);
     }
 }

@@ -3,7 +3,6 @@
 use crate::subject::{check_subject, get_value_key};
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
-use listcast_directory::Tenancy;
 use listcast_group::device::{DeviceSend, Filter, UserToken};
 use listcast_group::headers::{Headers, strip_headers};
 use listcast_group::protocol::Message;
@@ -75,11 +74,6 @@ pub struct Will {
     pub delay: Duration,
     /// A kick that refuses this token cancels the will, unless `delay` is zero.
     pub token: Option<UserToken>,
-}
-
-/// Returns whether a kick refuses the token that `user` got at the Unix time `issued_at_ms`.
-pub fn is_token_kicked(tenancy: &Tenancy, user: &str, issued_at_ms: u64) -> bool {
-    tenancy.kicks().get(user).is_some_and(|&time_ms| issued_at_ms < time_ms)
 }
 
 /// A message from a device.

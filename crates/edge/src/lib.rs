@@ -25,7 +25,7 @@ mod window;
 pub use edge::{Edge, EdgeStatistics};
 pub use interface::{
     ConnectOptions, ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage,
-    MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id, is_token_kicked,
+    MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id,
 };
 pub use listcast_group::device::{
     Filter, FilterEnd, MAX_STATE_BYTES, MAX_STORED_FILTER_COUNT, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT, UserToken,
@@ -33,4 +33,4 @@ pub use listcast_group::device::{
 };
 pub use listcast_group::headers::Headers;
 pub use outbox::EdgeOutput;
-pub use subject::matches_subject;
+pub use subject::{EMPTY_LEVEL, matches_subject};

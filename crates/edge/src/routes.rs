@@ -4,6 +4,7 @@
 use crate::ConnectionId;
 use crate::cache::MessageCache;
 use crate::outbox::{Outbox, Timer};
+use crate::subject::{PrefixHash, ROOT_PREFIX, iter_prefix_hashes};
 use listcast_directory::{Context, ShardId};
 use listcast_group::delivery::{Fetch, Report};
 use listcast_group::edge::{Attach, Attachment, FromEdge, Head, RouteTableId};
@@ -32,6 +33,8 @@ pub(crate) struct Route {
     table_id: Option<RouteTableId>,
     /// The connections that have this name as a group or as their session.
     pub connections: BTreeSet<ConnectionId>,
+    /// The connections of the group, under the prefix of each of their filters.
+    pub listeners: BTreeSet<(PrefixHash, ConnectionId)>,
     pub cache: MessageCache,
     /// The `after` of each fetch in flight.
     fetched_sequences: BTreeSet<Sequence>,
@@ -42,6 +45,12 @@ impl Route {
     /// Returns whether a status from `log_index` is current, as far as this edge can know.
     pub fn is_current(&self, log_index: u64) -> bool {
         self.table_id.is_some() && log_index >= self.head.status_floor
+    }
+
+    /// Returns the connections with a filter that may match `subject`. One may occur several times.
+    pub fn iter_listeners(&self, subject: &str) -> impl Iterator<Item = ConnectionId> {
+        let find_listeners = |hash| self.listeners.range((hash, ConnectionId(0))..=(hash, ConnectionId(u64::MAX)));
+        iter_prefix_hashes(subject).chain([ROOT_PREFIX]).flat_map(find_listeners).map(|&(_, id)| id)
     }
 }
 
@@ -109,8 +118,8 @@ impl Routes {
         let route = self.routes.entry(name.clone()).or_insert_with(|| {
             let hash = context.directory.get_group_hash(name);
             self.names.insert((hash, name.clone()));
-            let (head, connections, cache, fetched_sequences, fetch_backoff) = Default::default();
-            Route { head, hash, table_id: None, connections, cache, fetched_sequences, fetch_backoff }
+            let (head, connections, listeners, cache, fetched_sequences, fetch_backoff) = Default::default();
+            Route { head, hash, table_id: None, connections, listeners, cache, fetched_sequences, fetch_backoff }
         });
         route.connections.insert(connection);
         let id = outbox.create_id();

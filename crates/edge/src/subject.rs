@@ -2,12 +2,34 @@
 
 use listcast_group::device::MAX_SUBJECT_BYTES;
 use listcast_group::{ErrorCode, OperationError};
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 
 /// The key of the retained value of the empty subject. No subject has this text, and no key is empty.
 const EMPTY_SUBJECT_KEY: &str = "#";
+/// Matches like an empty level. With it, a subject of one empty level can differ from the empty subject.
+pub const EMPTY_LEVEL: &str = "\0";
+
+/// The hash of the first levels of a subject or a pattern. A collision costs only a match that fails.
+pub(crate) type PrefixHash = u64;
+/// The hash of no level, which is a prefix of every subject.
+pub(crate) const ROOT_PREFIX: PrefixHash = 0;
 
 fn iter_levels(text: &str) -> impl Iterator<Item = &str> {
-    text.split('/').filter(move |_| !text.is_empty())
+    text.split('/').filter(move |_| !text.is_empty()).map(|level| if level == EMPTY_LEVEL { "" } else { level })
+}
+
+/// Returns the hashes of the first level of `text`, of its first two levels, and so on until a wildcard.
+pub(crate) fn iter_prefix_hashes(text: &str) -> impl Iterator<Item = PrefixHash> {
+    iter_levels(text).take_while(|level| !matches!(*level, "+" | "#")).scan(ROOT_PREFIX, |hash, level| {
+        *hash = FxBuildHasher.hash_one((*hash, level));
+        Some(*hash)
+    })
+}
+
+/// Returns the hash of the longest prefix that all subjects have which `pattern` selects.
+pub(crate) fn hash_pattern_prefix(pattern: &str) -> PrefixHash {
+    iter_prefix_hashes(pattern).last().unwrap_or(ROOT_PREFIX)
 }
 
 /// Returns whether `pattern` selects `subject`. `+` matches one level, and a final `#` any number of them.
@@ -51,7 +73,8 @@ pub(crate) fn get_value_key(subject: &str) -> String {
 
 /// Returns the text that the key of every value that `pattern` selects starts with.
 pub(crate) fn get_key_prefix(pattern: &str) -> &str {
-    let literal = pattern.split(['+', '#']).next().unwrap_or_default();
+    // A key may have an empty level in either form.
+    let literal = pattern.split(['+', '#', '\0']).next().unwrap_or_default();
     literal.strip_suffix('/').unwrap_or(literal)
 }
 
@@ -71,10 +94,14 @@ mod tests {
             ("a/+", &["a/", "a/b"]),
             ("+/+", &["a/", "a/b", "/a"]),
             ("/#", &["/a"]),
+            ("\0/a", &["/a"]),
         ] {
             let selected = Vec::from_iter(subjects.into_iter().filter(|subject| matches_subject(pattern, subject)));
             assert_eq!((selected.as_slice(), check_pattern(pattern)), (expected, Ok(())), "{pattern:?}");
             assert!(selected.iter().all(|subject| get_value_key(subject).starts_with(get_key_prefix(pattern))));
+            let prefix = hash_pattern_prefix(pattern);
+            let has_prefix = |subject: &&str| iter_prefix_hashes(subject).any(|hash| hash == prefix);
+            assert!(prefix == ROOT_PREFIX || selected.iter().all(has_prefix));
         }
     }
 

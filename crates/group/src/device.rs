@@ -15,6 +15,7 @@ use bytes::Bytes;
 pub use filter::{Filter, FilterEnd};
 use listcast_wire::{Endpoint, PeerId, implement_extended_serde};
 use serde::{Deserialize, Serialize};
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 /// The largest number of filters of one session that have not ended.
@@ -95,6 +96,13 @@ pub struct UserToken {
     pub issued_at_ms: u64,
 }
 
+impl UserToken {
+    /// Returns whether the token precedes a kick of its user. `kicks` has the Unix time of each user's last kick.
+    pub fn is_kicked(&self, kicks: &BTreeMap<impl Borrow<str> + Ord, u64>) -> bool {
+        kicks.get(self.user.as_str()).is_some_and(|&time_ms| self.issued_at_ms < time_ms)
+    }
+}
+
 /// The part of a session that its owner acts on.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SessionState {
@@ -121,7 +129,7 @@ pub struct SessionTerms {
     pub will: Option<StoredWill>,
 }
 
-/// What a [`DeviceCall`] does. The first five and the last two are calls to the session's name, and the others to a group. A send is
+/// What a [`DeviceCall`] does. The first five and the last three are calls to the session's name, and the others to a group. A send is
 /// answered by [`crate::Response::Sent`], and any other by [`crate::Response::Acked`] with the number named here, or 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceAction {
@@ -168,6 +176,9 @@ pub enum DeviceAction {
         /// [`crate::edge::ToEdge::RequestRelease`].
         waits_for_release: bool,
     },
+    /// Like [`Self::Release`], for a connection that was never established. Its will is dropped, and the delayed will that
+    /// its claim has displaced is pending again. Needs protocol version 6.
+    Withdraw(Owner),
 }
 
 /// An operation of an edge for one device. The edge has authorized it.

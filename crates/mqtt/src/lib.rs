@@ -23,6 +23,6 @@ mod user;
 pub use codec::Codec;
 pub use connection::{Connection, Handshake, Policy};
 pub use refusal::Refusal;
-pub use server::{MqttListeners, MqttOptions, MqttServer};
+pub use server::{MqttListeners, MqttOptions, MqttServer, PublicationObserver};
 pub use token::{Authenticator, Grant};
 pub use user::User;

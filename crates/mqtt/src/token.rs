@@ -5,6 +5,7 @@ use crate::topic::{covers_filter, is_valid_filter, is_valid_text};
 use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation, errors::ErrorKind};
 use listcast_directory::Tenancy;
+use listcast_edge::UserToken;
 use serde::Deserialize;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -46,12 +47,16 @@ impl Grant {
         Reason::NotAuthorized.require(is_covered, format_args!("the token's claim `{claim}` does not cover {topic:?}"))
     }
 
-    pub(crate) fn get_issue_time_ms(&self) -> u64 {
+    fn get_issue_time_ms(&self) -> u64 {
         (self.issue_seconds * 1000.0) as u64
     }
 
+    pub(crate) fn create_user_token(&self) -> UserToken {
+        UserToken { user: self.user.to_string(), issued_at_ms: self.get_issue_time_ms() }
+    }
+
     pub(crate) fn check_kick(&self, tenancy: &Tenancy) -> Result<(), Refusal> {
-        let is_later = !listcast_edge::is_token_kicked(tenancy, &self.user, self.get_issue_time_ms());
+        let is_later = !self.create_user_token().is_kicked(tenancy.kicks());
         Reason::NotAuthorized
             .require(is_later, format_args!("the user was kicked, and needs a token with a later `iat`"))
     }
@@ -120,7 +125,7 @@ pub enum Authenticator {
 impl Authenticator {
     /// Parses a JSON Web Key Set. It skips the keys that it cannot use, as RFC 7517 asks in section 5.
     pub fn parse_key_set(json: &[u8]) -> io::Result<Self> {
-        let mut keys = Vec::new();
+        let (json, mut keys) = (json.strip_prefix("\u{FEFF}".as_bytes()).unwrap_or(json), Vec::new());
         for (index, value) in serde_json::from_slice::<KeySet>(json)?.keys.into_iter().enumerate() {
             let jwk = serde_json::from_value::<Jwk>(value).map_err(jsonwebtoken::errors::Error::from);
             match jwk.and_then(|jwk| is_signature_key(&jwk).then(|| VerificationKey::convert_jwk(&jwk)).transpose()) {

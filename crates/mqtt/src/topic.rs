@@ -2,7 +2,7 @@
 
 use crate::refusal::{Reason, Refusal};
 use listcast_directory::Tenancy;
-use listcast_edge::MAX_SUBJECT_BYTES;
+use listcast_edge::{EMPTY_LEVEL, MAX_SUBJECT_BYTES};
 use listcast_group::GroupName;
 use std::ops::Bound::{Included, Unbounded};
 
@@ -11,8 +11,6 @@ pub(crate) const RESERVED_PREFIX: &str = "$listcast/";
 /// A subscriber of this topic gets the notices of gaps and removals.
 pub(crate) const GAP_TOPIC: &str = "$listcast/gap";
 const MAX_TOPIC_BYTES: usize = GroupName::MAX_BYTES + 1 + MAX_SUBJECT_BYTES;
-/// Stands for an empty first level of a subject, since that of `room/` must differ from that of `room`. No topic has it.
-const EMPTY_LEVEL: &str = "\0";
 const WILDCARDS: [char; 2] = ['+', '#'];
 
 /// A group, and a subject or a pattern in it.

@@ -105,7 +105,9 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     tokio::spawn(crate::scheduling::select_scheduling_policy(node.clone()));
     let server = ApiServer::start_with_tls(listener, node.clone(), tls_acceptor.clone())?;
     // It follows the API, which raises the limit of open files, and serves until the node has closed its devices.
-    let _mqtt_server = mqtt_listeners.map(|next| next.start_server(node.clone(), tls_acceptor)).transpose()?;
+    let _mqtt_server = mqtt_listeners
+        .map(|next| next.start_server(node.clone(), tls_acceptor, Box::new(server.create_send_observer())))
+        .transpose()?;
     client_paths.set_modes();
     // This does not wait for admission, which may need nodes that the operator starts only after this one.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {

@@ -86,7 +86,10 @@ impl Stream {
     pub(super) fn deliver_through(&mut self, link: &mut Link, limit: Sequence) -> bool {
         let Some(limit) = self.find_last_sequence().map(|last_sequence| last_sequence.min(limit)) else { return false };
         if !self.has_current_status(link) {
-            self.attach_id = self.attach_id.or_else(|| Some(link.attach(&self.group, false)));
+            if self.attach_id.is_none() {
+                self.attach_id = Some(link.attach(&self.group, false));
+                self.update_listeners(link);
+            }
             return false;
         }
         if let through @ 1.. = std::mem::take(&mut self.outdated_sequence) {
@@ -136,9 +139,15 @@ impl Stream {
         // The head has the floor that vouches for the status, so no later message may be delivered.
         let head_sequence = if interval.is_open() { route.head.last_sequence } else { interval.get_last_sequence() };
         let limit = Some(limit.min(head_sequence)).filter(|&limit| after < limit)?;
+        // The stream enters a skipped range by single steps, because a position within it has a gap.
+        let next_skips = status.skipped_ranges.iter().filter(|&&(_, last)| after < last);
+        let skip_limit = next_skips.map(|&(first, _)| first.saturating_sub(1)).fold(limit, Sequence::min);
         match (route.cache.find_next(after), find_gap(status, after)) {
             // The cache may have a purged message for another device, and no status lists the deletion of an expired one.
             (_, Some((through, reason))) => create_gap(through.min(limit), reason),
+            _ if let Some(through) = route.cache.find_unmatched_end(after, skip_limit, &self.prefixes) => {
+                Some((through, None))
+            }
             (Some((through, Content::Message(message))), _) if through <= limit => {
                 let is_deleted = message.is_deleted || status.deletions.contains(message.sequence);
                 Some((through, self.select_message(message).filter(|_| !is_deleted)))

@@ -8,17 +8,19 @@ mod values;
 use crate::Delivery;
 use crate::connection::Link;
 use crate::outbox::{Caller, Timer};
+use crate::subject::{PrefixHash, hash_pattern_prefix};
 use listcast_group::delivery::GroupStatus;
 use listcast_group::device::{DeviceAck, DeviceAction, Filter, FilterEnd};
 use listcast_group::{GroupName, Operation, OperationError, Response, Sequence};
 pub(crate) use requests::Change;
 use requests::PendingChange;
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
 use values::ValueRead;
 
 /// The acks of this time share one call per group.
-const ACK_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const ACK_DELAY: Duration = Duration::from_millis(250);
 
 /// The call that a stream waits for.
 enum StreamCall {
@@ -45,6 +47,8 @@ pub(crate) struct Stream {
     group: GroupName,
     /// The group's entry in the record.
     filters: Option<Vec<Filter>>,
+    /// The prefixes of the filters, under which the stream is a listener of its route. It is empty without a route.
+    prefixes: SmallVec<[PrefixHash; 2]>,
     /// Whether the device is known to be no member.
     has_left: bool,
     changes: VecDeque<PendingChange>,
@@ -70,6 +74,7 @@ impl Stream {
         Self {
             group,
             filters: None,
+            prefixes: SmallVec::new(),
             has_left: false,
             changes: VecDeque::new(),
             value_reads: VecDeque::new(),
@@ -166,8 +171,25 @@ impl Stream {
         self.save_filters(link, Some(filters.filter(|filter| !self.is_complete(filter)).collect()));
     }
 
+    fn remove_listeners(&mut self, link: &mut Link) {
+        if let Some(route) = link.shared.routes.get_route_mut(&self.group) {
+            self.prefixes.drain(..).for_each(|hash| _ = route.listeners.remove(&(hash, link.id)));
+        }
+    }
+
+    /// Must follow each attach, and each change of the filters.
+    fn update_listeners(&mut self, link: &mut Link) {
+        self.remove_listeners(link);
+        let route = link.shared.routes.get_route_mut(&self.group);
+        if let Some(route) = route.filter(|route| route.connections.contains(&link.id)) {
+            let hashes = self.get_filters().iter().map(|filter| hash_pattern_prefix(&filter.pattern));
+            self.prefixes = hashes.filter(|&hash| route.listeners.insert((hash, link.id))).collect();
+        }
+    }
+
     /// Ends the stream's route, and forgets its status.
     pub fn detach(&mut self, link: &mut Link) {
+        self.remove_listeners(link);
         self.status = None;
         link.shared.routes.detach(&mut link.shared.outbox, link.id, &self.group, self.attach_id.take());
     }
@@ -250,6 +272,7 @@ impl Stream {
                 if self.find_last_sequence().is_none() {
                     self.detach(link);
                 }
+                self.update_listeners(link);
             }
             (StreamCall::Leave, _) => self.has_left = true,
             (call @ (StreamCall::Join | StreamCall::Mark), Ok(response)) => {
@@ -290,6 +313,7 @@ impl Stream {
         assert_eq!(self.unacknowledged_count as usize, unacknowledged_count, "the deliveries of {:?}", self.group);
         assert!(self.acknowledged <= self.delivered, "the cursor of {:?} has passed its deliveries", self.group);
         assert!(is_routed || (self.status.is_none() && self.attach_id.is_none()), "{:?} has no route", self.group);
+        assert_eq!(is_routed, !self.prefixes.is_empty(), "the listeners of {:?}", self.group);
         assert!(!is_routed || !self.get_filters().is_empty(), "{:?} has a route and no filter", self.group);
     }
 }

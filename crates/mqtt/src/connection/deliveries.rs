@@ -142,12 +142,16 @@ impl Connection {
             Delivery::Gap { .. } if is_gap_group(group) => {
                 return self.window.deliveries.push_back(Progress::Finished);
             }
+            // A backup may have the session's filter without its membership.
+            Delivery::Removed { .. } if is_gap_group(group) => {
+                self.renew_gap_subscription();
+                return self.window.deliveries.push_back(Progress::Finished);
+            }
             Delivery::Gap { first_sequence, last_sequence, reason } => {
                 self.pass_deliveries(group, last_sequence);
                 json!({ "group": group, "reason": reason, "first_sequence": first_sequence, "last_sequence": last_sequence })
             }
             Delivery::Removed { last_sequence } => {
-                self.is_gap_subscribed &= !is_gap_group(group);
                 self.pass_deliveries(group, last_sequence.unwrap_or(Sequence::MAX));
                 json!({ "group": group, "reason": "removed", "last_sequence": last_sequence })
             }

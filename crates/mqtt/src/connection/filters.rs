@@ -65,6 +65,15 @@ impl Connection {
         Target { group, subject: String::new(), is_namespace: false }
     }
 
+    /// Stores the subscription of the gap topic again, unless the client is ending it.
+    pub(super) fn renew_gap_subscription(&mut self) {
+        if self.is_gap_subscribed && !self.requests.has_gap_unsubscribe() {
+            let Target { group, subject, .. } = self.get_gap_target();
+            let request = Subscribe { needs_values: false, ..Subscribe::new(group, subject) };
+            self.requests.push_request(Request::Internal, Ok(Command::Subscribe(request)));
+        }
+    }
+
     fn find_filter_target(&self, filter: &str) -> Result<Target, Refusal> {
         if filter == GAP_TOPIC {
             return Ok(self.get_gap_target());

@@ -7,7 +7,7 @@ use crate::token::{Authenticator, Grant};
 use crate::topic::{check_topic, find_target};
 use crate::user::build_session_name;
 use bytestring::ByteString;
-use listcast_edge::{ConnectOptions, MAX_WINDOW, UserToken, Will};
+use listcast_edge::{ConnectOptions, MAX_WINDOW, Will};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{ConnectAck, LastWill, Packet, PublishProperties};
 use std::time::Duration;
@@ -101,6 +101,6 @@ fn convert_will(will: LastWill, grant: &Grant, policy: &Policy) -> Result<Will, 
     let target = find_target(&policy.tenancy, &policy.topic_prefix, &topic)?;
     let publish = Publish { dup: false, retain, qos, topic, packet_id: None, payload, properties };
     let delay = Duration::from_secs(will.will_delay_interval_sec.unwrap_or(0).into());
-    let token = Some(UserToken { user: grant.user.to_string(), issued_at_ms: grant.get_issue_time_ms() });
+    let token = Some(grant.create_user_token());
     Ok(Will { publication: create_publication(target, publish)?, delay, token })
 }

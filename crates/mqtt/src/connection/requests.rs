@@ -91,6 +91,10 @@ impl RequestQueue {
         self.entries.iter().any(|(request, _)| matches!(request, Request::Subscribe { is_gap_topic: true, .. }))
     }
 
+    pub fn has_gap_unsubscribe(&self) -> bool {
+        self.entries.iter().any(|(request, _)| matches!(request, Request::Unsubscribe { is_gap_topic: true, .. }))
+    }
+
     /// Asks for the session's filters after the earlier requests, unless the last request does.
     pub fn push_listing(&mut self) {
         if !matches!(self.entries.back(), Some((_, State::Waiting(command))) if matches!(**command, Command::ListFilters))

@@ -7,8 +7,11 @@ use crate::codec::Codec;
 use crate::connection::{CLOSE_TIMEOUT, Connection, Handshake, Policy};
 use crate::refusal::{Reason, Refusal};
 use futures_util::FutureExt;
+use listcast_edge::{DeviceCommand, DeviceEvent};
+use listcast_group::ErrorCode;
 use listcast_node::{Device, read_unix_time_ms};
 use rmqtt_codec::v5::Packet;
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
@@ -30,6 +33,9 @@ const MAX_EARLY_INPUT_BYTES: usize = 64 << 10;
 const MAX_ROUND_COUNT: usize = 4;
 
 struct Client {
+    state: Arc<ServerState>,
+    /// When each unanswered publication has started. The answers are in order.
+    publication_times: VecDeque<Instant>,
     transport: Transport,
     connection: Connection,
     device: Device,
@@ -51,7 +57,7 @@ fn close_transport(transport: Transport, codec: Codec) -> Pin<Box<impl Future<Ou
     Box::pin(timeout(LINGER_TIMEOUT, transport.close(codec.output)).map(drop))
 }
 
-async fn start_client(state: &ServerState, socket: Socket, permit: OwnedSemaphorePermit) -> Option<Box<Client>> {
+async fn start_client(state: &Arc<ServerState>, socket: Socket, permit: OwnedSemaphorePermit) -> Option<Box<Client>> {
     let has_room = state.has_room_for(&socket.stream);
     let mut codec = Codec::new(state.policy.borrow().get_max_packet_bytes());
     let (transport, packet) = tokio::select! {
@@ -90,7 +96,10 @@ async fn start_client(state: &ServerState, socket: Socket, permit: OwnedSemaphor
                 Ok(device) => {
                     let time = (Instant::now(), read_unix_time_ms());
                     let connection = Connection::new(codec, handshake, user, current_policy, time);
-                    return Some(Client { transport, connection, device, policy, takeover, successor: None }.into());
+                    let (state, publication_times, successor) = (state.clone(), VecDeque::new(), None);
+                    let client =
+                        Client { state, publication_times, transport, connection, device, policy, takeover, successor };
+                    return Some(client.into());
                 }
                 Err(error) => error.into(),
             }
@@ -145,6 +154,9 @@ impl Client {
             }
             if !has_progress && !self.poll_timer(context, timer.as_mut(), now) {
                 self.connection.codec.release_buffers();
+                if self.publication_times.is_empty() {
+                    self.publication_times = VecDeque::new();
+                }
                 return Poll::Pending;
             }
         }
@@ -161,6 +173,13 @@ impl Client {
         while !connection.is_finished()
             && let Poll::Ready(event) = device.poll_recv(context)
         {
+            if let DeviceEvent::Published(_, result) = &event
+                && let Some(start_time) = self.publication_times.pop_front()
+            {
+                // MQTT counts a publication without a subscriber as a success.
+                let error = result.as_ref().err().filter(|error| error.code != ErrorCode::GroupNotFound);
+                (self.state.observe_publication)(now - start_time, error);
+            }
             connection.handle_event(now, event);
         }
         connection.decode_input(now);
@@ -178,6 +197,7 @@ impl Client {
             connection.codec.output.clear();
         }
         while let Some(command) = connection.poll_command() {
+            self.publication_times.extend(matches!(command, DeviceCommand::Publish(..)).then_some(now));
             device.send(command).expect("a connection has at most as many requests as a device takes");
         }
         has_progress || was_accepting != (connection.has_output_room(), connection.accepts_input())

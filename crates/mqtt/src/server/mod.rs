@@ -11,6 +11,7 @@ use crate::refusal::Refusal;
 use crate::token::Authenticator;
 use crate::topic::{RESERVED_PREFIX, is_valid_topic};
 use key_file::KeyFile;
+use listcast_group::OperationError;
 use listcast_node::{Node, isolate_panics};
 use listcast_tls::TlsAcceptor;
 use parking_lot::RwLock;
@@ -38,6 +39,9 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Gets the duration of each publication that the cluster has answered, and its error.
+pub type PublicationObserver = Box<dyn Fn(Duration, Option<&OperationError>) + Send + Sync>;
 
 /// The settings of a node's MQTT server.
 #[derive(Clone, Debug, Default)]
@@ -78,6 +82,7 @@ struct Socket {
 struct ServerState {
     node: Node,
     tls_acceptor: Option<TlsAcceptor>,
+    observe_publication: PublicationObserver,
     authenticator: RwLock<Arc<Authenticator>>,
     policy: watch::Sender<Arc<Policy>>,
     registry: Registry,
@@ -131,13 +136,19 @@ impl MqttListeners {
     }
 
     /// Serves the devices of `node`. With `tls_acceptor`, both listeners serve only TLS.
-    pub fn start_server(self, node: Node, tls_acceptor: Option<TlsAcceptor>) -> io::Result<MqttServer> {
+    pub fn start_server(
+        self,
+        node: Node,
+        tls_acceptor: Option<TlsAcceptor>,
+        observe_publication: PublicationObserver,
+    ) -> io::Result<MqttServer> {
         let Self { listeners, authenticator, key_file, options } = self;
         let MqttOptions { topic_prefix, max_keep_alive_seconds, .. } = options;
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let state = Arc::new(ServerState {
             node,
             tls_acceptor,
+            observe_publication,
             authenticator: RwLock::new(authenticator.into()),
             policy: watch::Sender::new(Policy { topic_prefix, max_keep_alive_seconds, ..Policy::default() }.into()),
             registry: Registry::default(),

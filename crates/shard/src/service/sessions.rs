@@ -4,11 +4,14 @@
 use super::Server;
 use crate::outbox::ShardOutput;
 use crate::state::devices::{DeviceEntry, DeviceKey, Session};
+use crate::state::group::get_tick_millis;
+use listcast_directory::Tenancy;
 use listcast_group::Sequence;
 use listcast_group::edge::ToEdge;
 use listcast_group::protocol::ToMember;
 use listcast_wire::{Endpoint, Lane, Time, Timers};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// An edge keeps its sessions for this long after it is marked down, so that its devices can resume before their wills.
@@ -21,6 +24,8 @@ const ADOPTION_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval between the steps of a scan, and between those of this many reviews.
 const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const STEP_REVIEW_COUNT: usize = 256;
+/// The shortest interval at which a delayed will advances the shard's clock.
+const MIN_WILL_TICK_MILLIS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct SessionReviews {
@@ -29,7 +34,11 @@ pub(super) struct SessionReviews {
     edges: BTreeMap<Endpoint, Option<Time>>,
     /// When the next step of a scan is due, and its cursor.
     scan: Option<(Time, u64)>,
+    /// Whether another scan follows the running one at once, because that may have passed a record too early.
+    needs_rescan: bool,
     next_step_time: Time,
+    /// Has the kicks that the last scan has applied.
+    tenancy: Arc<Tenancy>,
 }
 
 impl SessionReviews {
@@ -37,12 +46,30 @@ impl SessionReviews {
         let deadline = self.timers.get_earliest().into_iter().chain(self.scan.map(|(time, _)| time)).min();
         deadline.map(|time| time.max(self.next_step_time))
     }
+
+    /// A running scan continues, because frequent restarts would keep it from its end.
+    fn request_scan(&mut self, now: Time) {
+        self.needs_rescan = self.scan.is_some_and(|(_, cursor)| cursor > 0);
+        if !self.needs_rescan {
+            self.scan = Some((now, 0));
+        }
+    }
+
+    fn finish_scan_step(&mut self, now: Time, next_cursor: Option<u64>, has_records: bool) {
+        self.scan = match next_cursor {
+            Some(cursor) => Some((now, cursor)),
+            None if std::mem::take(&mut self.needs_rescan) => Some((now, 0)),
+            None => has_records.then_some((now + SCAN_INTERVAL, 0)),
+        };
+    }
 }
 
 impl Server<'_> {
     /// Must follow the activation.
     pub(super) fn start_device_scan(&mut self) {
-        self.service.sessions.scan = (self.state.devices.len() > 0).then_some((self.context.now, 0));
+        if self.state.devices.len() > 0 {
+            self.service.sessions.request_scan(self.context.now);
+        }
     }
 
     /// Must follow each change of the directory.
@@ -54,7 +81,9 @@ impl Server<'_> {
             *down_time = (!is_live).then(|| down_time.unwrap_or(now));
             down_time.is_none_or(|time| now - time < SCAN_INTERVAL)
         });
-        if has_departure {
+        let tenancy = self.context.directory.tenancy();
+        let old_tenancy = std::mem::replace(&mut self.service.sessions.tenancy, tenancy.clone());
+        if has_departure || (!Arc::ptr_eq(&old_tenancy, tenancy) && old_tenancy.kicks() != tenancy.kicks()) {
             self.start_device_scan();
         }
     }
@@ -75,8 +104,7 @@ impl Server<'_> {
         let mut keys: Vec<_> = std::iter::from_fn(|| reviews.timers.pop_due(now)).take(STEP_REVIEW_COUNT).collect();
         if let Some((_, cursor)) = reviews.scan.filter(|&(time, _)| time <= now) {
             let (step_keys, next_cursor) = self.state.devices.list_keys(cursor);
-            let next_scan = (!step_keys.is_empty()).then_some((now + SCAN_INTERVAL, 0));
-            reviews.scan = next_cursor.map(|cursor| (now, cursor)).or(next_scan);
+            reviews.finish_scan_step(now, next_cursor, !step_keys.is_empty());
             keys.extend(step_keys);
         }
         keys.into_iter().for_each(|key| self.review_device(key));
@@ -124,7 +152,17 @@ impl Server<'_> {
         }
     }
 
+    /// Drops the delayed will of a kicked token from the record, because the kick may be forgotten before the will is due.
+    fn cancel_kicked_will(&mut self, key: DeviceKey) {
+        let will = self.state.devices.find_session(key).and_then(|session| session.will.as_ref());
+        let token = will.and_then(|(_, will)| will.token.as_ref());
+        if token.is_some_and(|token| token.is_kicked(self.context.directory.tenancy().kicks())) {
+            self.append_device_entry(DeviceEntry::Release { key, discards_will: true, expiry_millis: None });
+        }
+    }
+
     fn review_unowned_session(&mut self, key: DeviceKey) {
+        self.cancel_kicked_will(key);
         let Some(session) = self.state.devices.find_session(key) else { return };
         let age_millis = session.disconnect_clock.map_or(0, |clock| self.get_age_millis(clock));
         let lapse = session.get_lapse(age_millis, false);
@@ -136,10 +174,33 @@ impl Server<'_> {
             ADOPTION_INTERVAL
         } else if lapse.is_expired {
             return self.append_device_entry(DeviceEntry::Forget(key));
+        } else if let Some((_, will)) = &session.will {
+            // The next primary knows only the time up to the last tick.
+            let due_millis = session.expiry_millis.min(will.delay_millis);
+            self.refresh_clock();
+            Duration::from_millis((due_millis - age_millis).min(get_tick_millis(due_millis).max(MIN_WILL_TICK_MILLIS)))
         } else {
-            let will_millis = session.will.as_ref().map_or(u64::MAX, |(_, will)| will.delay_millis);
-            Duration::from_millis(session.expiry_millis.min(will_millis) - age_millis)
+            Duration::from_millis(session.expiry_millis - age_millis)
         };
         self.service.sessions.timers.set(key, self.context.now + delay);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frequent_requests_let_a_scan_end_and_repeat_it() {
+        let (mut reviews, now, mut cursors) = (SessionReviews::default(), Time::default(), Vec::new());
+        reviews.request_scan(now);
+        while let Some((_, cursor)) = reviews.scan.filter(|&(time, _)| time <= now) {
+            cursors.push(cursor);
+            reviews.finish_scan_step(now, (cursor < 2).then_some(cursor + 1), true);
+            if cursors.len() < 5 {
+                reviews.request_scan(now);
+            }
+        }
+        assert_eq!(cursors, [0, 1, 2].repeat(3));
     }
 }

@@ -1,5 +1,6 @@
 //! The devices' fences and sessions, and the entries that change them. See `journal/device-sessions.md`.
 
+use super::Header;
 use super::entry::ClockMillis;
 use bytes::Bytes;
 use listcast_directory::ShardId;
@@ -53,6 +54,8 @@ pub(crate) enum DeviceEntry {
     SetState(DeviceKey, Bytes),
     /// Sets [`SessionState::is_restored`]. Needs protocol version 6.
     MarkRestored(DeviceKey),
+    /// Releases the session from a connection that was never established. Needs protocol version 6.
+    Withdraw(DeviceKey),
 }
 
 /// What the end of a session's last connection has made due.
@@ -78,6 +81,20 @@ pub(crate) struct Session {
     pub will: Option<(Epoch, StoredWill)>,
     #[cbor(n(5), with = "as_positional")]
     pub state: SessionState,
+    /// Present while the owner's claim has cancelled a delayed will. Needs protocol version 6.
+    #[n(6)]
+    displaced_will: Option<Box<DisplacedWill>>,
+}
+
+/// The fields of a session that decide its will, from before a claim.
+#[derive(Clone, Encode, Decode)]
+struct DisplacedWill {
+    #[cbor(n(0), with = "as_positional")]
+    will: (Epoch, StoredWill),
+    #[n(1)]
+    disconnect_clock: ClockMillis,
+    #[n(2)]
+    expiry_millis: u64,
 }
 
 #[derive(Clone, Default, Encode, Decode)]
@@ -94,7 +111,8 @@ pub(crate) struct DeviceRecord {
 
 impl Session {
     pub(super) fn new(name: GroupName) -> Self {
-        Self { name, owner: None, disconnect_clock: None, expiry_millis: 0, will: None, state: SessionState::default() }
+        let (owner, disconnect_clock, will, state, displaced_will) = Default::default();
+        Self { name, owner, disconnect_clock, expiry_millis: 0, will, state, displaced_will }
     }
 
     /// Returns what is due `age_millis` after the end of the last connection.
@@ -104,7 +122,13 @@ impl Session {
         Lapse { is_will_due, is_expired }
     }
 
-    pub(super) fn apply_claim(&mut self, epoch: Epoch, owner: Owner, terms: Option<SessionTerms>, lapse: Lapse) {
+    pub(super) fn apply_claim(
+        &mut self,
+        (epoch, header): (Epoch, &Header),
+        owner: Owner,
+        terms: Option<SessionTerms>,
+        lapse: Lapse,
+    ) {
         // A connection is established only after it has sent the due will. If that is still here, its own will is void.
         let will = self.will.take().filter(|_| self.state.due_will.is_none());
         match lapse.is_will_due {
@@ -117,14 +141,28 @@ impl Session {
         }
         self.owner = Some(owner);
         if let Some(SessionTerms { expiry_millis, will, .. }) = terms {
+            self.displaced_will = self.will.take().filter(|_| header.has_version_6_rules()).map(|will| {
+                let disconnect_clock = self.disconnect_clock.unwrap_or(header.clock);
+                DisplacedWill { will, disconnect_clock, expiry_millis: self.expiry_millis }.into()
+            });
             (self.disconnect_clock, self.expiry_millis, self.will) =
                 (None, expiry_millis, will.map(|will| (epoch, will)));
         }
     }
 
     pub(super) fn release(&mut self, clock: ClockMillis) {
-        self.owner = None;
+        (self.owner, self.displaced_will) = (None, None);
         self.disconnect_clock.get_or_insert(clock);
+    }
+
+    pub(super) fn withdraw_claim(&mut self, clock: ClockMillis) {
+        self.will.take_if(|_| self.owner.is_some());
+        if let Some(displaced) = self.displaced_will.take() {
+            let DisplacedWill { will, disconnect_clock, expiry_millis } = *displaced;
+            (self.will, self.disconnect_clock, self.expiry_millis) =
+                (Some(will), Some(disconnect_clock), expiry_millis);
+        }
+        self.release(clock);
     }
 }
 

@@ -748,3 +748,32 @@ fn delayed_claim_of_a_disconnected_device_displaces_no_later_connection() -> Tes
     }
     Ok(())
 }
+
+#[test]
+fn connection_that_is_never_established_cancels_no_delayed_will() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let observer = connect_subscriber(&mut simulation, SENDER, create_options("observer"))?;
+    let options = |subject| ConnectOptions { will: create_will(subject, SECOND * 5), ..create_options("phone") };
+    let (lost, _) = connect(&mut simulation, EDGES[0], options("lost"))?;
+    disconnect(&mut simulation, lost, false)?;
+    simulation.advance_time(SECOND * 3)?;
+    let abandoned = simulation.connect_device(EDGES[1], options("abandoned")).unwrap();
+    disconnect(&mut simulation, abandoned, false)?;
+    expect_deliveries(&mut simulation, observer, SECOND, "")?;
+    expect_deliveries(&mut simulation, observer, SECOND * 2, "lost")?;
+    expect_deliveries(&mut simulation, observer, SECOND * 10, "lost")?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn failover_does_not_restart_the_delay_of_a_will() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let observer = connect_subscriber(&mut simulation, SENDER, create_options("observer"))?;
+    let options = ConnectOptions { will: create_will("lost", SECOND * 30), ..create_options("phone") };
+    let (connection, _) = connect(&mut simulation, EDGES[0], options)?;
+    disconnect(&mut simulation, connection, false)?;
+    expect_deliveries(&mut simulation, observer, SECOND * 27, "")?;
+    simulation.apply_fault(Fault::Kill(simulation.find_primary_of_name(&parse_name("phone")).unwrap()))?;
+    expect_deliveries(&mut simulation, observer, SECOND * 12, "lost")?;
+    simulation.check_convergence()
+}

@@ -81,15 +81,9 @@ impl Server<'_> {
                 self.claim_session(name, device, owner, None)?
             }
             DeviceAction::Release { owner, discards_will, expiry_millis } => {
-                if self.state.devices.find_session(key).is_some_and(|session| session.owner == Some(owner)) {
-                    self.append_device_entry(DeviceEntry::Release { key, discards_will, expiry_millis });
-                    self.review_device(key);
-                } else {
-                    // Only a repeated release finds its epoch. After an eviction or a claim, the will may have been sent.
-                    self.require_session(key, epoch)?;
-                }
-                0
+                self.release_session((key, epoch), owner, DeviceEntry::Release { key, discards_will, expiry_millis })?
             }
+            DeviceAction::Withdraw(owner) => self.release_session((key, epoch), owner, DeviceEntry::Withdraw(key))?,
             DeviceAction::SetFilters(ref group, ref filters) => {
                 self.require_session(key, epoch)?;
                 let groups = self.state.devices.find_session(key).map(|session| &session.state.groups);
@@ -217,6 +211,22 @@ impl Server<'_> {
         self.raise_status_floor(name);
         self.review_device(key);
         Ok(self.state.devices.get_epoch(key))
+    }
+
+    fn release_session(
+        &mut self,
+        (key, epoch): (DeviceKey, u64),
+        owner: Owner,
+        entry: DeviceEntry,
+    ) -> Result<u64, Refusal> {
+        if self.state.devices.find_session(key).is_some_and(|session| session.owner == Some(owner)) {
+            self.append_device_entry(entry);
+            self.review_device(key);
+        } else {
+            // Only a repeated release finds its epoch. After an eviction or a claim, the will may have been sent.
+            self.require_session(key, epoch)?;
+        }
+        Ok(0)
     }
 
     fn create_group(&mut self, name: &GroupName, row: &StoredRow) -> Result<(), Refusal> {

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// Further changed names wait for the next poll.
 const MAX_HEAD_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 16_384, 2);
+/// An answer to attaches takes no further one beyond this size. That leaves room for the largest session in its frame.
+const MAX_ATTACHMENT_BYTES: usize = 256 << 10;
 /// Further requests that would wait for the disk are dropped, and their edges repeat them.
 const MAX_WAITING_REQUEST_COUNT: usize = 4096;
 /// The time in which the edges of a previous primary have polled this one, and have attached again.
@@ -90,8 +92,16 @@ impl Server<'_> {
         if !attachments.is_empty() {
             // An edge takes a device's cursor from its status, so a deposed primary must not send one.
             self.append_barrier();
-            self.charge_budget(FRAME_COST_BYTES + attachments.len() * GROUP_COST_BYTES);
-            self.send_to_edge(edge, ToEdge::Attachments(attachments));
+        }
+        let mut attachments = attachments.into_iter().peekable();
+        while attachments.peek().is_some() {
+            let (mut part, mut byte_count) = (Vec::new(), 0);
+            while let Some(attachment) = attachments.next_if(|_| byte_count < MAX_ATTACHMENT_BYTES) {
+                byte_count += encode(&attachment).len();
+                part.push(attachment);
+            }
+            self.charge_budget(FRAME_COST_BYTES + byte_count.max(part.len() * GROUP_COST_BYTES));
+            self.send_to_edge(edge, ToEdge::Attachments(part));
         }
     }
 

@@ -18,13 +18,14 @@ impl ShardState {
             DeviceEntry::Claim { name, device, owner, terms, lapse } if self.shard.contains_hash(name.get_hash()) => {
                 let key = (name.get_hash(), device);
                 devices.raise_fence(key, index, clock).session.get_or_insert_with(|| Session::new(name).into());
-                devices.update_session(key, |session| session.apply_claim(index, owner, terms, lapse));
+                devices.update_session(key, |session| session.apply_claim((index, &self.header), owner, terms, lapse));
             }
             DeviceEntry::Release { key, discards_will, expiry_millis } => devices.update_session(key, |session| {
                 session.release(clock);
                 session.will.take_if(|_| discards_will);
                 session.expiry_millis = expiry_millis.unwrap_or(session.expiry_millis);
             }),
+            DeviceEntry::Withdraw(key) => devices.update_session(key, |session| session.withdraw_claim(clock)),
             DeviceEntry::Evict(key) if self.shard.contains_hash(key.0) => {
                 devices.raise_fence(key, index, clock);
                 devices.update_session(key, |session| session.release(clock));

@@ -72,6 +72,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         }
         21 => DeviceEntry::SetState(key, send.payload),
         22 => DeviceEntry::MarkRestored(key),
+        23 => DeviceEntry::Withdraw(key),
         _ => return None,
     })))
 }

@@ -1,0 +1,79 @@
+"""A filter gets the messages and the retained values of all topics that it matches."""
+
+import itertools
+import threading
+import time
+
+import pytest
+
+from harness import poll_until, require
+from harness.mqtt import MqttClient, add_edge
+
+
+@pytest.fixture
+def edge(start_cluster):
+    return add_edge(start_cluster(init_arguments=["--replicas", "1"]), "--mqtt-anonymous")
+
+
+def connect_subscriber(edge, topic_filter):
+    client = MqttClient(edge, is_clean=True)
+    require(client.subscribe(topic_filter) == 1, "the subscription was refused")
+    return client
+
+
+def assert_next_payload(client, expected):
+    assert poll_until(client.messages.qsize, 10), "no message has arrived"
+    assert client.receive_message().payload == expected
+
+
+def test_filter_matches_the_key_of_a_peer_with_an_empty_first_level(edge):
+    edge.create_group("config", [edge], compact=True)
+    client = connect_subscriber(edge, "config//app/mode")
+    edge.call_route("POST", "/v1/groups/config/messages?key=/app/mode", "on")
+    assert_next_payload(client, b"on")
+    assert_next_payload(connect_subscriber(edge, "config//app/#"), b"on")
+
+
+@pytest.mark.known_issue(1529)
+def test_wildcard_matches_the_parent_of_a_namespace(edge):
+    edge.run_command("namespace", "create", "flat/", "--group-levels", "0")
+    client = connect_subscriber(edge, "flat/#")
+    MqttClient(edge, "writer").publish("flat", "parent")
+    assert_next_payload(client, b"parent")
+
+
+@pytest.mark.known_issue(1525)
+def test_will_follows_a_new_namespace(edge):
+    client = MqttClient(edge, "phone", will=("room/42/presence", "gone"))
+    edge.run_command("namespace", "create", "room/")
+    subscriber = connect_subscriber(edge, "room/42/#")
+    client.paho.loop_stop()
+    client.paho.socket().close()
+    assert_next_payload(subscriber, b"gone")
+
+
+@pytest.mark.known_issue(1536)
+def test_valid_topics_and_properties_are_accepted(edge):
+    client = connect_subscriber(edge, "requests")
+    codes = [client.subscribe("/sensors/kitchen"), client.publish("requests", "call", CorrelationData=b"x" * 2100)]
+    assert codes == [1, 0]
+
+
+@pytest.mark.known_issue(1535, is_intermittent=True)
+def test_new_filter_gets_a_retained_message_of_a_topic_that_is_being_updated(edge):
+    sender, stop_event = MqttClient(edge, "sender"), threading.Event()
+    require(sender.publish("room/value", "first", retain=True) == 0, "the publication was refused")
+
+    def publish_values():
+        for value in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+            sender.start_publish("room/value", str(value), qos=0, retain=True)
+            time.sleep(0.002)
+
+    threading.Thread(target=publish_values, daemon=True).start()
+    try:
+        for _ in range(30):
+            client = connect_subscriber(edge, "room/value")
+            assert client.receive_message().retain
+            client.disconnect()
+    finally:
+        stop_event.set()
