@@ -8,4 +8,4 @@
 
 **Fix.** `remove_peers` raises the status floor of each group that loses a device. A primary refuses a revoked device's claims, creations, joins and sends.
 
-**Test.** `test_removed_device_receives_no_later_message` and `test_revoked_device_cannot_publish_subscribe_or_connect` in tests/mqtt/test_mqtt_keys.py.
+**Test.** `test_removed_device_receives_no_later_message` in tests/mqtt/test_mqtt_keys.py, and `test_revoked_device_can_neither_send_nor_join_nor_connect` in tests/mqtt/test_mqtt_connection_ends.py.

@@ -54,9 +54,9 @@ def encode_ack(packet_type: PacketType, packet_id: int) -> bytes:
     return encode_packet(packet_type, struct.pack(">H", packet_id))
 
 
-def encode_publish(topic: str, payload: str, qos: int = 0, packet_id: int = 1) -> bytes:
+def encode_publish(topic: str, payload: str, qos: int = 0, packet_id: int = 1, is_retained: bool = False) -> bytes:
     header = encode_string(topic) + struct.pack(">H", packet_id) * (qos > 0)
-    return encode_packet(PacketType.PUBLISH, header + b"\0" + payload.encode(), qos << 1)
+    return encode_packet(PacketType.PUBLISH, header + b"\0" + payload.encode(), qos << 1 | is_retained)
 
 
 def encode_subscribe(filters: Sequence[str], qos: int = 1) -> bytes:

@@ -6,10 +6,17 @@ import time
 import pytest
 
 from harness import wait_until
-from harness.mqtt import MqttClient, add_edge
-from harness.raw_mqtt import PacketType, RawClient, encode_packet, encode_publish
+from harness.mqtt import MQTT_PORT, WEBSOCKET_PORT, MqttClient, add_edge
+from harness.raw_mqtt import PacketType, RawClient, encode_packet, encode_publish, encode_string
 
 DISCONNECT = encode_packet(PacketType.DISCONNECT)
+CLEAN_CONNECT = encode_packet(
+    PacketType.CONNECT, encode_string("MQTT") + bytes([5, 2, 0, 0, 0]) + encode_string("sensor")
+)
+WEBSOCKET_REQUEST = (
+    b"GET /mqtt HTTP/1.1\r\nHost: node\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+    b"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Protocol: mqtt\r\n\r\n"
+)
 WILL = ("log", "will")
 
 
@@ -60,6 +67,42 @@ def test_abandoned_connection_has_no_effect(edges):
     time.sleep(1)
     edges[0].save_message("log", "current")
     assert client.receive_packet().payload == b"current"
+
+
+def encode_frame(opcode, payload=b""):
+    return bytes([0x80 | opcode, 0x80 | len(payload), 0, 0, 0, 0]) + payload
+
+
+@pytest.mark.parametrize("is_websocket", [False, True])
+def test_closing_packet_hides_no_abandoned_connection(edges, is_websocket):
+    with socket.create_connection((edges[1].ip, WEBSOCKET_PORT if is_websocket else MQTT_PORT)) as abandoned:
+        if is_websocket:
+            abandoned.sendall(WEBSOCKET_REQUEST)
+            assert b" 101 " in abandoned.recv(4096)
+        edges[1].pause_process()
+        abandoned.sendall(encode_frame(2, CLEAN_CONNECT) if is_websocket else CLEAN_CONNECT)
+        time.sleep(0.6)
+        # A browser keeps its socket open until the node has answered the Close frame.
+        abandoned.sendall(encode_frame(8) if is_websocket else DISCONNECT)
+        if not is_websocket:
+            abandoned.close()
+        client = RawClient(edges[0], "sensor", is_clean=True)
+        client.subscribe_filters("log")
+        edges[1].resume_process()
+        time.sleep(1)
+    edges[0].save_message("log", "current")
+    assert client.receive_packet().payload == b"current"
+
+
+def test_client_may_idle_before_it_writes_its_packets_and_closes(edges):
+    # A stalled machine can make a connection look abandoned, so one of several attempts suffices.
+    def publish_message():
+        with socket.create_connection((edges[1].ip, MQTT_PORT)) as connection:
+            time.sleep(0.8)
+            connection.sendall(CLEAN_CONNECT + encode_publish("log", "reading") + DISCONNECT)
+        return list_payloads(edges[0])
+
+    wait_until(publish_message, "a saved message")
 
 
 def test_client_may_close_right_behind_its_packets(edges):

@@ -100,17 +100,6 @@ def test_removed_device_receives_no_later_message(edge, issuer, command):
     assert [message.payload for message in device.messages.queue if message.topic == "room"] == []
 
 
-def test_revoked_device_cannot_publish_subscribe_or_connect(edge, issuer):
-    edge.create_group("room", [])
-    device = MqttClient(edge, "phone", issuer.create_token())
-    require([device.subscribe(topic) for topic in ["room", "$listcast/gap"]] == [1, 1], "a subscription was refused")
-    (device_id,) = edge.get_cursors("room")
-    edge.run_command("peer", "revoke", device_id)
-    assert json.loads(device.receive_message().payload)["reason"] == "removed"
-    assert [device.publish("room", "after"), device.subscribe("lobby")] == [0x87, 0x87]
-    assert MqttClient(edge, "phone", issuer.create_token()).code == 0x87
-
-
 def test_will_of_a_kicked_user_stays_cancelled_after_the_kick_is_forgotten(edge, issuer):
     edge.create_group("room", [edge])
     client = MqttClient(edge, "phone", issuer.create_token(), will=("room", "gone"), will_delay_s=8)

@@ -6,8 +6,9 @@ import time
 
 import pytest
 
-from harness import poll_until, require
+from harness import Stream, poll_until, require
 from harness.mqtt import MqttClient, add_edge
+from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_publish, encode_subscribe, encode_unsubscribe
 
 
 @pytest.fixture
@@ -32,6 +33,44 @@ def test_filter_matches_the_key_of_a_peer_with_an_empty_first_level(edge):
     edge.call_route("POST", "/v1/groups/config/messages?key=/app/mode", "on")
     assert_next_payload(client, b"on")
     assert_next_payload(connect_subscriber(edge, "config//app/#"), b"on")
+
+
+def publish_values(edge, values):
+    publisher = RawClient(edge, "publisher")
+    for topic, payload in values:
+        publisher.send_packets(encode_publish(topic, payload, qos=1, is_retained=True))
+        publisher.receive_through(PacketType.PUBACK)
+
+
+def test_retained_value_follows_the_backlog_of_an_ended_filter(edge):
+    client, payloads = RawClient(edge, "subscriber"), [str(number) for number in range(301)]
+    client.subscribe_filters("sensor/state")
+    publish_values(edge, [("sensor/state", payload) for payload in payloads[:-1]])
+    client.send_packets(encode_unsubscribe("sensor/state"))
+    packets = client.receive_through(PacketType.UNSUBACK, sends_acks=False)
+    publish_values(edge, [("sensor/state", payloads[-1])])
+    client.send_packets(encode_subscribe(["sensor/state"]))
+    packets += client.receive_through(PacketType.SUBACK, sends_acks=False)
+    messages = [packet for packet in packets if packet.type == PacketType.PUBLISH]
+    client.send_packets(*(encode_ack(PacketType.PUBACK, message.packet_id) for message in messages))
+    first_payloads = [message.payload.decode() for message in messages]
+    assert first_payloads + client.receive_payloads(len(payloads) - len(messages)) == payloads
+
+
+def test_deleted_value_that_waits_for_the_window_is_not_delivered(edge):
+    payloads = [f"{number:03}" for number in range(1, 201)]
+    edge.create_group("room", [])
+    publish_values(edge, [(f"room/{payload}", payload) for payload in payloads])
+    client = RawClient(edge, "subscriber")
+    client.subscribe_filters("room/#")
+    first, *others = client.receive_through(PacketType.PUBLISH, 128, sends_acks=False)
+    # This makes the node read the next page.
+    client.send_packets(encode_ack(PacketType.PUBACK, first.packet_id))
+    others += client.receive_through(PacketType.PUBLISH, sends_acks=False)
+    Stream(edge).require_result("delete_message", group="room", sequence=150)
+    time.sleep(1)
+    client.send_packets(*(encode_ack(PacketType.PUBACK, message.packet_id) for message in others))
+    assert client.receive_payloads(70) == payloads[129:149] + payloads[150:]
 
 
 @pytest.mark.known_issue(1529)
@@ -64,12 +103,12 @@ def test_new_filter_gets_a_retained_message_of_a_topic_that_is_being_updated(edg
     sender, stop_event = MqttClient(edge, "sender"), threading.Event()
     require(sender.publish("room/value", "first", retain=True) == 0, "the publication was refused")
 
-    def publish_values():
+    def replace_value():
         for value in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
             sender.start_publish("room/value", str(value), qos=0, retain=True)
             time.sleep(0.002)
 
-    threading.Thread(target=publish_values, daemon=True).start()
+    threading.Thread(target=replace_value, daemon=True).start()
     try:
         for _ in range(30):
             client = connect_subscriber(edge, "room/value")

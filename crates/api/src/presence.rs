@@ -88,7 +88,7 @@ impl ClientPresence {
         }
         // A Unix socket reports a full close by itself.
         let ages = flags.contains(PollFlags::RDHUP).then(|| measure_input_ages(&self.socket)).flatten();
-        let Some((data_age, ack_age)) = ages else { return Presence::Present };
+        let Some([data_age, ack_age, _]) = ages else { return Presence::Present };
         // A TLS client announces its close with data, so the ages cannot show that it has waited.
         let is_tls = matches!(self.lock_output().transport, Some(Transport::Tls(_)));
         let input_end = if is_tls || data_age >= ack_age + MAX_INPUT_GAP { InputEnd::Late } else { InputEnd::Unprobed };

@@ -230,10 +230,12 @@ pub fn had_slow_handshake(socket: &OwnedFd) -> bool {
     })
 }
 
-/// Returns how long ago a TCP socket has received its last data, and its last acknowledgment or end of the stream.
-pub fn measure_input_ages(socket: &impl AsRawFd) -> Option<(Duration, Duration)> {
+/// Returns how long ago a TCP socket has received its last data, and its last acknowledgment or end of the stream. The
+/// third age is that of its last output, or else of its connection, which no unanswered request can exceed.
+pub fn measure_input_ages(socket: &impl AsRawFd) -> Option<[Duration; 3]> {
     let (info, _) = read_tcp_info(socket)?;
-    Some([info.tcpi_last_data_recv, info.tcpi_last_ack_recv].map(|age| Duration::from_millis(age.into())).into())
+    let ages = [info.tcpi_last_data_recv, info.tcpi_last_ack_recv, info.tcpi_last_data_sent];
+    Some(ages.map(|age| Duration::from_millis(age.into())))
 }
 
 /// The kernel's `tcp_info` up to `tcpi_snd_wnd`, which not every C library declares.

@@ -82,7 +82,7 @@ impl Stream {
     }
 
     /// Delivers up to `limit`, as far as the filters, the status, the cache and the window allow. Returns whether that has
-    /// ended the membership or completed a filter.
+    /// ended the membership, completed a filter or made values due.
     pub(super) fn deliver_through(&mut self, link: &mut Link, limit: Sequence) -> bool {
         let Some(limit) = self.find_last_sequence().map(|last_sequence| last_sequence.min(limit)) else { return false };
         if !self.has_current_status(link) {
@@ -95,6 +95,8 @@ impl Stream {
         if let through @ 1.. = std::mem::take(&mut self.outdated_sequence) {
             link.shared.routes.discard_cached(&self.group, through);
         }
+        let limit = self.value_reads.front().map_or(limit, |read| limit.min(read.get_last_sequence()));
+        let had_due_values = self.has_due_values();
         while let Some((through, delivery)) = self.find_next_delivery(link, limit) {
             if delivery.is_some() && !link.window.has_room() {
                 self.wait_for_window(link);
@@ -104,6 +106,7 @@ impl Stream {
             if let Some(notice @ Delivery::Removed { last_sequence }) = delivery {
                 self.removal = Removal::Delivered(last_sequence);
                 self.changes.front_mut().into_iter().for_each(PendingChange::restart);
+                self.value_reads.clear();
                 self.raise_cursor(link, 0);
                 self.push_delivery(link, notice);
                 return true;
@@ -111,7 +114,7 @@ impl Stream {
             delivery.into_iter().for_each(|delivery| self.push_delivery(link, delivery));
         }
         self.raise_cursor(link, 0);
-        self.has_complete_filter()
+        self.has_complete_filter() || (self.has_due_values() && !had_due_values)
     }
 
     /// Returns the next value of `delivered`, and what the device gets for it. Fetches it if it exists and is missing.

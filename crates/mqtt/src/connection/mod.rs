@@ -28,8 +28,6 @@ use std::time::{Duration, Instant};
 
 /// The time for the claim of the session.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
-/// The packets of a client that has closed without waiting for its CONNACK count only for this long.
-pub(crate) const MAX_INPUT_AGE: Duration = Duration::from_millis(500);
 /// The time in which a closing connection saves its requests and acks. Its device continues without it afterwards.
 pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// With this much unwritten output, the connection sends no delivery.
@@ -186,9 +184,9 @@ impl Connection {
     }
 
     /// Shortens the time for the claim, because the client has closed the connection and may soon have a later one.
-    pub fn handle_early_end(&mut self) {
+    pub fn handle_early_end(&mut self, deadline: Instant) {
         if let Phase::Claiming(claim) = &mut self.phase {
-            claim.deadline = self.start_time.0 + MAX_INPUT_AGE;
+            claim.deadline = deadline;
         }
     }
 

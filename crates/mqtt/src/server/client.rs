@@ -60,7 +60,7 @@ fn close_transport(transport: Transport, codec: Codec) -> Pin<Box<impl Future<Ou
 async fn start_client(state: &Arc<ServerState>, socket: Socket, permit: OwnedSemaphorePermit) -> Option<Box<Client>> {
     let has_room = state.has_room_for(&socket.stream);
     let mut codec = Codec::new(state.policy.borrow().get_max_packet_bytes());
-    let (transport, packet) = tokio::select! {
+    let (mut transport, packet) = tokio::select! {
         biased;
         result = receive_connect(state, socket, &mut codec) => {
             result.inspect_err(|error| tracing::debug!(%error, "an MQTT handshake has failed")).ok()?
@@ -88,10 +88,9 @@ async fn start_client(state: &Arc<ServerState>, socket: Socket, permit: OwnedSem
     let refusal = match admission {
         Ok((handshake, user, policy, current_policy)) => {
             permit = None;
-            // The client of an abandoned connection may have a later one, on any node, which a claim would displace.
-            (!transport.is_abandoned()).then_some(())?;
+            check_client_presence(&mut transport, &mut codec).await?;
             let takeover = Some(state.registry.take_session(handshake.options.session.clone()).await);
-            (!transport.is_abandoned()).then_some(())?;
+            check_client_presence(&mut transport, &mut codec).await?;
             match state.node.connect_device(handshake.options.clone()).await {
                 Ok(device) => {
                     let time = (Instant::now(), read_unix_time_ms());
@@ -120,12 +119,25 @@ async fn receive_connect(
 ) -> io::Result<(Transport, Result<Packet, Refusal>)> {
     let stream = tokio::net::TcpStream::from_std(socket.stream)?;
     let mut transport = Transport::accept_stream(stream, state.tls_acceptor.as_ref(), socket.is_websocket).await?;
+    transport.receive_first_bytes(&mut codec.input).await?;
     loop {
-        poll_fn(|context| transport.poll_receive(context, &mut codec.input)).await?;
         if let Some(packet) = codec.decode_packet().transpose() {
             return Ok((transport, packet));
         }
+        poll_fn(|context| transport.poll_receive(context, &mut codec.input)).await?;
     }
+}
+
+/// Returns `None` if the client has given the connection up. It may have a later one, which a claim would displace.
+async fn check_client_presence(transport: &mut Transport, codec: &mut Codec) -> Option<()> {
+    // The end of TLS or of a WebSocket is among the bytes.
+    poll_fn(|context| {
+        while codec.input.len() < MAX_EARLY_INPUT_BYTES
+            && let Poll::Ready(Ok(())) = transport.poll_receive(context, &mut codec.input)
+        {}
+        Poll::Ready((!transport.is_abandoned()).then_some(()))
+    })
+    .await
 }
 
 impl Client {
@@ -216,7 +228,9 @@ impl Client {
                 return true;
             }
             // A client may write all its packets at once, and close. Its end is read again after them.
-            Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned() => connection.handle_early_end(),
+            Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned() => {
+                connection.handle_early_end(transport.get_claim_deadline())
+            }
             Poll::Ready(Err(_)) => connection.close(now, None),
             Poll::Pending if connection.needs_drained_input() && !transport.has_unread_input() => {
                 connection.handle_drained_input(now);

@@ -1,7 +1,6 @@
 //! The byte stream under a connection: TCP or TLS, with or without WebSocket.
 
 use super::websocket::Framer;
-use crate::connection::MAX_INPUT_AGE;
 use bytes::{Buf, BytesMut};
 use listcast_node::measure_input_ages;
 use listcast_tls::{ServerStream, TlsAcceptor};
@@ -11,7 +10,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request, Response};
@@ -19,8 +18,12 @@ use tokio_tungstenite::tungstenite::http::{HeaderValue, header::SEC_WEBSOCKET_PR
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 const READ_BYTES: usize = 16 << 10;
+/// The packets of a client that has closed without waiting for its CONNACK count only for this long after the first.
+const MAX_INPUT_AGE: Duration = Duration::from_millis(500);
 /// A client that closes this long after its last packet has waited for an answer, and has given up.
 const MIN_WAIT_TIME: Duration = Duration::from_millis(50);
+/// The precision with which a running node knows when a client's first packet has arrived.
+const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Ends the connection of a vanished client that has no Keep Alive.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(600)).with_interval(Duration::from_secs(10)).with_retries(6);
@@ -45,6 +48,10 @@ pub(super) struct Transport {
     stream: Box<dyn Stream>,
     /// Present if the stream carries WebSocket.
     framer: Option<Box<Framer>>,
+    /// The first packet has not arrived before this time. The kernel knows only the time of the last one.
+    earliest_input_time: Instant,
+    /// Whether the stream or the WebSocket has ended, which may precede the end of the socket.
+    is_ended: bool,
 }
 
 #[allow(clippy::result_large_err, reason = "the library defines the signature")]
@@ -72,6 +79,8 @@ impl Transport {
         tls_acceptor: Option<&TlsAcceptor>,
         is_websocket: bool,
     ) -> io::Result<Self> {
+        let (now, socket_age) = (Instant::now(), measure_input_ages(&stream).unwrap_or_default()[2]);
+        let earliest_input_time = now.checked_sub(socket_age).unwrap_or(now);
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
         let mut stream: Box<dyn Stream> = match tls_acceptor {
@@ -84,7 +93,7 @@ impl Transport {
             let socket = tokio_tungstenite::accept_hdr_async_with_config(&mut stream, select_subprotocol, config).await;
             socket.map_err(io::Error::other)?;
         }
-        Ok(Self { stream, framer: is_websocket.then(Box::default) })
+        Ok(Self { stream, framer: is_websocket.then(Box::default), earliest_input_time, is_ended: false })
     }
 
     /// Asks the kernel, because the runtime learns of an event only when its thread is idle.
@@ -101,23 +110,46 @@ impl Transport {
     /// Returns whether the client has closed the connection before its CONNACK, unless it has just written all its packets
     /// without waiting for any answer.
     pub fn is_abandoned(&self) -> bool {
-        self.has_event(PollFlags::RDHUP)
-            && measure_input_ages(self.stream.get_socket())
-                .is_none_or(|(data_age, end_age)| data_age >= MAX_INPUT_AGE.min(end_age + MIN_WAIT_TIME))
+        (self.is_ended || self.has_event(PollFlags::RDHUP))
+            && (Instant::now() >= self.get_claim_deadline()
+                || measure_input_ages(self.stream.get_socket())
+                    .is_none_or(|[data_age, end_age, _]| data_age >= end_age + MIN_WAIT_TIME))
+    }
+
+    /// Returns until when the packets of a client count that has closed without waiting for its CONNACK.
+    pub fn get_claim_deadline(&self) -> Instant {
+        self.earliest_input_time + MAX_INPUT_AGE
+    }
+
+    /// Waits for the first bytes of the first packet, and narrows down when they have arrived.
+    pub async fn receive_first_bytes(&mut self, input: &mut BytesMut) -> io::Result<()> {
+        while input.is_empty() {
+            let receive = std::future::poll_fn(|context| {
+                let (now, result) = (Instant::now(), self.poll_receive(context, input));
+                if result.is_pending() && !self.has_unread_input() {
+                    self.earliest_input_time = now;
+                }
+                result
+            });
+            tokio::time::timeout(INPUT_CHECK_INTERVAL, receive).await.unwrap_or(Ok(()))?;
+        }
+        Ok(())
     }
 
     /// Appends the next bytes to `input`, if there are any besides frame headers. The end of the stream is an error.
     pub fn poll_receive(&mut self, context: &mut Context, input: &mut BytesMut) -> Poll<io::Result<()>> {
         let mut storage = [MaybeUninit::uninit(); READ_BYTES];
         let mut buffer = ReadBuf::uninit(&mut storage);
-        if !self.framer.as_ref().is_some_and(|framer| framer.is_ended) {
+        if !self.is_ended {
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
         }
+        self.is_ended = buffer.filled().is_empty();
         match &mut self.framer {
-            _ if buffer.filled().is_empty() => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+            _ if self.is_ended => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
             Some(framer) => {
                 framer.input.extend_from_slice(buffer.filled());
                 framer.decode_frames(input);
+                self.is_ended = framer.is_ended;
             }
             None => input.extend_from_slice(buffer.filled()),
         }
