@@ -6,8 +6,8 @@
 
 **Cause.** The 12 s applied only while primaries or controllers answered without a quorum.
 
-**Fix.** Total silence still ends the readiness after about 2 s, so that a load balancer turns elsewhere. Refusals, the closing of MQTT connections and the handover of the leadership wait for 12 s. Delaying the readiness too failed three tests that rely on it.
+**Fix.** Total silence still ends the readiness after about 2 s, so that a load balancer turns elsewhere, and the leadership, which the others wait for. Refusals and the closing of MQTT connections wait for 12 s. Delaying the readiness too failed three tests that rely on it.
 
-**Cost.** A send of a peer that stays cut off is refused up to 11 s later. Two simulator tests that expected refusals after 3 and 5 s now wait 11 s longer.
+**Cost.** A send of a peer that stays cut off is refused up to 11 s later. Two simulator tests and one scenario that expected earlier refusals now wait 11 s longer.
 
 **Test.** `partition_of_six_seconds_only_delays_sends` in testing/sim.

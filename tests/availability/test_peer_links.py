@@ -55,6 +55,8 @@ async def test_unreachable_node_is_not_ready_and_refuses_at_once(
     )
     await wait_until_async(lambda: "answers this node" in node.get_field("not_ready_reason"), "it knows why", 3)
     assert not node.get_field("roles")["is_controller_leader"]
+    # Sends wait until the node has been cut off for 12 s, of which the end of its readiness has taken at least one.
+    await asyncio.sleep(11)
     async with await connect_client(node) as client, asyncio.timeout(1):
         results = await asyncio.gather(*(client.send(group, "x") for group in GROUPS), return_exceptions=True)
     assert {type(result) for result in results} == {listcast.RefusedError}

@@ -171,6 +171,11 @@ impl Cluster {
             && self.get_fatal_error().is_none()
     }
 
+    /// Returns whether the reachability check has failed. That precedes [`NetworkConditions::is_isolated`] by up to 11 s.
+    pub fn is_cut_off(&self) -> bool {
+        self.reachability.has_failed()
+    }
+
     /// Says why [`Self::is_ready`] is false.
     pub fn get_not_ready_reason(&self) -> Option<String> {
         (!self.is_ready()).then(|| match (self.get_fatal_error(), self.admission.endpoint(), self.local) {
