@@ -6,8 +6,10 @@
 
 **Cause.** (a) A recipient has one gap, which precedes all its messages. (b) The predecessor's admins were intersected with those of every later group.
 
-**Fix.** Only (b) is fixed: a group that retains no message of its own leaves the predecessor as it is. (a) needs a gap between two deliverable messages, which the shard's status cannot express. A refusal would instead let one absent member block the purge for all others, which succeeds today.
+**Fix.** (a) A purged range may follow the spared messages. The recipient's owed ranges omit it, the member reports it as a gap when it gets there, and `expired_through` passes it once the spared messages are acknowledged or have expired. Such a range starts with a membership, so it only ever cuts off the start of one. (b) A group that retains no message of its own leaves the predecessor as it is.
 
-**Cost.** (b) needs protocol version 6.
+The first attempt left (a) open, because the status seemed unable to express that gap. A refusal was rejected: one peer that is owed a predecessor's message could then block every purge for up to ten years.
 
-**Test.** `empty_group_between_two_others_keeps_no_admin_of_both_from_purging` in crates/shard/tests/host/quotas.rs.
+**Cost.** Both need protocol version 6. A membership that continues across a predecessor which the import from 0.1.0 has only assumed is still spared whole.
+
+**Test.** `purges_of_successors_leave_a_member_only_the_messages_that_each_must_spare` in crates/shard/tests/host/absences.rs, `empty_group_between_two_others_keeps_no_admin_of_both_from_purging` in quotas.rs, and `test_purge_of_recreated_group_spares_only_the_messages_of_its_predecessor` in tests/retention/test_purges.py.

@@ -3,7 +3,7 @@
 import random
 import time
 
-from harness import Stream, encode_payload, generate_peer_id, poll_until, require
+from harness import Stream, encode_payload, generate_peer_id, get_messages, poll_until, require
 
 LARGE_GROUPS = [f"group-{index}" for index in range(1600)]
 PROBE_GROUPS = [f"other-{index}" for index in range(20)]
@@ -44,3 +44,20 @@ def test_sends_resume_after_all_backlogs_are_purged(start_cluster):
     poll_until(lambda: send_probes(stream) == EXPECTED_COUNTS, 60, 2)
     time.sleep(15)
     assert send_probes(stream) == EXPECTED_COUNTS
+
+
+def test_purge_of_recreated_group_spares_only_the_messages_of_its_predecessor(start_cluster):
+    old_admin, new_admin, member = start_cluster(3, 3, init_arguments=["--shards=1"]).member_nodes
+    old_admin.create_group("room", [member])
+    old_admin.save_message("room", "old")
+    old_admin.call_route("DELETE", "/v1/groups/room")
+    new_admin.create_group("room", [member])
+    new_admin.save_messages(["room"], 10)
+    new_admin.call_route("POST", "/v1/groups/room/purge")
+    last_sequence = new_admin.save_message("room", "new")
+    time.sleep(2)
+    events = member.receive_through({("room", last_sequence): b"new"})
+    assert get_messages(events) == {("room", 1): b"old", ("room", 12): b"new"}
+    assert [event["type"] for event in events] == ["joined", "message", "left", "joined", "gap", "message"]
+    assert [events[4][field] for field in ("first_sequence", "last_sequence", "reason")] == [2, 11, "purged"]
+    assert new_admin.get_json("/v1/groups/room")["retained_message_count"] <= 2

@@ -34,7 +34,8 @@ pub struct GroupStatus {
     pub acknowledged: Position,
     /// Owed messages up to this one have expired or were purged.
     pub expired_through: Sequence,
-    /// The first and last sequence of each purged part of those, in order.
+    /// The first and last sequence of each purged part of those, in order. From protocol version 6 on, a part can also follow
+    /// the messages of an earlier membership that its purge has spared.
     pub purged_ranges: Vec<(Sequence, Sequence)>,
     /// The first and last sequence of each range after `acknowledged` that the group has skipped, or will at its next
     /// send, in order. No message has these sequences.

@@ -419,11 +419,27 @@ impl Membership {
         Step::CaughtUp
     }
 
+    /// Returns the end of the purged range that includes `sequence`, if that is beyond `expired_through`. Its purge has spared
+    /// the messages of an earlier membership.
+    fn find_later_purge_end(&self, sequence: Sequence) -> Option<Sequence> {
+        let fields = self.rare_fields.as_ref().filter(|fields| fields.expired_through < sequence)?;
+        let mut ranges = fields.purged_ranges.as_deref()?.iter();
+        ranges.find(|&&(first, last)| (first..=last).contains(&sequence)).map(|&(_, last)| last)
+    }
+
     /// Returns the step for the owed sequences `first..=last`, which passes either messages or a skipped range.
     fn find_message_step(&self, first: Sequence, last: Sequence) -> Step<'_> {
-        match self.get_skipped_ranges().iter().find(|range| first <= range.1) {
+        let create_step = |last: Sequence| match self.find_later_purge_end(first) {
             None => Step::Messages(first, last),
-            Some(&(first_skipped, _)) if first < first_skipped => Step::Messages(first, last.min(first_skipped - 1)),
+            Some(last_purged) => {
+                let (group, last_sequence) = (self.name.as_str(), last.min(last_purged));
+                let gap = EventRef::Gap { group, first_sequence: first, last_sequence, reason: GapReason::Purged };
+                Step::Event(gap, Position::from_sequence(last_sequence))
+            }
+        };
+        match self.get_skipped_ranges().iter().find(|range| first <= range.1) {
+            None => create_step(last),
+            Some(&(first_skipped, _)) if first < first_skipped => create_step(last.min(first_skipped - 1)),
             Some(&(_, last_sequence)) => match self.get_rare_fields().undone_sequence {
                 undone_sequence if (first..last_sequence).contains(&undone_sequence) => {
                     let (group, first_sequence) = (self.name.as_str(), undone_sequence + 1);
@@ -462,7 +478,8 @@ impl Membership {
         let (first, last) = self.intervals.iter().find_map(|interval| interval.get_overlap(after, self.head))?;
         match self.find_message_step(first, last) {
             Step::Messages(first, last) => Some((first, last)),
-            _ => self.find_owed_range(self.find_skipped_range(first)?.1),
+            _ => self
+                .find_owed_range(self.find_later_purge_end(first).or_else(|| Some(self.find_skipped_range(first)?.1))?),
         }
     }
 }

@@ -176,12 +176,27 @@ fn messages_are_kept_between_subscriptions_but_not_past_a_purge_of_which_no_stat
         harness.call_member(|member, _, _| member.unsubscribe(SUBSCRIBER));
         send_live_messages(&mut harness, 0, 1..=3);
         let status = harness.set_status(0, 3, &[Interval::open(1, 1)]);
-        (status.expired_through, status.purged_ranges) = (expired_through, vec![(1, 2)]);
+        status.expired_through = expired_through;
+        status.purged_ranges.extend((expired_through > 0).then_some((1, 2)));
         harness.subscribe(None);
         assert_eq!(harness.answer_fetches(), 0);
         let expected = if expired_through == 0 { &["1", "2", "3"][..] } else { &["Purged 1..=2", "3"] };
         assert_eq!(harness.read_events(), expected);
     }
+}
+
+#[test]
+fn buffered_messages_yield_to_a_purge_that_has_spared_an_earlier_one() {
+    let mut harness = create_backlogs(1, 0, usize::MAX);
+    harness.call_member(|member, _, _| member.unsubscribe(SUBSCRIBER));
+    send_live_messages(&mut harness, 0, 1..=4);
+    let mut intervals = [Interval::open(1, 1), Interval::open(2, 3)];
+    intervals[0].close(1, 2);
+    harness.set_status(0, 4, &intervals).purged_ranges = vec![(2, 3)];
+    harness.subscribe(None);
+    harness.answer_fetches();
+    let events = harness.read_events().into_iter().filter(|event| event.starts_with("Purged") || event.len() == 1);
+    assert_eq!(Vec::from_iter(events), ["1", "Purged 2..=3", "4"]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::state::group::Group;
 use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use itertools::Itertools;
 use listcast_directory::{ShardReport, UndoneRemovals};
+use listcast_group::Operation;
 use listcast_wire::{DirectoryVersion, PeerId, Time};
 use rustc_hash::FxHashSet;
 use std::ops::Range;
@@ -47,6 +48,27 @@ fn find_peers(group: &Group, peers: &FxHashSet<PeerId>) -> Vec<PeerId> {
 impl Server<'_> {
     pub(super) fn iter_pending_decommissions(&self) -> impl ExactSizeIterator<Item = (DirectoryVersion, PeerId)> {
         self.context.directory.iter_decommissioned_after(self.state.header.decommission_version)
+    }
+
+    /// Returns whether `operation` gives a membership or an admin's role to a peer whose pending removal would undo that.
+    pub(super) fn adds_decommissioned_peer(&self, caller: PeerId, operation: &Operation) -> bool {
+        if self.iter_pending_decommissions().len() == 0 {
+            return false;
+        }
+        let peers: FxHashSet<PeerId> = match operation {
+            Operation::Create { members, .. } => members.iter().copied().chain([caller]).collect(),
+            Operation::CreateWithOptions { members, options } => {
+                members.iter().chain(&options.admins).copied().chain([caller]).collect()
+            }
+            Operation::JoinOrCreate { peer, options } => {
+                peer.iter().chain(&options.admins).copied().chain([caller]).collect()
+            }
+            Operation::Join { peer } => [peer.unwrap_or(caller)].into_iter().collect(),
+            &Operation::SetAdmin { peer, is_admin: true } => [peer].into_iter().collect(),
+            Operation::ReplaceAdmins { admins, .. } => admins.iter().copied().collect(),
+            _ => return false,
+        };
+        self.iter_pending_decommissions().any(|(_, peer)| peers.contains(&peer))
     }
 
     /// Returns whether a call must wait, because a removal could undo it, or a removed peer could be its caller.
@@ -137,7 +159,9 @@ impl Server<'_> {
         }
         let device_groups = groups.iter().filter(|(_, found)| found.iter().any(|peer| peer.is_device()));
         device_groups.for_each(|(name, _)| self.raise_status_floor(name));
-        groups.iter().for_each(|(name, found)| self.handle_recipient_change(name, Some(found[0])));
+        for (name, found) in &groups {
+            found.iter().for_each(|&peer| self.handle_recipient_change(name, Some(peer)));
+        }
         groups.iter().for_each(|(name, _)| self.remove_leased_keys(name));
     }
 }

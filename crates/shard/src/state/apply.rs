@@ -77,7 +77,10 @@ impl ShardState {
                 for (name, peers) in groups {
                     self.update_group((storage, index), &name, |group, header| {
                         for peer in peers {
-                            group.admins.set_role(peer, false);
+                            // An expired peer can return, and only an admin can let it join a closed group again.
+                            if group.admins.len() > 1 || !header.has_version_6_rules() {
+                                group.admins.set_role(peer, false);
+                            }
                             group.drop_recipient(peer, header);
                             group.end_key_leases(peer);
                         }
@@ -394,8 +397,14 @@ fn apply_effect(
                 .into_iter()
                 .for_each(|peer| _ = group.remove_recipient(peer));
         }
-        Effect::Join(peer) if is_live => group.add_member(peer, index, header.clock),
-        Effect::Leave(peer) => group.remove_member(peer, index),
+        Effect::Join(peer) if is_live => {
+            group.add_member(peer, index, header.clock);
+            group.end_span(header);
+        }
+        Effect::Leave(peer) => {
+            group.remove_member(peer, index);
+            group.end_span(header);
+        }
         Effect::SetAdmin { peer, is_admin } => group.admins.set_role(peer, is_admin),
         Effect::ReplaceAdmins(peers) => group.admins = peers.into_iter().collect(),
         Effect::Configure(settings) => group.set_settings(settings, header),

@@ -147,6 +147,7 @@ impl Slot {
 
 impl Keyed for Slot {
     type Key = Locator;
+    type Summary = ();
 
     fn get_key(&self) -> Locator {
         Locator(if self.0 & MEMBER_FLAG == 0 { self.0 & !GENERATION_MASK } else { self.0 })

@@ -3,23 +3,61 @@
 use listcast_wire::{Threshold, ThresholdKind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 use smallvec::SmallVec;
+use std::ops::{Deref, DerefMut};
+use std::sync::OnceLock;
 
 const MAX_CHUNK_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 256, 2);
 
 pub(crate) trait Keyed {
     type Key: Ord + Copy;
+    /// What a reader can cache per chunk.
+    type Summary: Clone;
 
     fn get_key(&self) -> Self::Key;
 }
 
+/// Consecutive items. Each mutable access discards their summary.
+#[derive(Clone)]
+pub(crate) struct Chunk<T: Keyed> {
+    items: Vec<T>,
+    summary: OnceLock<Box<T::Summary>>,
+}
+
+impl<T: Keyed> Chunk<T> {
+    pub fn get_or_create_summary(&self, create_summary: impl FnOnce(&[T]) -> T::Summary) -> &T::Summary {
+        self.summary.get_or_init(|| create_summary(&self.items).into())
+    }
+}
+
+impl<T: Keyed> From<Vec<T>> for Chunk<T> {
+    fn from(items: Vec<T>) -> Self {
+        Self { items, summary: OnceLock::new() }
+    }
+}
+
+impl<T: Keyed> Deref for Chunk<T> {
+    type Target = Vec<T>;
+
+    fn deref(&self) -> &Vec<T> {
+        &self.items
+    }
+}
+
+impl<T: Keyed> DerefMut for Chunk<T> {
+    fn deref_mut(&mut self) -> &mut Vec<T> {
+        self.summary.take();
+        &mut self.items
+    }
+}
+
 /// Encoded as one sequence, so the chunk boundaries may differ between replicas. No chunk is empty.
 #[derive(Clone)]
-pub(crate) struct SortedSet<T> {
-    chunks: SmallVec<[Vec<T>; 1]>,
+pub(crate) struct SortedSet<T: Keyed> {
+    chunks: SmallVec<[Chunk<T>; 1]>,
     length: usize,
 }
 
-impl<T> Default for SortedSet<T> {
+impl<T: Keyed> Default for SortedSet<T> {
     fn default() -> Self {
         Self { chunks: SmallVec::new(), length: 0 }
     }
@@ -31,18 +69,22 @@ impl<T: Keyed> SortedSet<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
-        self.chunks.iter().flatten()
+        self.chunks.iter().flat_map(|chunk| &chunk.items)
+    }
+
+    pub fn get_chunks(&self) -> &[Chunk<T>] {
+        &self.chunks
     }
 
     /// The caller must not change the keys.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.chunks.iter_mut().flatten()
+        self.chunks.iter_mut().flat_map(|chunk| chunk.iter_mut())
     }
 
     /// Returns the items whose key is at least `first_key`.
     pub fn iter_from(&self, first_key: T::Key) -> impl Iterator<Item = &T> {
         let (chunk_index, Ok(index) | Err(index)) = self.search_key(first_key);
-        self.chunks[chunk_index..].iter().flatten().skip(index)
+        self.chunks[chunk_index..].iter().flat_map(|chunk| &chunk.items).skip(index)
     }
 
     pub fn get(&self, key: T::Key) -> Option<&T> {
@@ -58,7 +100,7 @@ impl<T: Keyed> SortedSet<T> {
     /// Adds `item`, or replaces the one with its key.
     pub fn insert(&mut self, item: T) {
         if self.chunks.is_empty() {
-            self.chunks.push(Vec::new());
+            self.chunks.push(Vec::new().into());
         }
         let (chunk_index, index) = self.search_key(item.get_key());
         let chunk = &mut self.chunks[chunk_index];
@@ -67,14 +109,15 @@ impl<T: Keyed> SortedSet<T> {
             Err(index) => index,
         };
         if chunk.len() == chunk.capacity() {
-            chunk.reserve_exact(chunk.len() / 8 + 1);
+            let added_count = chunk.len() / 8 + 1;
+            chunk.reserve_exact(added_count);
         }
         chunk.insert(index, item);
         self.length += 1;
         if chunk.len() > MAX_CHUNK_LENGTH.get() {
             let upper_half = chunk.split_off(MAX_CHUNK_LENGTH.get() / 2);
             chunk.shrink_to_fit();
-            self.chunks.insert(chunk_index + 1, upper_half);
+            self.chunks.insert(chunk_index + 1, upper_half.into());
         }
     }
 
@@ -107,12 +150,12 @@ impl<T: Keyed> SortedSet<T> {
     pub fn from_sorted(items: Vec<T>) -> Self {
         let (length, mut remaining) = (items.len(), items.into_iter());
         let chunks = (0..length.div_ceil(MAX_CHUNK_LENGTH.get()))
-            .map(|_| remaining.by_ref().take(MAX_CHUNK_LENGTH.get()).collect());
+            .map(|_| Vec::from_iter(remaining.by_ref().take(MAX_CHUNK_LENGTH.get())).into());
         Self { chunks: chunks.collect(), length }
     }
 
     pub fn into_items(self) -> impl Iterator<Item = T> {
-        self.chunks.into_iter().flatten()
+        self.chunks.into_iter().flat_map(|chunk| chunk.items)
     }
 
     /// Returns the index of the only chunk that can hold `key`, and the result of a binary search in it.
@@ -153,6 +196,7 @@ mod tests {
 
     impl Keyed for u32 {
         type Key = u32;
+        type Summary = ();
 
         fn get_key(&self) -> u32 {
             *self

@@ -287,7 +287,7 @@ fn purge_of_a_successor_affects_only_the_peers_that_it_does_not_spare() {
     assert_eq!(fetch_gap(&mut create_successor(create_absent_peer(0), former_members)), (2, vec![(2, 2)]));
     let mut harness = create_successor(OFFLINE_PEER, Vec::new());
     harness.advance_time(2 * PERIOD);
-    assert_eq!(fetch_gap(&mut harness), (2, Vec::new()));
+    assert_eq!(fetch_gap(&mut harness), (2, vec![(2, 2)]));
 }
 
 #[test]
@@ -460,18 +460,19 @@ fn purge_that_spares_many_archived_former_members_reads_none_of_them() {
     harness.call_as_peer(ADMIN, "chat", Operation::Purge).unwrap();
     harness.restart_intact_host();
     let statistics = harness.host.statistics();
-    assert_eq!((statistics.retained_messages, statistics.archived_recipients), (2, 1502));
-    for (number, expected) in [(4, (vec![(2, 3)], vec![])), (3, (vec![], vec![1])), (5, (vec![], vec![1]))] {
+    assert_eq!((statistics.retained_messages, statistics.archived_recipients), (1, 1502));
+    for (number, expected) in [(4, (vec![(2, 3)], vec![])), (3, (vec![], vec![1])), (5, (vec![(2, 3)], vec![1]))] {
         harness.announce_arrival(number);
         let (status, sequences) = harness.fetch_backlog(number, "chat");
         assert_eq!((status.purged_ranges, sequences), expected, "peer {number}");
     }
     harness.call_as_peer(5, "chat", create_ack(1)).unwrap();
-    assert_eq!(harness.fetch_backlog(5, "chat").1, [2]);
+    let (status, sequences) = harness.fetch_backlog(5, "chat");
+    assert_eq!((status.expired_through, status.purged_ranges, sequences), (3, vec![(2, 3)], vec![]));
 }
 
 #[test]
-fn former_member_that_a_purge_has_spared_keeps_its_messages_if_it_is_archived_afterwards() {
+fn former_member_of_two_groups_keeps_its_spared_message_and_its_gap_if_it_is_archived_after_a_purge() {
     const ADMIN: u8 = 2;
     let mut harness = create_chat(1500, None);
     harness.admit_peer(ADMIN);
@@ -482,12 +483,43 @@ fn former_member_that_a_purge_has_spared_keeps_its_messages_if_it_is_archived_af
     }
     harness.advance_time(SECOND);
     harness.call_as_peer(ADMIN, "chat", Operation::Purge).unwrap();
+    for (acknowledged, expected_sequences) in [(0, vec![1]), (1, vec![])] {
+        harness.announce_arrival(OFFLINE);
+        harness.call_as_peer(OFFLINE, "chat", create_ack(acknowledged)).unwrap();
+        mark_down(&mut harness);
+        harness.advance_time(PERIOD / 4);
+        harness.announce_arrival(OFFLINE);
+        let (status, sequences) = harness.fetch_backlog(OFFLINE, "chat");
+        assert_eq!((status.purged_ranges, sequences), (vec![(2, 2)], expected_sequences));
+    }
+}
+
+#[test]
+fn purges_of_successors_leave_a_member_only_the_messages_that_each_must_spare() {
+    let mut harness = Harness::new(DAY);
+    [2, 3].into_iter().for_each(|number| harness.admit_peer(number));
+    let create = || Operation::Create { members: vec![OFFLINE_PEER], is_open: false };
+    let (send, purge) = (create_send, || Operation::Purge);
+    for (number, operations) in [
+        (1, vec![create(), send(), Operation::Delete]),
+        (2, vec![create(), send(), purge(), send(), purge(), send(), Operation::Delete]),
+        (3, vec![create(), send(), purge(), send()]),
+    ] {
+        operations.into_iter().for_each(|operation| _ = harness.call_as_peer(number, "chat", operation).unwrap());
+    }
+    harness.restart_intact_host();
     harness.announce_arrival(OFFLINE);
-    harness.call_as_peer(OFFLINE, "chat", create_ack(1)).unwrap();
-    mark_down(&mut harness);
-    harness.advance_time(PERIOD / 2);
-    harness.announce_arrival(OFFLINE);
-    assert_eq!(harness.fetch_backlog(OFFLINE, "chat").1, [2]);
+    assert_eq!(harness.host.statistics().retained_messages, 3);
+    for (sequence, expired_through, purged_ranges) in
+        [(1, 0, vec![(2, 3), (5, 5)]), (4, 3, vec![(2, 3), (5, 5)]), (6, 5, vec![(5, 5)])]
+    {
+        let (status, sequences) = harness.fetch_backlog(OFFLINE, "chat");
+        assert_eq!(
+            (status.expired_through, status.purged_ranges, sequences),
+            (expired_through, purged_ranges, vec![sequence])
+        );
+        harness.call_as_peer(OFFLINE, "chat", create_ack(sequence)).unwrap();
+    }
 }
 
 #[test]

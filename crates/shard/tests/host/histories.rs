@@ -142,3 +142,18 @@ fn max_bytes_drops_the_history_between_the_messages_of_many_former_members() {
     send_messages(&mut harness, "chat", 1);
     assert_eq!(harness.describe_group("chat").retained_message_count, FORMER_COUNT + 1);
 }
+
+#[test]
+fn messages_of_many_former_members_do_not_count_with_the_size_of_the_history_between_them() {
+    const FORMER_COUNT: u64 = 2000;
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[], create_settings(HOUR_MS, None));
+    for peer in (0..FORMER_COUNT).map(create_absent_peer).map(Some) {
+        harness.call_group("chat", Operation::Join { peer }).unwrap();
+        send_messages(&mut harness, "chat", 1);
+        harness.call_group("chat", Operation::Leave { peer }).unwrap();
+        harness.send_text("chat", &"x".repeat(3000));
+    }
+    set_max_bytes(&mut harness, FORMER_COUNT * MESSAGE_BYTES * 11 / 10);
+    send_messages(&mut harness, "chat", 1);
+}

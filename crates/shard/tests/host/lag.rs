@@ -84,3 +84,15 @@ fn absent_member_count_does_not_depend_on_the_archive() {
     harness.announce_arrival(OFFLINE_PEER.0[0]);
     assert_eq!(harness.describe_group("chat").absent_member_count, 1500);
 }
+
+#[test]
+fn summary_names_an_archived_holder() {
+    let mut harness = Harness::new(PERIOD);
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+    harness.send_text("chat", "x");
+    harness.advance_time(3 * PERIOD);
+    (0..5).for_each(|_| _ = harness.send_text("chat", "x"));
+    assert_eq!(harness.host.statistics().archived_recipients, 1);
+    let holders = harness.describe_group("chat").backlog_holders;
+    assert_eq!(Vec::from_iter(holders.iter().map(|next| (next.peer_id, next.owed_message_count))), [(OFFLINE_PEER, 5)]);
+}

@@ -11,6 +11,7 @@ mod histories;
 mod key_leases;
 mod keys;
 mod lag;
+mod large_groups;
 mod lifetime;
 mod memberships;
 mod operations;

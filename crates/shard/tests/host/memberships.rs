@@ -1,7 +1,10 @@
 //! Ended memberships.
 
 use crate::harness::{DAY, Harness, OFFLINE_PEER, create_send};
+use crate::operations::{CALLER_ID, SECOND};
+use listcast_directory::Change;
 use listcast_group::{ErrorCode, Operation};
+use listcast_wire::PeerId;
 use std::time::Duration;
 
 #[test]
@@ -44,4 +47,37 @@ fn memberships_of_a_peer_that_confirms_nothing_are_bounded() {
         }
         assert_eq!(harness.host.statistics().owed_notices, 1);
     }
+}
+
+#[test]
+fn decommission_undoes_no_later_call() {
+    let peer = OFFLINE_PEER;
+    for (name, operation, expected) in [
+        ("room", Operation::Join { peer: Some(peer) }, (2, vec![CALLER_ID])),
+        ("room", Operation::SetAdmin { peer, is_admin: true }, (1, vec![CALLER_ID, peer])),
+        ("chat", Operation::Create { members: vec![peer], is_open: false }, (1, vec![CALLER_ID])),
+    ] {
+        let mut harness = Harness::new(DAY);
+        harness.announce_change(Change::Decommission { peer_id: peer });
+        // A member repeats a call that has no answer.
+        let call = harness.create_call(name, operation);
+        assert!((0..2).any(|_| harness.complete_call(CALLER_ID.0[0], call.clone()).is_ok()));
+        harness.advance_time(SECOND);
+        let info = harness.describe_group(name);
+        assert_eq!((info.member_count, info.admins), expected);
+    }
+}
+
+#[test]
+fn last_admin_can_join_its_closed_group_after_a_decommission() {
+    const CREATOR: u8 = 2;
+    let (mut harness, peer_id) = (Harness::new(DAY), PeerId([CREATOR; 16]));
+    harness.admit_peer(CREATOR);
+    harness.call_as_peer(CREATOR, "chat", Operation::Create { members: vec![peer_id], is_open: false }).unwrap();
+    harness.announce_change(Change::Decommission { peer_id });
+    harness.advance_time(SECOND);
+    let info = harness.describe_group("chat");
+    assert_eq!((info.member_count, info.admins), (0, vec![peer_id]));
+    harness.announce_arrival(CREATOR);
+    harness.call_as_peer(CREATOR, "chat", Operation::Join { peer: None }).unwrap();
 }

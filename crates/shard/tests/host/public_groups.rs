@@ -46,3 +46,18 @@ fn join_creates_a_deleted_name_after_its_last_sequence_and_grants_nothing_in_a_l
     let info = harness.describe_group("chat");
     assert_eq!((info.admins, info.member_count), (vec![PeerId([OUTSIDER; 16])], 1));
 }
+
+#[test]
+fn unread_count_starts_at_the_last_ack_after_a_leave() {
+    let mut harness = Harness::new(DAY);
+    harness.admit_peer(OUTSIDER);
+    let settings = GroupSettings { history_ms: 3_600_000, is_public: true, ..GroupSettings::default() };
+    harness.create_group("chat", &[PeerId([OUTSIDER; 16])], settings);
+    (0..10).for_each(|_| _ = harness.send_text("chat", "text"));
+    for operation in [create_ack(7), Operation::Leave { peer: None }] {
+        harness.call_as_peer(OUTSIDER, "chat", operation).unwrap();
+    }
+    let result = harness.call_as_peer(OUTSIDER, "chat", Operation::CountUnread(vec![("chat".parse().unwrap(), None)]));
+    let Ok(Response::UnreadCounts(counts)) = result else { panic!("expected counts, got {result:?}") };
+    assert_eq!(counts[0].unread_count, 3);
+}

@@ -167,7 +167,7 @@ fn archived_former_members_retain_only_what_they_are_owed() {
     harness.advance_time(SECOND);
     harness.restart_intact_host();
     assert!(harness.host.statistics().archived_recipients >= 512);
-    assert_eq!(harness.describe_group("chat").retained_message_count, 620);
+    assert_eq!(harness.host.statistics().retained_messages, 620);
     harness.announce_arrival(OFFLINE_PEER.0[0]);
     assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, Vec::from_iter(1..=620));
     harness.call_as_peer(OFFLINE_PEER.0[0], "chat", create_ack(620)).unwrap();

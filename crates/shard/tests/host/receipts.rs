@@ -1,10 +1,10 @@
-//! The receipts of messages whose recipients were removed with all that they were owed.
+//! The receipts of messages whose recipients change, or are removed with all that they were owed.
 
 use crate::harness::{DAY, Harness};
-use crate::operations::{DEVICE, SECOND, create_ack, create_device_call};
+use crate::operations::{CALLER_ID, DEVICE, SECOND, create_absent_peer, create_ack, create_device_call};
 use listcast_directory::Change;
 use listcast_group::device::{DeviceAck, DeviceAction};
-use listcast_group::{ErrorCode, Operation, Response, Sequence};
+use listcast_group::{ErrorCode, GroupSettings, Operation, Response, Sequence};
 use listcast_wire::PeerId;
 
 /// Returns `owed_count` and `acknowledged_count`.
@@ -43,5 +43,29 @@ fn receipts_never_confirm_a_message_that_a_removed_recipient_has_missed() {
             harness.advance_time(30 * SECOND);
             assert_eq!(count_receipts(&mut harness, sequence), expected, "{removal}");
         }
+    }
+}
+
+#[test]
+fn pages_of_receipts_follow_each_change_of_the_recipients() {
+    let mut harness = Harness::new(DAY);
+    let mut expected = Vec::from_iter((0..1000).map(create_absent_peer).chain([CALLER_ID]));
+    harness.create_group("chat", &expected, GroupSettings::default());
+    harness.send_text("chat", "x");
+    let leave = |number| Operation::Leave { peer: Some(create_absent_peer(number)) };
+    for operation in [leave(3), leave(700), Operation::Join { peer: Some(create_absent_peer(2000)) }, create_ack(1)] {
+        expected.retain(|&peer| peer != CALLER_ID || operation != create_ack(1));
+        harness.call_group("chat", operation).unwrap();
+        let (mut pending, mut after) = (Vec::new(), None);
+        while pending.is_empty() || after.is_some() {
+            let operation = Operation::GetReceipts { sequence: 1, after, limit: 300, wait: Default::default() };
+            let Ok(Response::Receipts(page)) = harness.call_group("chat", operation) else {
+                panic!("expected receipts")
+            };
+            assert_eq!((page.owed_count, page.acknowledged_count), (1001, 1001 - expected.len() as u32));
+            pending.extend(page.pending);
+            after = page.next_after;
+        }
+        assert_eq!(pending, expected);
     }
 }

@@ -238,3 +238,18 @@ fn pages_and_counts_cover_exactly_the_readable_messages() {
     });
     harness.assert_readable(crate::harness::CALLER, "state", 0, &[1, 3, 4, 5].map(|index| sequences[index]));
 }
+
+#[test]
+fn retry_of_a_conditional_send_gets_its_sequence_after_many_skips() {
+    let mut harness = Harness::new(DAY);
+    let expected_sequence = harness.send_text("room", "text") + 1;
+    harness.restart_without_marker();
+    let result = harness.send_conditionally("winner", expected_sequence);
+    assert!(matches!(result, Ok(Response::Sent { sequence }) if sequence > expected_sequence), "{result:?}");
+    for _ in 0..10 {
+        harness.restart_without_marker();
+        let sequence = harness.send_text("room", "text");
+        harness.call_group("room", create_ack(sequence)).unwrap();
+    }
+    assert_eq!(harness.send_conditionally("winner", expected_sequence), result);
+}

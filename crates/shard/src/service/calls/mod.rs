@@ -152,6 +152,9 @@ impl Server<'_> {
             {
                 self.request_repetition(received.from, received.call.group.clone())
             }
+            CallStatus::New if self.adds_decommissioned_peer(received.caller, &received.call.operation) => {
+                self.request_repetition(received.from, received.call.group.clone())
+            }
             CallStatus::New if !self.poll_key_removals(received) => return false,
             CallStatus::New => {
                 let Some(row) = self.poll_prerequisites(received) else { return false };

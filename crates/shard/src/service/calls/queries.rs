@@ -119,13 +119,10 @@ impl Server<'_> {
         if let value @ 1.. = self.state.list_archived(name, sequence).len() as u64 {
             return Err(Refusal { reason: TooManyAbsentPeers, value });
         }
-        let was_owed =
-            |next: &&Recipient| next.intervals.iter().any(|next| next.get_overlap(sequence - 1, sequence).is_some());
-        let recipients = group.iter_recipients().filter(was_owed);
-        let owed_count = (recipients.clone().count() + group.count_completed_memberships(sequence)) as u32;
-        let pending = recipients.filter(|next| next.acknowledged.sequence < sequence).map(|next| next.peer).sorted();
-        let acknowledged_count = owed_count - pending.len() as u32;
-        let (pending, has_more) = take_page(pending.filter(|peer| Some(*peer) > after), limit as usize);
+        let [recipient_count, pending_count] = group.count_receipts(sequence);
+        let owed_count = recipient_count + group.count_completed_memberships(sequence) as u32;
+        let acknowledged_count = owed_count - pending_count;
+        let (pending, has_more) = take_page(group.iter_pending_peers(sequence, after), limit as usize);
         let next_after = pending.last().filter(|_| has_more).copied();
         if acknowledged_count < owed_count {
             self.solicit_reports(name, sequence);

@@ -21,7 +21,7 @@ impl Server<'_> {
         let counts = cursors.iter().filter_map(|(name, cursor)| {
             let result = self.find_existing_group(&self.find_own_name(name)?).and_then(|group| {
                 let joined_after = find_read_start(group, *caller, call)?;
-                let cursor = cursor.or_else(|| Some(group.find_member(*caller)?.acknowledged.sequence));
+                let cursor = cursor.or_else(|| Some(group.find_recipient(*caller)?.acknowledged.sequence));
                 let ranges = group.iter_readable(cursor.unwrap_or(0), joined_after);
                 let counts = ranges.map(|range| range.1 - range.0 + 1 - group.iter_deleted(range).count() as u64);
                 Ok((counts.sum(), group.last_sequence))

@@ -22,6 +22,8 @@ const MAX_WAITING_BYTES: usize = 16 << 20;
 const CALL_BYTES: usize = 768;
 /// Beyond this many archived recipients, a purge leaves the former members there. That keeps a deleted group in memory.
 const MAX_PURGE_RESTORE_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 1024, 1);
+/// A summary restores up to this many archived recipients, to name those that hold the backlog.
+const MAX_SUMMARY_RESTORE_COUNT: usize = 4096;
 
 /// The calls with one key take effect in order.
 type QueueKey = (PeerId, GroupName);
@@ -228,6 +230,17 @@ impl Server<'_> {
             Operation::DescribeBacklog => {
                 let locators = have_members_space().then(|| state.list_all_archived(name));
                 Some(locators.filter(|all| all.len() <= MAX_GROUP_MEMBERS).and_then(require_space).unwrap_or_default())
+            }
+            Operation::Describe => {
+                let held_count = state.find_live_group(name).map_or(0, Group::count_held_recipients);
+                let locators = (1..=MAX_SUMMARY_RESTORE_COUNT as u64).contains(&held_count).then(|| {
+                    let mut locators = state.list_all_archived(name);
+                    let has_few = locators.len() <= MAX_SUMMARY_RESTORE_COUNT;
+                    locators.retain(|locator| has_few || locator.is_member());
+                    locators
+                });
+                let locators = locators.filter(|all| all.len() <= MAX_SUMMARY_RESTORE_COUNT).and_then(require_space);
+                Some(locators.filter(|all| !all.is_empty()).unwrap_or_else(|| find_archived(&[*caller])))
             }
             Operation::CountUnread(cursors) => {
                 let names = cursors.iter().filter_map(|(name, _)| self.find_own_name(name));

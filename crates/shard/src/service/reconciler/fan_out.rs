@@ -5,12 +5,14 @@ use super::turn_queue::Process;
 use super::watch::{get_report_timeout, get_size_class, is_behind};
 use crate::outbox::{MulticastSource, ShardOutput};
 use crate::service::Server;
-use crate::state::group::Recipient;
+use crate::state::group::{Group, Recipient};
+use itertools::Itertools;
+use listcast_directory::Directory;
 use listcast_group::delivery::{BehindMask, FanOut, SizeClass};
 use listcast_group::protocol::ToMember;
 use listcast_group::{GroupName, Position, Sequence};
 use listcast_wire::{
-    DestinationSet, DirectoryVersion, Endpoint, Lane, PeerIndex, RelaySeed, Threshold, ThresholdKind, Time,
+    DestinationSet, DirectoryVersion, Endpoint, Lane, PeerId, PeerIndex, RelaySeed, Threshold, ThresholdKind, Time,
 };
 use std::time::Duration;
 
@@ -39,6 +41,16 @@ pub(super) struct Destinations {
     pub unlisted: Vec<Process>,
     behind_mask: BehindMask,
     directory_version: DirectoryVersion,
+    /// The live peers whose membership has changed since the lists were made.
+    changed_processes: Vec<Process>,
+}
+
+impl Destinations {
+    /// Records a change of the membership of `peer`. Returns false if new lists are needed, or cost no more than an update.
+    pub fn record_change(&mut self, directory: &Directory, peer: PeerId, member_count: usize) -> bool {
+        self.changed_processes.extend(directory.find_live_endpoint(&peer).map(|endpoint| (endpoint, peer)));
+        self.directory_version == directory.version() && self.changed_processes.len() <= member_count
+    }
 }
 
 /// Gives a large set the seed with which all multicasts to `name` take the same paths.
@@ -91,7 +103,33 @@ impl Server<'_> {
             unlisted,
             behind_mask,
             directory_version: self.context.directory.version(),
+            changed_processes: Vec::new(),
         }
+    }
+
+    /// Returns the destinations of the message `sequence`, and looks up only the members that have changed since `cached`.
+    fn update_destinations(
+        &self,
+        name: &GroupName,
+        group: &Group,
+        mut cached: Destinations,
+        sequence: Sequence,
+    ) -> Destinations {
+        let mut changed = std::mem::take(&mut cached.changed_processes);
+        if changed.is_empty() {
+            return cached;
+        }
+        changed.sort_unstable_by_key(|(endpoint, _)| endpoint.index);
+        changed.dedup();
+        let members = changed.iter().filter_map(|&(_, peer)| group.find_member(peer));
+        let added = self.list_destinations(name, members, (sequence, sequence));
+        let is_unchanged = |index: &PeerIndex| changed.binary_search_by_key(index, |(next, _)| next.index).is_err();
+        let indexes =
+            cached.listed.indexes().iter().copied().filter(is_unchanged).merge(added.listed.indexes().iter().copied());
+        let listed = DestinationSet::new(cached.listed.version().max(added.listed.version()), indexes.collect());
+        cached.unlisted.retain(|(endpoint, _)| is_unchanged(&endpoint.index));
+        cached.unlisted.extend(added.unlisted);
+        Destinations { listed, ..cached }
     }
 
     /// Must follow the entry of the message `sequence`. Returns what its multicast needs, unless no member is live.
@@ -106,7 +144,10 @@ impl Server<'_> {
         watches.record_change(self.context, name, group, self.log.get_last_index());
         let cached = size_class.is_large().then(|| watches.groups.get_mut(name)?.large_group.as_mut()?.cached.take());
         let cached = cached.flatten().filter(|cached| cached.directory_version == self.context.directory.version());
-        let found = cached.unwrap_or_else(|| self.list_destinations(name, group.iter_members(), (sequence, sequence)));
+        let found = match cached {
+            Some(cached) => self.update_destinations(name, group, cached, sequence),
+            None => self.list_destinations(name, group.iter_members(), (sequence, sequence)),
+        };
         let reconciler = &mut self.service.reconciler;
         found.unlisted.iter().for_each(|&process| reconciler.queue_status(process, name, false));
         let mut fan_out = FanOut {

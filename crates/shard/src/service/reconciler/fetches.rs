@@ -131,11 +131,9 @@ impl Server<'_> {
     /// Returns `None` if `fetch` gets no answer: the disk has yet to show its status, or a multicast brings its messages.
     fn try_start_answer(&mut self, process: Process, fetch: &Fetch) -> Option<()> {
         let (name, status) = (&fetch.report.group, self.find_status(&fetch.report.group, process.1)?);
-        let (after, through) = (
-            fetch.after.max(status.acknowledged.sequence).max(status.expired_through),
-            fetch.through.min(status.last_sequence),
-        );
-        let range = status.intervals.iter().find_map(|interval| interval.get_overlap(after, through));
+        let recipient = self.state.groups.get(name).and_then(|group| group.find_recipient(process.1));
+        let through = fetch.through.min(status.last_sequence);
+        let range = recipient.and_then(|recipient| recipient.iter_owed_ranges(fetch.after, through).next());
         // Saved messages do not yield to an excess of new ones.
         let is_backlog = fetch.is_backlog && !self.service.credit.is_saturated(self.context.now);
         let mut answer = PendingAnswer { process, id: fetch.id, is_backlog, status, other_readers: None };

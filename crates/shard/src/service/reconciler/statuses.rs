@@ -87,7 +87,10 @@ impl Server<'_> {
         let Some(group) = self.state.groups.get(name) else { return drop(watches.groups.remove(name)) };
         watches.record_change(self.context, name, group, self.log.get_last_index());
         if let Some(large_group) = watches.groups.get_mut(name).and_then(|watch| watch.large_group.as_mut()) {
-            large_group.cached = None;
+            let (directory, member_count) = (self.context.directory, group.get_member_count());
+            large_group
+                .cached
+                .take_if(|cached| peer.is_none_or(|peer| !cached.record_change(directory, peer, member_count)));
         }
         let recipients: Vec<&Recipient> = match peer {
             Some(peer) => group.find_recipient(peer).into_iter().collect(),

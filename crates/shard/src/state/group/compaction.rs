@@ -1,6 +1,7 @@
 //! Which messages of a compact group exist: each key's latest value, and the removals and replaced values still owed.
 
-use super::backlog::{SequenceRange, contains_sequence};
+use super::backlog::SequenceRange;
+use super::messages::iter_complement;
 use listcast_group::{MAX_GROUP_KEYS, Sequence};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,9 @@ pub(crate) struct Compaction {
     /// The removals in `latest`.
     #[serde(skip)]
     latest_removals: BTreeSet<Sequence>,
+    /// The replaced messages in `transient`. With it, a trim visits only the messages that it drops.
+    #[serde(skip)]
+    replaced_sequences: BTreeSet<Sequence>,
     /// The total length of the keys in `latest` and `transient`.
     #[serde(skip)]
     key_bytes: usize,
@@ -42,7 +46,17 @@ impl From<StoredCompaction> for Compaction {
     fn from((latest, sizes, transient, byte_count, last_leave_sequence): StoredCompaction) -> Self {
         let latest_removals = latest.values().copied().filter(|sequence| transient.contains_key(sequence)).collect();
         let key_bytes = count_key_bytes(&latest, &transient);
-        Self { latest, sizes, transient, byte_count, last_leave_sequence, latest_removals, key_bytes }
+        let replaced_sequences = transient.iter().filter(|(_, key)| key.is_none()).map(|(&next, _)| next).collect();
+        Self {
+            latest,
+            sizes,
+            transient,
+            byte_count,
+            last_leave_sequence,
+            latest_removals,
+            replaced_sequences,
+            key_bytes,
+        }
     }
 }
 
@@ -122,7 +136,7 @@ impl Compaction {
         self.latest_removals.remove(&sequence);
         self.key_bytes -= key.len() + self.transient.remove(&sequence).flatten().map_or(0, |key| key.len());
         if self.sizes.contains_key(&sequence) && is_kept(sequence) {
-            self.transient.insert(sequence, None);
+            self.keep_replaced_message(sequence);
         } else {
             self.drop_message(sequence);
         }
@@ -140,7 +154,7 @@ impl Compaction {
         self.key_bytes -= replaced_key.map_or(0, |key| key.len());
         match replaced {
             None => _ = self.latest.insert(key.into(), sequence),
-            Some(replaced) if replaced <= self.last_leave_sequence => _ = self.transient.insert(replaced, None),
+            Some(replaced) if replaced <= self.last_leave_sequence => self.keep_replaced_message(replaced),
             Some(replaced) => self.drop_message(replaced),
         }
         if self.latest.len() > MAX_GROUP_KEYS
@@ -152,6 +166,11 @@ impl Compaction {
         }
     }
 
+    fn keep_replaced_message(&mut self, sequence: Sequence) {
+        self.transient.insert(sequence, None);
+        self.replaced_sequences.insert(sequence);
+    }
+
     /// Removes `key`, which has been taken out of `transient`, from `latest`.
     fn forget_removed_key(&mut self, key: String) {
         self.key_bytes -= key.len() * (1 + usize::from(self.latest.remove(&key).is_some()));
@@ -159,21 +178,29 @@ impl Compaction {
 
     /// Drops the values of a deleted group, as soon as they are not owed.
     pub(super) fn clear_values(&mut self) {
-        let values =
-            std::mem::take(&mut self.latest).into_values().filter(|sequence| self.sizes.contains_key(sequence));
-        self.transient.extend(values.map(|sequence| (sequence, None)));
+        for sequence in std::mem::take(&mut self.latest).into_values() {
+            if self.sizes.contains_key(&sequence) {
+                self.keep_replaced_message(sequence);
+            }
+        }
         self.latest_removals.clear();
         self.key_bytes = count_key_bytes(&self.latest, &self.transient);
     }
 
     /// Drops the removals outside `owed`, and the replaced messages that no ended membership is owed.
     pub(super) fn retain_ranges(&mut self, owed: &[SequenceRange], owed_after_leave: &[SequenceRange]) {
-        let is_obsolete = |&sequence: &Sequence, key: &mut Option<String>| {
-            !contains_sequence(if key.is_some() { owed } else { owed_after_leave }, sequence)
-        };
-        for (sequence, key) in self.transient.extract_if(.., is_obsolete).collect::<Vec<_>>() {
-            key.into_iter().for_each(|key| self.forget_removed_key(key));
+        let mut obsolete = Vec::new();
+        for (first, last) in iter_complement(owed).take_while(|_| self.transient.len() > self.replaced_sequences.len())
+        {
+            obsolete.extend(self.transient.range(first..=last).filter(|(_, key)| key.is_some()).map(|(&next, _)| next));
+        }
+        for (first, last) in iter_complement(owed_after_leave).take_while(|_| !self.replaced_sequences.is_empty()) {
+            obsolete.extend(self.replaced_sequences.range(first..=last));
+        }
+        for sequence in obsolete {
+            self.transient.remove(&sequence).flatten().into_iter().for_each(|key| self.forget_removed_key(key));
             self.latest_removals.remove(&sequence);
+            self.replaced_sequences.remove(&sequence);
             self.drop_message(sequence);
         }
     }

@@ -66,7 +66,7 @@ impl Group {
     pub fn has_removed_payloads(&self, recipient: &Recipient, acknowledged: Sequence) -> bool {
         let is_purged = || self.list_purged_ranges(recipient).last().is_some_and(|range| range.1 > acknowledged);
         self.iter_deleted((acknowledged.saturating_add(1), Sequence::MAX)).next().is_some()
-            || (recipient.expired_through > acknowledged && is_purged())
+            || ((recipient.expired_through > acknowledged || recipient.gap_details.is_some()) && is_purged())
     }
 
     /// Returns the tombstones that make room at the limit. The highest stay, so that every list is complete or says that it

@@ -119,6 +119,7 @@ impl Recipient {
             self.progress_clock = self.progress_clock.max(behind_clock);
         }
         self.expired_through = self.expired_through.max(through);
+        self.extend_gap();
         if affects_ended_interval {
             self.record_expiry_clock(header.clock);
         }
@@ -170,6 +171,24 @@ impl Group {
             ranges.map(move |range| (range.0.max(first), range.1.min(last))).filter(|(first, last)| first <= last)
         });
         held_ranges.chain(recent_range)
+    }
+
+    /// Returns whether a held range reaches `last_sequence`, which is the group's last message.
+    pub(super) fn is_held(&self, last_sequence: Sequence) -> bool {
+        let extras = self.get_extras();
+        let may_be_held = extras.hold.as_ref().is_some_and(|hold| hold.get_range().1 >= last_sequence);
+        extras.recent_after.is_some() || (may_be_held && self.iter_held_ranges().any(|(_, last)| last >= last_sequence))
+    }
+
+    pub(super) fn get_held_bucket_count(&self) -> usize {
+        self.get_extras().held_ranges.as_ref().map_or(0, RangeCounts::get_bucket_count)
+    }
+
+    /// Returns an upper bound of the number of archived recipients that are owed a retained message.
+    pub fn count_held_recipients(&self) -> u64 {
+        let Extras { hold, resumed_after, archived_member_count, .. } = self.get_extras();
+        hold.as_ref()
+            .map_or(0, |hold| hold.recipient_count + resumed_after.map_or(0, |_| (*archived_member_count).into()))
     }
 
     /// Returns whether format version 2 has started a hold of former members, which does not know what each is owed.
@@ -437,6 +456,7 @@ impl Group {
         let last_missing =
             (recipient.iter_owed_ranges(0, self.last_sequence).rev()).find_map(|range| self.find_last_missing(range));
         recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
+        recipient.extend_gap();
         if header.is_upgraded() {
             recipient.record_expiry_clock(header.clock);
         }

@@ -15,7 +15,8 @@ const MAX_PURGED_RANGE_COUNT: usize = 1024;
 /// The part of a [`Recipient`] that most lack. It is tagged, so a new field of a recipient belongs here.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct GapDetails {
-    /// The parts of the gap that purges have dropped, in order. The other parts have expired.
+    /// The parts of the gap that purges have dropped, in order. The other parts have expired. A range that follows a
+    /// message which its purge has spared is beyond `expired_through`, and includes the start of each interval that it overlaps.
     #[n(0)]
     purged_ranges: Vec<SequenceRange>,
     /// The last sequences of ended memberships, in order, each with a clock by which the gap had reached it.
@@ -46,10 +47,34 @@ impl Recipient {
         self.gap_details.as_ref().map_or(&[], |details| &details.purged_ranges)
     }
 
-    /// Must precede the purge of the owed messages up to `through`.
-    pub(super) fn record_purge(&mut self, through: Sequence) {
-        let Some(first) = self.get_first_owed(through) else { return };
-        let is_adjacent = self.get_purged_ranges().last().is_some_and(|range| !self.has_gap_within(range.1, first));
+    /// Returns the end of the purged range that includes `sequence`.
+    pub(super) fn find_purge_end(&self, sequence: Sequence) -> Option<Sequence> {
+        let ranges = &self.gap_details.as_ref()?.purged_ranges;
+        let range = ranges.get(ranges.partition_point(|range| range.1 < sequence))?;
+        (range.0 <= sequence).then_some(range.1)
+    }
+
+    /// Returns whether one membership has both `sequence` and a later one. That ends a predecessor only if it is assumed.
+    pub(super) fn has_interval_across(&self, sequence: Sequence) -> bool {
+        self.intervals.iter().any(|next| (next.first_sequence..next.get_last_sequence()).contains(&sequence))
+    }
+
+    /// Raises `expired_through` over the purged ranges that no owed message precedes any longer. Must follow a rise of that
+    /// or of `acknowledged`.
+    pub(super) fn extend_gap(&mut self) {
+        let after = self.expired_through.max(self.acknowledged.sequence);
+        let later_ranges = self.get_purged_ranges().iter().rev().take_while(|range| range.1 > after);
+        let last = later_ranges.map(|range| range.1).find(|&last| self.get_first_owed(last).is_none());
+        let last = last.filter(|&last| self.intervals.iter().any(|next| next.get_overlap(after, last).is_some()));
+        self.expired_through = last.unwrap_or(self.expired_through);
+    }
+
+    /// Records the purge of the owed messages from `first`, which is one of them, up to `through`.
+    pub(super) fn record_purge(&mut self, first: Sequence, through: Sequence) {
+        self.gap_details.iter_mut().for_each(|details| details.purged_ranges.retain(|range| range.0 < first));
+        let is_adjacent = self.get_purged_ranges().last().is_some_and(|range| {
+            !self.has_gap_within(range.1, first - 1) && self.iter_owed_ranges(range.1, first - 1).next().is_none()
+        });
         let ranges = &mut self.gap_details.get_or_insert_default().purged_ranges;
         let first = ranges.pop_if(|_| is_adjacent).map_or(first, |previous| previous.0);
         ranges.reserve_exact(1);

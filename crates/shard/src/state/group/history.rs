@@ -146,10 +146,11 @@ impl Group {
     }
 
     /// Returns the shortest start of [`Self::iter_releasable_history`] that frees `byte_count` bytes, or else all of it. It
-    /// includes up to `slack_bytes` more of its last span.
+    /// includes up to `slack_bytes` more.
     pub fn plan_release(&self, byte_count: u64, slack_bytes: u64, replaced: Option<Sequence>) -> Release {
         let (mut through, mut missing_bytes) = (0, byte_count);
-        for ((first, last), part_bytes) in self.iter_releasable_history(replaced) {
+        let mut parts = self.iter_releasable_history(replaced);
+        while let Some(((first, last), part_bytes)) = parts.next() {
             let count_messages = |bytes: u64| u128::from(bytes) * u128::from(last - first + 1);
             let find_end = |bytes: u64| {
                 let count = count_messages(bytes.min(part_bytes)).div_ceil(part_bytes.max(1).into()) as u64;
@@ -164,7 +165,13 @@ impl Group {
             }
             if missing_bytes <= part_bytes {
                 let slack_count = count_messages(slack_bytes.min(part_bytes)) / u128::from(part_bytes.max(1));
-                return Release { through: last.min(find_end(missing_bytes) + slack_count as u64), byte_count };
+                // Each former member can leave a part of one message, so the slack continues in the later parts.
+                let later_ends = parts.scan(part_bytes - missing_bytes, |extra_bytes, ((_, last), part_bytes)| {
+                    *extra_bytes += part_bytes;
+                    (*extra_bytes <= slack_bytes).then_some(last)
+                });
+                let through = later_ends.last().unwrap_or(last.min(find_end(missing_bytes) + slack_count as u64));
+                return Release { through, byte_count };
             }
             (through, missing_bytes) = (last, missing_bytes - part_bytes);
         }

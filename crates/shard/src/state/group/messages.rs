@@ -1,7 +1,7 @@
 //! Adds, finds and drops a group's messages.
 
+use super::Group;
 use super::backlog::{SequenceRange, contains_sequence};
-use super::{Group, Recipient};
 use crate::state::Header;
 use itertools::Itertools;
 use listcast_group::headers::strip_headers;
@@ -10,7 +10,8 @@ use listcast_group::{MESSAGE_OVERHEAD_BYTES, SendRef, Sequence};
 use listcast_wire::PeerId;
 use smallvec::SmallVec;
 
-/// A trim scans the recipients, so after single acks it runs once per this many recipients for each ack.
+/// A trim scans the recipients and the buckets of the held ranges, so after single acks it runs once per this many of them
+/// for each ack.
 const RECIPIENTS_PER_TRIM: u64 = 256;
 
 type SequenceRanges = SmallVec<[SequenceRange; 2]>;
@@ -51,7 +52,7 @@ impl Group {
     pub(in crate::state) fn add_message(&mut self, stored: StoredMessage, header: &Header) {
         let Message { sequence, sender, ref key, ref payload, .. } = stored.message;
         self.review_dormancy(stored.log_index, header);
-        self.advance_sequence(sequence);
+        self.advance_sequence(sequence, header);
         let mut size = get_retained_size(key.as_deref(), payload);
         let is_removal = || strip_headers(sender, payload).is_empty();
         if let Some(key) = key.as_ref().filter(|_| !self.has_compact_keys(header)) {
@@ -69,7 +70,9 @@ impl Group {
         }
         let follows_boundary =
             self.backlog.get_clock_after(sequence.saturating_sub(2)) < Some(header.span_boundaries.get_last_clock());
-        if follows_boundary || (sequence - 1 == self.get_inherited_sequence() && header.is_upgraded()) {
+        let is_span_ended = self.extras.as_mut().is_some_and(|extras| std::mem::take(&mut extras.is_span_ended));
+        if follows_boundary || is_span_ended || (sequence - 1 == self.get_inherited_sequence() && header.is_upgraded())
+        {
             self.backlog.push_first_message(sequence, size, header.clock);
         } else {
             self.backlog.push_message(sequence, size, header.clock, self.get_max_span_millis(header));
@@ -79,8 +82,7 @@ impl Group {
             self.unstored.reserve_exact(1);
         }
         self.unstored.push_back(stored);
-        let is_held = || self.iter_held_ranges().any(|(_, last)| last >= sequence);
-        if self.members.len() > 0 || is_held() {
+        if self.members.len() > 0 || self.is_held(sequence) {
             return;
         }
         // No ack will follow.
@@ -237,7 +239,8 @@ impl Group {
     }
 
     pub(in crate::state) fn trim_if_due(&mut self, header: &Header) {
-        if u64::from(self.untrimmed_count) * RECIPIENTS_PER_TRIM >= self.get_sizes().recipient_count {
+        let bucket_count = if header.has_version_6_rules() { self.get_held_bucket_count() as u64 } else { 0 };
+        if u64::from(self.untrimmed_count) * RECIPIENTS_PER_TRIM >= self.get_sizes().recipient_count + bucket_count {
             self.trim_messages(header);
         }
     }
@@ -248,16 +251,20 @@ impl Group {
     }
 
     /// Drops the backlog and the history. The values of a compact group stay, because members that are not behind have them.
-    /// A recipient that is owed a message up to `kept_through` loses nothing, because a gap can only precede its messages.
+    /// The messages up to `kept_through` stay owed. Before protocol version 6, their recipients lost no later one either.
     /// The archived recipients must have been restored unless the purge can be deferred for them.
     pub(in crate::state) fn purge_messages(&mut self, kept_through: Sequence, index: u64, header: &Header) {
         let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
-        let is_owed = |recipient: &&mut Recipient| recipient.get_first_owed(last_sequence) > Some(kept_through);
-        for recipient in self.members.iter_mut().chain(extras.former_members.iter_mut()).filter(is_owed) {
-            if header.is_upgraded() {
-                recipient.record_purge(last_sequence);
+        for recipient in self.members.iter_mut().chain(extras.former_members.iter_mut()) {
+            let Some((first, _)) = recipient.iter_owed_ranges(kept_through, last_sequence).next() else { continue };
+            if recipient.get_first_owed(kept_through).is_none() {
+                recipient.expire_messages(last_sequence, header.clock, header);
+            } else if !header.has_version_6_rules() || recipient.has_interval_across(kept_through) {
+                continue;
             }
-            recipient.expire_messages(last_sequence, header.clock, header);
+            if header.is_upgraded() {
+                recipient.record_purge(first, last_sequence);
+            }
         }
         extras.recent_after = None;
         if header.is_upgraded() {

@@ -17,6 +17,7 @@ mod predecessor;
 mod prefetch;
 mod purges;
 mod range_counts;
+mod receipts;
 mod recipient;
 mod recipient_codec;
 mod retained_values;
@@ -48,6 +49,9 @@ use std::sync::LazyLock;
 
 /// Receipts count this many ended memberships whose peers have acknowledged everything.
 const MAX_COMPLETED_MEMBERSHIP_COUNT: usize = 1024;
+
+/// Joins and leaves end a span while the backlog has fewer than this many per former member in memory or held bucket.
+const SPANS_PER_FORMER_MEMBER: usize = 4;
 
 static DEFAULT_EXTRAS: LazyLock<Extras> = LazyLock::new(Extras::default);
 
@@ -130,6 +134,9 @@ struct Extras {
     /// The size of each current retained value that is in a span of the backlog.
     #[cbor(n(22), with = "as_positional", default)]
     spanned_values: BTreeMap<Sequence, u32>,
+    /// Whether the next message starts a span, because a membership has started or ended since the last one.
+    #[cbor(n(23), default)]
+    is_span_ended: bool,
 }
 
 /// What a group adds to its shard's totals.
@@ -350,14 +357,14 @@ impl Group {
         self.members.remove(key).or_else(|| self.extras.as_mut()?.former_members.remove(key))
     }
 
-    /// Brings `recipients` back to memory. A trim scans all recipients, so a large group leaves it to its next review
-    /// unless the archive retains less afterwards.
+    /// Brings `recipients` back to memory. A trim scans all recipients, so a large group leaves it to its next review.
+    /// Before protocol version 6, it did so only if the archive retained as much afterwards.
     pub(super) fn restore_recipients(&mut self, recipients: impl Iterator<Item = ArchivedRecipient>, header: &Header) {
         let get_hold = |group: &Self| (group.get_extras().hold.is_some(), Vec::from_iter(group.iter_held_ranges()));
-        let old_hold = get_hold(self);
+        let old_hold = (!header.has_version_6_rules()).then(|| get_hold(self));
         recipients.for_each(|archived| self.restore_recipient(archived, header));
         self.untrimmed_count = self.untrimmed_count.max(1);
-        if header.is_upgraded() && get_hold(self) == old_hold {
+        if header.is_upgraded() && old_hold.is_none_or(|old_hold| get_hold(self) == old_hold) {
             self.trim_if_due(header)
         } else {
             self.trim_messages(header)
@@ -430,6 +437,16 @@ impl Group {
         }
     }
 
+    /// Must follow a join or a leave. A part of a span counts with the span's mean size, so the messages of many former
+    /// members would otherwise count with the sizes of those between them.
+    pub(super) fn end_span(&mut self, header: &Header) {
+        let max_count = SPANS_PER_FORMER_MEMBER * (self.get_former_member_count() + self.get_held_bucket_count());
+        if header.has_version_6_rules() && !self.is_compact && (1..max_count).contains(&self.backlog.get_spans().len())
+        {
+            self.extras.get_or_insert_default().is_span_ended = true;
+        }
+    }
+
     fn end_membership(&mut self, mut member: Recipient, index: u64) {
         let (last_sequence, extras) = (self.last_sequence, self.extras.get_or_insert_default());
         member.intervals.last_mut().expect("a member has an open interval").close(last_sequence, index);
@@ -447,6 +464,7 @@ impl Group {
         let Some(recipient) = self.find_recipient_mut(peer).filter(|next| !next.intervals.is_empty()) else { return };
         let position = position.min(get_head_position(&recipient.intervals, last_sequence)).max(recipient.acknowledged);
         (recipient.acknowledged, recipient.progress_clock) = (position, clock);
+        recipient.extend_gap();
         recipient.trim_gap_details();
         let is_completed = |next: &&Interval| next.get_leave_position().is_some_and(|leave| leave <= position);
         let completed: Vec<Interval> = recipient.intervals.iter().take_while(is_completed).copied().collect();

@@ -106,8 +106,8 @@ impl Group {
             let last_expired = recipient.iter_owed_ranges(0, expired_through).next_back();
             recipient.expired_through = last_expired.map_or(recipient.expired_through, |range| range.1);
             let last_purged = recipient.iter_owed_ranges(0, last).next_back();
-            if let Some((_, last_purged)) = last_purged {
-                recipient.record_purge(last);
+            if let Some((first_purged, (_, last_purged))) = recipient.get_first_owed(last).zip(last_purged) {
+                recipient.record_purge(first_purged, last);
                 recipient.expired_through = last_purged;
                 recipient.progress_clock = recipient.progress_clock.max(purge.clock.min(header.clock));
             }

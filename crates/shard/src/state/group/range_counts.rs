@@ -25,6 +25,10 @@ struct Bucket {
 pub(super) struct RangeCounts(BTreeMap<Sequence, Bucket>);
 
 impl RangeCounts {
+    pub fn get_bucket_count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Returns the key of the bucket that has `sequence`, or else of a new one.
     fn find_key(&self, sequence: Sequence) -> Sequence {
         let previous = self.0.range(..=sequence).next_back();

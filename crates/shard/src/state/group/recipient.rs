@@ -49,6 +49,7 @@ fn has_sequence_after(interval: &Interval, after: Sequence) -> bool {
 
 impl Keyed for Recipient {
     type Key = u128;
+    type Summary = super::receipts::ReceiptSteps;
 
     fn get_key(&self) -> u128 {
         get_sort_key(self.peer)
@@ -105,7 +106,10 @@ impl Recipient {
         through: Sequence,
     ) -> impl DoubleEndedIterator<Item = (Sequence, Sequence)> {
         let after = after.max(self.acknowledged.sequence).max(self.expired_through);
-        self.intervals.iter().filter_map(move |interval| interval.get_overlap(after, through))
+        self.intervals.iter().filter_map(move |interval| {
+            let range = interval.get_overlap(after, through)?;
+            self.find_purge_end(range.0).map_or(Some(range), |last_purged| interval.get_overlap(last_purged, through))
+        })
     }
 
     pub fn get_first_owed(&self, through: Sequence) -> Option<Sequence> {

@@ -8,7 +8,8 @@ use super::backlog::SequenceRange;
 use crate::state::Header;
 use listcast_group::Sequence;
 
-/// A group remembers this many skips, and each earlier one that precedes a retained message.
+/// A group remembers this many skips, and each earlier one that precedes a retained message or may precede the
+/// message of an unexpired idempotency key.
 const RECENT_SKIP_COUNT: usize = 8;
 
 impl Group {
@@ -18,11 +19,17 @@ impl Group {
     }
 
     /// Sets `last_sequence` for the message `sequence`.
-    pub(super) fn advance_sequence(&mut self, sequence: Sequence) {
+    pub(super) fn advance_sequence(&mut self, sequence: Sequence, header: &Header) {
         if sequence > self.last_sequence + 1 {
             let first_retained = self.backlog.get_spans_after(0).first().map_or(Sequence::MAX, |span| span.first);
             let old_ranges = &self.skipped_ranges[..self.skipped_ranges.len().saturating_sub(RECENT_SKIP_COUNT - 1)];
-            let obsolete_count = old_ranges.partition_point(|range| range.1 + 1 < first_retained);
+            // A range ends at the log's index of its skip, so the entry of the next message precedes the next range's end.
+            let ranges = old_ranges.iter().zip(self.skipped_ranges.iter().skip(1));
+            let obsolete_ranges = ranges.take_while(|(range, next_range)| {
+                range.1 + 1 < first_retained
+                    && !(header.has_version_6_rules() && self.has_key_rows((range.1, next_range.1)))
+            });
+            let obsolete_count = obsolete_ranges.count();
             self.skipped_ranges =
                 [&self.skipped_ranges[obsolete_count..], &[(self.last_sequence + 1, sequence - 1)]].concat().into();
         }

@@ -1,0 +1,143 @@
+//! An operation costs what it changes, whatever the size of its group. The tests compare the CPU times of their thread.
+
+use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, OFFLINE_PEER, create_send};
+use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
+use listcast_group::protocol::ToMember;
+use listcast_group::{CreateOptions, GroupSettings, GroupUpdate, Operation, SendOptions};
+use listcast_shard::ShardOutput;
+use listcast_wire::PeerId;
+use rustix::time::{ClockId, clock_gettime};
+use std::time::Duration;
+
+const SMALL_COUNT: u64 = 300;
+/// The measured work takes over 50 times as long in a large group if it visits all of that.
+const MAX_TIME_RATIO: u32 = 10;
+
+fn measure_cpu_time(run: impl FnOnce()) -> Duration {
+    let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let start_time = read_clock();
+    run();
+    read_clock() - start_time
+}
+
+/// Asserts that `measure` returns a similar time for a group of `large_count` items as for a small one.
+fn assert_time_is_independent(large_count: u64, measure: impl Fn(u64) -> Duration) {
+    let [small_time, large_time] = [SMALL_COUNT, large_count].map(measure);
+    assert!(
+        large_time < MAX_TIME_RATIO * small_time,
+        "{large_time:?} with {large_count} items, {small_time:?} without"
+    );
+}
+
+fn create_compact_group(members: Vec<PeerId>) -> Harness {
+    let (mut harness, options) = (Harness::new(DAY), CreateOptions { is_compact: true, ..CreateOptions::default() });
+    harness.call_group("chat", Operation::CreateWithOptions { members, options: options.into() }).unwrap();
+    harness
+}
+
+fn create_key_options(number: u64) -> SendOptions {
+    SendOptions { key: Some(number.to_string()), ..SendOptions::default() }
+}
+
+fn create_group_with_offline_members(member_count: u64) -> Harness {
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &Vec::from_iter((0..member_count).map(create_absent_peer)), GroupSettings::default());
+    (0..500).for_each(|_| _ = harness.send_text("chat", "x"));
+    harness
+}
+
+#[test]
+fn ack_visits_no_removal_that_an_offline_member_is_owed() {
+    assert_time_is_independent(100_000, |removal_count| {
+        let mut harness = create_compact_group(vec![CALLER_ID, OFFLINE_PEER]);
+        for number in 0..removal_count {
+            harness.call_group("chat", create_text_send("", create_key_options(number))).unwrap();
+        }
+        measure_cpu_time(|| {
+            (1..=SMALL_COUNT).for_each(|next| _ = harness.call_group("chat", create_ack(next)).unwrap())
+        })
+    });
+}
+
+#[test]
+fn last_leave_removes_its_leased_keys_in_linear_time() {
+    const KEY_COUNT: u64 = 50_000;
+    let mut harness = create_compact_group(vec![CALLER_ID]);
+    let send_time = measure_cpu_time(|| {
+        for options in (0..KEY_COUNT).map(create_key_options) {
+            harness.call_group("chat", Operation::SendLeased { payload: "x".into(), options: options.into() }).unwrap();
+        }
+    });
+    let removal_time = measure_cpu_time(|| {
+        harness.call_group("chat", Operation::Leave { peer: None }).unwrap();
+        harness.advance_time(10 * SECOND);
+    });
+    assert_eq!(harness.describe_group("chat").last_sequence, 2 * KEY_COUNT);
+    assert!(removal_time < 3 * send_time, "the sends took {send_time:?}, and their removals {removal_time:?}");
+}
+
+#[test]
+fn poll_of_receipts_visits_no_unchanged_member() {
+    assert_time_is_independent(50_000, |member_count| {
+        let mut harness = create_group_with_offline_members(member_count);
+        let mut poll_receipts = |sequence| {
+            let operation = Operation::GetReceipts { sequence, after: None, limit: 10, wait: Default::default() };
+            harness.call_group("chat", operation).unwrap();
+        };
+        poll_receipts(1);
+        measure_cpu_time(|| (1..=500).for_each(poll_receipts))
+    });
+}
+
+#[test]
+fn send_after_a_join_looks_up_no_other_member() {
+    assert_time_is_independent(100_000, |member_count| {
+        let mut harness = create_group_with_offline_members(member_count);
+        measure_cpu_time(|| {
+            for operation in (0..250).flat_map(|_| [Operation::Join { peer: None }, Operation::Leave { peer: None }]) {
+                harness.call_group("chat", operation).unwrap();
+                harness.send_text("chat", "x");
+            }
+        })
+    });
+}
+
+#[test]
+fn destinations_of_a_large_group_follow_joins_and_leaves() {
+    let mut harness = Harness::create_large_group();
+    harness.admit_peer(LARGE_GROUP_PEERS.end);
+    let mut expected = Vec::from_iter([CALLER].into_iter().chain(LARGE_GROUP_PEERS).map(u32::from));
+    for (number, is_member) in [(10, true), (LARGE_GROUP_PEERS.end, true), (50, false), (LARGE_GROUP_PEERS.end, false)]
+    {
+        let peer = Some(PeerId([number; 16]));
+        harness.run_call(if is_member { Operation::Join { peer } } else { Operation::Leave { peer } }, None).unwrap();
+        expected.retain(|&index| index != number.into());
+        expected.extend(is_member.then_some(u32::from(number)));
+        expected.sort_unstable();
+        harness.run_call(create_send(), None).unwrap();
+        let destinations = harness.outputs.iter().find_map(|output| match output {
+            ShardOutput::ToMember { message: ToMember::Reply { fan_out, .. }, .. } => {
+                Some(&fan_out.as_ref()?.destinations)
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(destinations.unwrap().indexes().iter().map(|index| index.0)), expected);
+    }
+}
+
+#[test]
+fn sends_at_max_bytes_share_one_scan_of_the_former_members() {
+    assert_time_is_independent(30_000, |former_count| {
+        let mut harness = Harness::new(DAY);
+        harness.create_group("chat", &[], GroupSettings { history_ms: 3_600_000, ..GroupSettings::default() });
+        for peer in (0..former_count).map(create_absent_peer).map(Some) {
+            for operation in [Operation::Join { peer }, Operation::Leave { peer }] {
+                harness.call_group("chat", operation).unwrap();
+                harness.send_text("chat", "x");
+            }
+        }
+        let max_bytes = Some(Some(harness.describe_group("chat").retained_bytes));
+        harness.call_group("chat", Operation::Update(GroupUpdate { max_bytes, ..GroupUpdate::default() })).unwrap();
+        measure_cpu_time(|| (0..2000).for_each(|_| _ = harness.send_text("chat", "x")))
+    });
+}

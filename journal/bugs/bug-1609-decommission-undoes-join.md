@@ -1,0 +1,13 @@
+# 1609: A join that followed a decommission was acknowledged, and then undone
+
+**Found by.** A tester, which was a model.
+
+**How it showed.** An admin added a peer right after its decommission had returned. The peer got `long_absence`, and no later message.
+
+**Cause.** A shard delays the scan that removes decommissioned peers, by 20 ms to seconds, and decided joins meanwhile.
+
+**Fix.** While a peer's removal is pending, the primary has each call repeated that would make it a member or an admin.
+
+**Cost.** Such a call waits for the scan. The primary can apply the rule only once its directory has the decommission. A primary that is cut off from the controllers, but still has its replicas, could therefore accept a join and undo it later. Closing that would make the command wait for every shard, also for those whose recovery needs the decommission.
+
+**Test.** `decommission_undoes_no_later_call` in crates/shard/tests/host/memberships.rs.
