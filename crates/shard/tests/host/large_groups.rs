@@ -141,3 +141,34 @@ fn sends_at_max_bytes_share_one_scan_of_the_former_members() {
         measure_cpu_time(|| (0..2000).for_each(|_| _ = harness.send_text("chat", "x")))
     });
 }
+
+#[test]
+fn archived_former_members_of_a_compact_group_keep_only_their_own_replaced_values() {
+    const FORMER_COUNT: u64 = 1024;
+    let mut harness = create_compact_group(vec![create_absent_peer(FORMER_COUNT)]);
+    let send_value = |harness: &mut Harness, number| {
+        harness.call_group("chat", create_text_send("x", create_key_options(number))).unwrap();
+    };
+    // The open range of an archived member covers all later messages.
+    send_value(&mut harness, 0);
+    harness.advance_time(2 * DAY);
+    assert_eq!(harness.host.statistics().archived_recipients, 1);
+    for number in 0..FORMER_COUNT {
+        let peer = Some(if number == 5 { OFFLINE_PEER } else { create_absent_peer(number) });
+        send_value(&mut harness, 0);
+        harness.call_group("chat", Operation::Join { peer }).unwrap();
+        send_value(&mut harness, 1);
+        harness.call_group("chat", Operation::Leave { peer }).unwrap();
+    }
+    harness.advance_time(SECOND);
+    harness.restart_intact_host();
+    let statistics = harness.host.statistics();
+    assert_eq!((statistics.archived_recipients, statistics.retained_messages), (FORMER_COUNT + 1, FORMER_COUNT + 1));
+    harness.announce_arrival(OFFLINE_PEER.0[0]);
+    assert_eq!(harness.fetch_backlog(OFFLINE_PEER.0[0], "chat").1, [13]);
+    harness.call_as_peer(OFFLINE_PEER.0[0], "chat", create_ack(13)).unwrap();
+    harness.advance_time(SECOND);
+    assert_eq!(harness.host.statistics().retained_messages, FORMER_COUNT);
+    harness.advance_time(2 * DAY);
+    assert_eq!(harness.host.statistics().retained_messages, 2);
+}

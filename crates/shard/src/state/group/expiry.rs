@@ -67,7 +67,7 @@ impl Extras {
     /// Returns the hold, which `empty` starts if there is none, after making it retain `ranges`.
     fn extend_hold(&mut self, empty: Hold, ranges: impl Iterator<Item = SequenceRange>, header: &Header) -> &mut Hold {
         if self.hold.is_none() {
-            self.held_ranges = header.is_upgraded().then(RangeCounts::default);
+            (self.held_ranges, self.held_ended_ranges) = (header.is_upgraded().then(RangeCounts::default), None);
         }
         let hold = self.hold.get_or_insert(empty);
         if let Some(held_ranges) = &mut self.held_ranges {
@@ -100,6 +100,7 @@ impl Extras {
     pub(super) fn truncate_hold(&mut self, through: Sequence) {
         self.resumed_after = None;
         self.held_ranges.iter_mut().for_each(|ranges| ranges.truncate_ranges(through));
+        self.held_ended_ranges.iter_mut().for_each(|(_, ranges)| ranges.truncate_ranges(through));
         let last_held = self.held_ranges.iter().flat_map(RangeCounts::iter_union).last().map_or(0, |range| range.1);
         self.hold.take_if(|hold| {
             (hold.last_sequence, hold.progress_clock) = (last_held, None);
@@ -109,6 +110,10 @@ impl Extras {
 }
 
 impl Recipient {
+    fn iter_ended_ranges(&self) -> impl Iterator<Item = SequenceRange> {
+        self.iter_owed_ranges(0, Sequence::MAX).filter(|&(_, last)| last < Sequence::MAX)
+    }
+
     /// No message after `through` is older than `behind_clock`.
     pub(super) fn expire_messages(&mut self, through: Sequence, behind_clock: ClockMillis, header: &Header) {
         let affects_ended_interval = header.is_upgraded()
@@ -171,6 +176,14 @@ impl Group {
             ranges.map(move |range| (range.0.max(first), range.1.min(last))).filter(|(first, last)| first <= last)
         });
         held_ranges.chain(recent_range)
+    }
+
+    /// Returns the part of [`Self::iter_held_ranges`] in which replaced values are retained.
+    pub(super) fn iter_held_ended_ranges(&self) -> impl Iterator<Item = SequenceRange> {
+        let Extras { hold, held_ended_ranges, .. } = self.get_extras();
+        hold.iter().zip(held_ended_ranges).flat_map(|(hold, (_, ranges))| {
+            ranges.iter_union().map(|(first, last)| (first.max(hold.after.saturating_add(1)), last))
+        })
     }
 
     /// Returns whether a held range reaches `last_sequence`, which is the group's last message.
@@ -346,9 +359,11 @@ impl Group {
             let mut ranges = recipient.iter_owed_ranges(0, Sequence::MAX);
             self.is_compact || ranges.any(|(first, last)| compaction.sizes.range(first..=last).next().is_some())
         };
-        if first_range.is_some_and(|(_, last)| last < Sequence::MAX) && self.get_compaction().is_some_and(is_owed_keyed)
+        if !header.has_version_6_rules()
+            && first_range.is_some_and(|(_, last)| last < Sequence::MAX)
+            && self.get_compaction().is_some_and(is_owed_keyed)
         {
-            // The hold does not retain the replaced values that an ended membership is owed.
+            // An earlier release's hold does not retain the replaced values that an ended membership is owed.
             return false;
         }
         if recipient.get_open_interval().is_some() {
@@ -384,6 +399,7 @@ impl Group {
         let recipient = self.remove_recipient(peer)?;
         let is_member = recipient.get_open_interval().is_some();
         let is_dormant = is_member && self.is_dormant(absent_clock, header);
+        let has_compact_keys = self.get_compaction().is_some_and(|compaction| !compaction.sizes.is_empty());
         let (extras, mut hold_id) = (self.extras.get_or_insert_default(), 0);
         let last_sequence = if is_member { 0 } else { recipient.get_last_sequence() };
         extras.archived_member_count = extras.archived_member_count.saturating_add(is_member.into());
@@ -401,6 +417,13 @@ impl Group {
             hold.progress_clock = hold.progress_clock.max(is_member.then_some(absent_clock));
             hold.recipient_count = hold.recipient_count.saturating_add(1);
             hold_id = if header.is_upgraded() { index } else { hold.id };
+            let obsolete_through = hold.after;
+            for range in recipient.iter_ended_ranges().filter(|_| header.has_version_6_rules()) {
+                if has_compact_keys || extras.held_ended_ranges.is_some() {
+                    let (_, ranges) = extras.held_ended_ranges.get_or_insert_with(|| (index, RangeCounts::default()));
+                    ranges.insert_range(range, obsolete_through, true);
+                }
+            }
         }
         let purged_through = extras.purged_through;
         if is_dormant {
@@ -448,10 +471,15 @@ impl Group {
             self.last_sequence = self.last_sequence.max(last_sequence);
         }
         if !self.apply_deferred_purge(&mut recipient, hold_id, header)
-            && let Some(Extras { hold: Some(hold), held_ranges: Some(held_ranges), .. }) = self.extras.as_deref_mut()
+            && let Some(Extras { hold: Some(hold), held_ranges, held_ended_ranges, .. }) = self.extras.as_deref_mut()
             && hold.id <= hold_id
         {
-            recipient.iter_owed_ranges(0, Sequence::MAX).for_each(|range| held_ranges.remove_range(range));
+            if let Some(ranges) = held_ranges {
+                recipient.iter_owed_ranges(0, Sequence::MAX).for_each(|range| ranges.remove_range(range));
+            }
+            if let Some((_, ranges)) = held_ended_ranges.as_mut().filter(|(first_index, _)| *first_index <= hold_id) {
+                recipient.iter_ended_ranges().for_each(|range| ranges.remove_range(range));
+            }
         }
         let last_missing =
             (recipient.iter_owed_ranges(0, self.last_sequence).rev()).find_map(|range| self.find_last_missing(range));

@@ -160,7 +160,7 @@ impl Group {
         }
     }
 
-    /// Returns whether a recipient in memory is owed `sequence` for an ended membership. It scans the recipients.
+    /// Returns whether a recipient is owed `sequence` for an ended membership. It scans the recipients.
     pub fn is_owed_after_leave(&self, sequence: Sequence) -> bool {
         contains_sequence(&self.compute_owed_ranges().1, sequence)
     }
@@ -189,10 +189,10 @@ impl Group {
         std::mem::take(&mut self.unstored).into_iter()
     }
 
-    /// Returns the ranges that the recipients in memory and in the archive are owed, and the part of them that belongs
-    /// to ended memberships in memory.
+    /// Returns the ranges that the recipients in memory and in the archive are owed, and the part of them that retains
+    /// replaced values, because it belongs to ended memberships.
     pub(super) fn compute_owed_ranges(&self) -> (SequenceRanges, SequenceRanges) {
-        let (mut first_open, mut ended) = (Sequence::MAX, SequenceRanges::new());
+        let (mut first_open, mut ended) = (Sequence::MAX, SequenceRanges::from_iter(self.iter_held_ended_ranges()));
         for range in self.iter_recipients().flat_map(|next| next.iter_owed_ranges(0, Sequence::MAX)) {
             match range {
                 (first, Sequence::MAX) => first_open = first_open.min(first),
@@ -222,6 +222,7 @@ impl Group {
                 compaction.sizes.is_empty() && extras.spanned_values.is_empty()
             });
             extras.held_ranges.take_if(|_| extras.hold.is_none());
+            extras.held_ended_ranges.take_if(|_| extras.hold.is_none());
             self.update_predecessor();
             self.trim_tombstones(&retained, header);
         }

@@ -137,6 +137,10 @@ struct Extras {
     /// Whether the next message starts a span, because a membership has started or ended since the last one.
     #[cbor(n(23), default)]
     is_span_ended: bool,
+    /// The index of the first entry that has added an ended membership with compact keys to `hold`, and the ranges of the
+    /// ended memberships that were added from then on. Only those retain replaced values.
+    #[cbor(n(24), with = "as_positional", default)]
+    held_ended_ranges: Option<(u64, range_counts::RangeCounts)>,
 }
 
 /// What a group adds to its shard's totals.
