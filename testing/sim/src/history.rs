@@ -60,7 +60,10 @@ pub enum Action {
         is_operator: bool,
     },
     /// The effect on one group of an operator's decommission of [`Call::peer`]. Its result is always unknown.
-    Decommission,
+    Decommission {
+        /// Before protocol version 6, a group's last admin loses its role.
+        ends_last_admin_role: bool,
+    },
 }
 
 impl Action {

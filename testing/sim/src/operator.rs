@@ -90,13 +90,12 @@ impl Simulation {
     pub(crate) fn record_decommission(&mut self, peer: PeerNumber) {
         let start = self.history.create_stamp(self.cluster.now);
         let attempt = Attempt { start, deadline: start.time, end: Some((start, CallResult::Unknown)) };
+        let has_version_6 = self.find_newest_directory().is_some_and(|directory| directory.is_version_6_active());
         for group in 0..self.cluster.configuration.group_count {
-            self.history.calls.push(Call {
-                peer,
-                group,
-                action: Action::Decommission,
-                attempts: vec![attempt.clone()],
-            });
+            for ends_last_admin_role in [false].into_iter().chain((!has_version_6).then_some(true)) {
+                let action = Action::Decommission { ends_last_admin_role };
+                self.history.calls.push(Call { peer, group, action, attempts: vec![attempt.clone()] });
+            }
         }
         self.cluster.machines[peer].is_decommissioned = true;
         self.history.decommissions.insert(peer, start);

@@ -247,7 +247,7 @@ impl Simulation {
                 Operation::GetReceipts { sequence, after: None, limit: 100, wait }
             }
             Action::Purge { .. } => Operation::Purge,
-            Action::Decommission => panic!("a decommission is no call: use Simulation::decommission_peer"),
+            Action::Decommission { .. } => panic!("a decommission is no call: use Simulation::decommission_peer"),
         }
     }
 

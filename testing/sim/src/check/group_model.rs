@@ -35,7 +35,7 @@ impl ObservedBoundaries {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct GroupModel {
     exists: bool,
-    /// The last creator, unless that peer is decommissioned.
+    /// The last creator, unless that peer was decommissioned before protocol version 6.
     admin: Option<PeerNumber>,
     /// The last sequence of the deleted groups of this name, whose messages may still be retained.
     pub inherited_sequence: Sequence,
@@ -60,7 +60,7 @@ impl GroupModel {
     pub fn find_denial(&self, call: &Call) -> Option<ErrorCode> {
         match call.action {
             _ if self.exists => {}
-            Action::Create { .. } | Action::Decommission => return None,
+            Action::Create { .. } | Action::Decommission { .. } => return None,
             // A deleted group can be purged while it retains a message or a key, which only the result shows.
             Action::Purge { is_operator }
                 if (self.last_sequence > self.purged_sequence || (is_operator && self.may_have_keys))
@@ -136,9 +136,9 @@ impl GroupModel {
                 self.may_have_keys &= self.exists || !is_operator;
                 Response::Purged { last_sequence }
             }
-            Action::Decommission => {
+            &Action::Decommission { ends_last_admin_role } => {
                 self.members.remove(&call.peer);
-                self.admin.take_if(|admin| *admin == call.peer);
+                self.admin.take_if(|admin| ends_last_admin_role && *admin == call.peer);
                 return true;
             }
         };

@@ -128,7 +128,7 @@ fn is_call_ordered(earlier: &Call, later: &Call) -> bool {
     let are_both_writes = !is_read_only(earlier) && !is_read_only(later);
     // A read, or an attempt that was repeated, may be evaluated after a later call that changed nothing.
     let is_evaluated_once = !earlier.action.is_read() && earlier.attempts.len() == 1 && earlier.get_end().is_some();
-    let is_by_operator = earlier.action == Action::Decommission || later.action == Action::Decommission;
+    let is_by_operator = [earlier, later].iter().any(|call| matches!(call.action, Action::Decommission { .. }));
     earlier.peer == later.peer && !is_by_operator && (are_both_writes || is_evaluated_once)
 }
 
@@ -307,7 +307,7 @@ impl Search<'_> {
             }
             let mut decided = &state.decided | &step.superseded;
             // The operator repeats a decommission, so it can also undo a concurrent join.
-            decided.set(index, step.call.action != Action::Decommission);
+            decided.set(index, !matches!(step.call.action, Action::Decommission { .. }));
             if is_read_only(step.call) {
                 return vec![State { decided, model }];
             }
