@@ -3,7 +3,7 @@
 use crate::state::ApiState;
 use listcast_auth::create_unauthorized_error;
 use listcast_connection::TokenGrant;
-use listcast_directory::{ClusterToken, TokenId};
+use listcast_directory::{ClusterToken, Tenancy, TokenId};
 use listcast_group::OperationError;
 use listcast_node::read_unix_time_ms;
 use std::collections::HashMap;
@@ -16,6 +16,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A restore may use an ID again, but not with the same stored key.
 type GrantTable = HashMap<(TokenId, [u8; 32]), Arc<TokenGrant>>;
+type TenancyResult = Result<Arc<Tenancy>, OperationError>;
 
 /// The tokens that a request or a connection has used since the last check, or still uses.
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub(crate) struct Grants {
     table: Mutex<GrantTable>,
     /// A node without such tokens does not wake up for checks.
     insertion: Notify,
+    /// The start and the result of the last question to the controllers. Clients that have yet to authenticate share it.
+    last_query: tokio::sync::Mutex<Option<(Instant, TenancyResult)>>,
 }
 
 impl Grants {
@@ -39,14 +42,28 @@ impl Grants {
     }
 }
 
+/// Returns a tenancy that has the token `id`, if that was valid at the time of the call.
+async fn find_tenancy(state: &ApiState, id: TokenId) -> TenancyResult {
+    // An ID is a revision, so this waits for a token that has just been created through another node.
+    let (call_time, tenancy) = (Instant::now(), state.node.get_tenancy(id).await?);
+    if tenancy.revision() >= id {
+        return Ok(tenancy);
+    }
+    // Only the controllers know whether the token is wrong, or this node is cut off.
+    let mut last_query = state.grants.last_query.lock().await;
+    match &*last_query {
+        Some((start_time, result)) if *start_time >= call_time => result.clone(),
+        _ => last_query.insert((Instant::now(), state.node.get_current_tenancy().await)).1.clone(),
+    }
+}
+
 /// Checks `authorization`, which claims to have the token `id`. Returns the grant, and the value of the proof header.
 pub(crate) async fn authenticate_token(
     state: &ApiState,
     id: TokenId,
     authorization: &str,
 ) -> Result<(Arc<TokenGrant>, Option<String>), OperationError> {
-    // An ID is a revision, so this waits for a token that has just been created through another node.
-    let token = state.node.get_tenancy(id).await?.tokens().get(&id).copied();
+    let token = find_tenancy(state, id).await?.tokens().get(&id).copied();
     let token = token.filter(|token| !token.is_expired(read_unix_time_ms())).ok_or_else(create_unauthorized_error)?;
     let proof = state.authenticator.authenticate_cluster_token(Instant::now(), authorization, &token.stored_key)?;
     Ok((state.grants.share_grant(id, token), proof))

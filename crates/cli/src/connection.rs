@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use hyper::{Method, Request, Response, StatusCode, body::Bytes, header::AUTHORIZATION, http::request::Builder};
 use listcast_auth::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER, Role};
 use listcast_client::{Client, ClientOptions, ConnectError, Credentials, ErrorCode, OperationError, Outcome};
-use listcast_node::belongs_to_cluster;
+use listcast_node::has_identity;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs,
@@ -215,7 +215,7 @@ impl ConnectionArguments {
         options.ca_file = self.ca_file.clone();
         options.timeout = self.timeout;
         let is_unused = |directory: &PathBuf| {
-            self.api.is_none() && !directory.join(role.token_file_name()).exists() && !belongs_to_cluster(directory)
+            self.api.is_none() && !directory.join(role.token_file_name()).exists() && !has_identity(directory)
         };
         options.connect_timeout =
             if self.data_directory.as_ref().is_some_and(is_unused) { CONNECT_TIMEOUT } else { self.timeout };

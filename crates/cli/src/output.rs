@@ -11,10 +11,22 @@ use std::{
     process::ExitCode,
 };
 
+const EXIT_USAGE: u8 = 2;
 const EXIT_REFUSED: u8 = 3;
 const EXIT_UNKNOWN: u8 = 4;
 /// A restart of the node would fail again, or evict another process with its identity. It is `EX_CONFIG` of sysexits.h.
 const EXIT_PERMANENT: u8 = 78;
+
+/// An error whose exit code no [`OperationError`] determines.
+#[derive(Debug, thiserror::Error)]
+pub enum CommandError {
+    /// The parser has accepted arguments that do not fit together.
+    #[error("{0}")]
+    Usage(&'static str),
+    /// Some of the command's operations have taken effect.
+    #[error("{0}")]
+    PartialEffect(String),
+}
 
 /// The output format.
 #[derive(Clone, Copy)]
@@ -56,8 +68,12 @@ impl Output {
                 (body, label, exit_code.into())
             }
             None => {
-                let is_permanent = matches!(error.downcast_ref(), Some(NodeError::Fatal(_)));
-                let exit_code = if is_permanent { EXIT_PERMANENT.into() } else { ExitCode::FAILURE };
+                let exit_code = match error.downcast_ref() {
+                    Some(CommandError::Usage(_)) => EXIT_USAGE.into(),
+                    Some(CommandError::PartialEffect(_)) => EXIT_UNKNOWN.into(),
+                    None if matches!(error.downcast_ref(), Some(NodeError::Fatal(_))) => EXIT_PERMANENT.into(),
+                    None => ExitCode::FAILURE,
+                };
                 (json!({ "code": "failed", "message": message }), "error".to_owned(), exit_code)
             }
         };
@@ -77,7 +93,7 @@ pub fn mark_partial_effect(error: anyhow::Error, effect: impl Display) -> anyhow
     let message = format!("{error:#}; {effect}");
     match error.downcast::<OperationError>() {
         Ok(error) => OperationError { outcome: Outcome::Unknown, message, ..error }.into(),
-        Err(_) => anyhow::anyhow!(message),
+        Err(_) => CommandError::PartialEffect(message).into(),
     }
 }
 

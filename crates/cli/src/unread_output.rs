@@ -3,6 +3,7 @@
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{FileType, fstat},
+    io::retry_on_intr,
 };
 use std::io;
 
@@ -22,7 +23,7 @@ pub fn measure_unread_output() -> io::Result<UnreadOutput> {
     let file_type = FileType::from_raw_mode(fstat(&stdout)?.st_mode);
     let poll_status = || {
         let mut descriptors = [PollFd::new(&stdout, PollFlags::empty())];
-        poll(&mut descriptors, Some(&Timespec::default())).map(|_| descriptors[0].revents())
+        retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default()))).map(|_| descriptors[0].revents())
     };
     let is_reader_closed = poll_status()?.intersects(PollFlags::ERR | PollFlags::HUP);
     let byte_count = match file_type {

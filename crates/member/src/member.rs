@@ -158,6 +158,11 @@ impl Member {
         self.inbox.resume_subscriber(subscriber);
     }
 
+    /// Returns whether `sequence` is above the last one in the status of `group`.
+    pub fn is_beyond_head(&self, group: &GroupName, sequence: Sequence) -> bool {
+        self.inbox.is_beyond_head(group, sequence)
+    }
+
     /// Lets a group deliver again that the sink has paused. If `should_rewind`, it repeats the events after its last ack.
     pub fn resume_group(&mut self, group: &GroupName, should_rewind: bool) {
         self.inbox.resume_group(group.as_str(), should_rewind);

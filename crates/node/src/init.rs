@@ -76,6 +76,11 @@ pub fn belongs_to_cluster(data_directory: &Path) -> bool {
     data_directory.join(CLUSTER_ID_FILE).exists()
 }
 
+/// Returns whether `data_directory` has an identity key, as it has on a replaced disk before its node starts.
+pub fn has_identity(data_directory: &Path) -> bool {
+    data_directory.join(crate::data_directory::IDENTITY_FILE).exists()
+}
+
 /// Returns the peer ID of the stopped node in `data_directory`. It creates the directory and the identity key if they
 /// are absent, so a peer can be added to groups before its first start. Call [`init_cluster`] first for a first node.
 pub fn load_peer_id(data_directory: &Path) -> Result<PeerId, NodeError> {

@@ -78,7 +78,7 @@ pub use counters::{count_dropped_log_line, get_counter_help};
 pub use device::Device;
 pub use error::NodeError;
 pub use handle::Node;
-pub use init::{InitOutcome, belongs_to_cluster, init_cluster, load_peer_id};
+pub use init::{InitOutcome, belongs_to_cluster, has_identity, init_cluster, load_peer_id};
 pub use listcast_directory::control::UnavailableShard;
 pub use listcast_directory::{
     ClusterSettings, ClusterToken, Directory, DirectoryCache, Namespace, PeerRecord, PeerState, Prefix, ProtocolRange,

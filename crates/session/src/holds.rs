@@ -50,6 +50,10 @@ pub(crate) fn has_prefix(groups: &BTreeSet<String>, prefix: &str) -> bool {
 }
 
 impl Holds {
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
     pub fn is_held(&self, group: &GroupName) -> bool {
         self.groups.contains_key(group)
     }
@@ -87,9 +91,7 @@ impl Holds {
 
     #[inline]
     pub fn observe_ack(&mut self, peer: &mut Peer, group: &GroupName, sequence: Sequence, event_id: EventId) {
-        if !self.groups.is_empty()
-            && let Some(Hold::Released { ack, .. }) = self.groups.get_mut(group)
-        {
+        if let Some(Hold::Released { ack, .. }) = self.groups.get_mut(group) {
             *ack = (ack.0 * u64::from(sequence < ack.0), ack.1 * u64::from(event_id < ack.1));
             if *ack == (0, 0) {
                 self.remove_group(group);

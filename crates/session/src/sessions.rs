@@ -188,9 +188,12 @@ impl Sessions {
         }
     }
 
-    /// Ends what has waited for an ack that the member has just been given.
+    /// Ends what has waited for an ack that the member has just been given, unless it refuses that.
     #[inline]
     fn observe_ack(&mut self, peer: &mut Peer, group: &GroupName, sequence: Sequence, event_id: EventId) {
+        if (self.absence_notice.is_none() && self.holds.is_empty()) || peer.is_beyond_head(group, sequence) {
+            return;
+        }
         // This is for a subscriber that sends no ack of its own for the notice.
         if self.absence_notice.as_ref().is_some_and(|notice| notice.is_confirmed_by(group.as_str(), sequence, event_id))
         {

@@ -83,8 +83,8 @@ fn follow_files(resolver: &Weak<CertificateResolver>) {
 
 fn read_certified_key(certificate_path: &Path, key_path: &Path) -> io::Result<CertifiedKey> {
     let certificates = read_certificates("certificate", certificate_path)?;
-    let key =
-        PrivateKeyDer::from_pem_file(key_path).map_err(|error| create_pem_error("private key", key_path, error))?;
+    let key = PrivateKeyDer::from_pem_slice(&crate::read_pem_file("private key", key_path)?)
+        .map_err(|error| create_pem_error("private key", key_path, error))?;
     CertifiedKey::from_der(certificates, key, &default_provider()).map_err(|error| {
         io::Error::other(format!(
             "the key in {key_path:?} does not fit the certificate in {certificate_path:?}: {error}"

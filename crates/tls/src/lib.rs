@@ -29,9 +29,15 @@ fn create_pem_error(kind: &str, path: &Path, error: pem::Error) -> io::Error {
     }
 }
 
+/// Returns the contents of a PEM file without a byte order mark, behind which the parser would miss the first section.
+fn read_pem_file(kind: &str, path: &Path) -> io::Result<Vec<u8>> {
+    let contents = std::fs::read(path).map_err(|error| create_file_error(kind, path, error))?;
+    Ok(contents.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&contents).to_vec())
+}
+
 /// Returns the certificates of a PEM file, of which there must be at least one.
 fn read_certificates(kind: &str, path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let certificates = CertificateDer::pem_slice_iter(&read_pem_file(kind, path)?).collect::<Result<Vec<_>, _>>();
     match certificates.map_err(|error| create_pem_error(kind, path, error))? {
         certificates if certificates.is_empty() => Err(create_file_error(kind, path, "it has no PEM certificate")),
         certificates => Ok(certificates),

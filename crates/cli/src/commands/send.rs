@@ -3,6 +3,7 @@
 use crate::{
     connection::ConnectionArguments,
     output::{Output, mark_partial_effect},
+    signal::StopSignal,
 };
 use anyhow::{Context, anyhow};
 use clap::builder::FalseyValueParser;
@@ -25,6 +26,7 @@ const MAX_INPUT_BYTES: u64 = 2 << 20;
 const MAX_PIPELINED_LINES: usize = 512;
 const MAX_PIPELINED_BYTES: usize = 16 << 20;
 const OUTPUT_BUFFER_BYTES: usize = 8 << 10;
+const STOP_MESSAGE: &str = "a signal has stopped the command";
 
 #[derive(clap::Args)]
 pub struct SendArguments {
@@ -86,7 +88,7 @@ pub async fn run_send(arguments: SendArguments, output: Output) -> anyhow::Resul
     send_payload(&client, &arguments, payload, output).await
 }
 
-/// Pipelines the sends. After a failure it sends no further line, and reports each outcome of those in flight.
+/// Pipelines the sends. After a failure or a stop signal it sends no further line, and reports each outcome of those in flight.
 async fn send_lines(
     client: &Client,
     arguments: &SendArguments,
@@ -97,14 +99,19 @@ async fn send_lines(
     let (group, mut sends) = (&arguments.group, FuturesOrdered::new());
     let (mut line_count, mut max_saved_bytes, mut max_sent_bytes, mut pipelined_bytes) = (0u64, None, None, 0);
     let (mut failure, mut later_saved_lines, mut later_unknown_lines) = (None, Vec::new(), Vec::new());
-    let mut saved_prefix_count = 0;
+    let (mut saved_prefix_count, mut is_input_open, mut stop_signal) = (0, true, StopSignal::install()?);
     loop {
         let is_idle = lines.is_empty() || (failure.is_some() && sends.is_empty());
         if is_output_open && !text.is_empty() && (is_idle || text.len() >= OUTPUT_BUFFER_BYTES) {
             // A blocking write would stop the client's task, which runs on this thread.
-            if let Err(error) = stdout.write_all(&std::mem::take(&mut text)).await.and(stdout.flush().await) {
+            let write = async { stdout.write_all(&std::mem::take(&mut text)).await.and(stdout.flush().await) };
+            let result = tokio::select! {
+                result = write => result.map_err(|error| anyhow!("cannot write the output: {error}")),
+                () = stop_signal.wait() => Err(anyhow!(STOP_MESSAGE)),
+            };
+            if let Err(error) = result {
                 is_output_open = false;
-                failure.get_or_insert(anyhow!("cannot write the output: {error}"));
+                failure.get_or_insert(error);
             }
         }
         // A line that is longer than all saved ones may exceed the payload limit, so nothing is pipelined behind it.
@@ -114,8 +121,10 @@ async fn send_lines(
             && max_sent_bytes <= max_saved_bytes;
         tokio::select! {
             biased;
-            Some(line) = lines.recv(), if has_room => match line.context("cannot read the input") {
-                Ok(line) => {
+            () = stop_signal.wait(), if is_input_open && failure.is_none() => failure = Some(anyhow!(STOP_MESSAGE)),
+            line = lines.recv(), if is_input_open && has_room => match line.transpose().context("cannot read the input") {
+                Ok(None) => is_input_open = false,
+                Ok(Some(line)) => {
                     line_count += 1;
                     let (line_number, byte_count) = (line_count, line.len());
                     max_sent_bytes = max_sent_bytes.max(Some(byte_count));

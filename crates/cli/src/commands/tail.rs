@@ -63,7 +63,9 @@ async fn follow_group(TailArguments { after, count, target }: TailArguments, out
         }
         remaining_count -= page.messages.len();
         after = page.next_after.or(page.messages.last().map(|message| message.sequence)).unwrap_or(after);
-        print_messages(group, page.messages, output)?;
+        // A write to a full pipe must not block this thread, which handles the stop signal.
+        let group = group.clone();
+        tokio::task::spawn_blocking(move || print_messages(&group, page.messages, output)).await??;
         if page.next_after.is_none() && remaining_count > 0 {
             tokio::time::sleep(POLL_INTERVAL).await;
         }

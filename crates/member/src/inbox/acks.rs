@@ -97,6 +97,13 @@ impl Inbox {
         }
     }
 
+    pub fn is_beyond_head(&self, group: &GroupName, sequence: Sequence) -> bool {
+        let membership = self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]);
+        membership.is_some_and(|next| {
+            next.has_status() && sequence > next.head && next.find_skipped_range(sequence).is_none()
+        })
+    }
+
     pub(super) fn apply_ack(&mut self, context: &Context, key: Key, (sequence, event_id): (Sequence, EventId)) {
         let membership = &mut self.table.entries[key];
         if !membership.apply_ack(context.now, sequence, event_id) {

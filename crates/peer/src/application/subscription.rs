@@ -56,6 +56,11 @@ impl Peer {
         self.get_member_roles_mut().member.resume_group(group, true);
     }
 
+    /// Returns whether `sequence` is above the last one in this process's status of `group`.
+    pub fn is_beyond_head(&self, group: &GroupName, sequence: Sequence) -> bool {
+        self.get_member_roles().member.is_beyond_head(group, sequence)
+    }
+
     /// Returns for how long this process has known of its oldest unacknowledged message.
     pub fn get_subscriber_lag(&self, now: Time) -> Duration {
         self.get_member_roles().member.get_oldest_unacknowledged_time().map_or(Duration::ZERO, |time| now - time)

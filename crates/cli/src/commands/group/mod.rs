@@ -6,7 +6,10 @@ mod reads;
 
 pub use arguments::GroupArguments;
 
-use crate::{member_list::read_member_list, output::Output};
+use crate::{
+    member_list::read_member_list,
+    output::{CommandError, Output},
+};
 use anyhow::ensure;
 use arguments::{PeerArgument, SettingArguments, resolve_peers};
 use clap::builder::FalseyValueParser;
@@ -129,7 +132,10 @@ pub async fn run_group(command: GroupCommand, output: Output) -> anyhow::Result<
         GroupCommand::Create(arguments) => create_group(arguments, output).await,
         GroupCommand::Update { settings, target } => {
             let update = GroupUpdate::from(settings);
-            ensure!(update != GroupUpdate::default(), "expected --retention, --max-bytes, --history or --public");
+            ensure!(
+                update != GroupUpdate::default(),
+                CommandError::Usage("expected --retention, --max-bytes, --history or --public")
+            );
             run_operation(target.prefer_operator(), output, |_| Operation::Update(update)).await
         }
         GroupCommand::Join(JoinArguments {
@@ -138,7 +144,10 @@ pub async fn run_group(command: GroupCommand, output: Output) -> anyhow::Result<
             member: MemberArguments { peer: PeerArgument(peer), target },
         }) => {
             let settings = GroupSettings::default().apply_update(&settings.into());
-            ensure!(create || settings == GroupSettings::default(), "the settings of a group need --create");
+            ensure!(
+                create || settings == GroupSettings::default(),
+                CommandError::Usage("the settings of a group need --create")
+            );
             let options = CreateOptions { is_open: true, settings, ..CreateOptions::default() }.into();
             let operation = if create { Operation::JoinOrCreate { peer, options } } else { Operation::Join { peer } };
             run_operation(target, output, |_| operation).await

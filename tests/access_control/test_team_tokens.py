@@ -1,4 +1,4 @@
-"""A shard knows which team token has made a call."""
+"""A team token has its rights, and no others, also on a node that is cut off."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -46,3 +46,12 @@ def test_purge_with_a_team_token_keeps_idempotency_keys(start_cluster):
 
     _, answer = sender.send_message(GROUP, "charge 100", "order-1")
     assert answer.get("code") == "idempotency_conflict", answer
+
+
+def test_node_that_is_cut_off_does_not_call_a_new_token_wrong(start_cluster):
+    cluster = start_cluster(3, 1)
+    (node,) = cluster.member_nodes
+    partition_nodes([node], cluster.storage_nodes)
+    create_admin_token(cluster.nodes[0], node)
+    status, body = node.send_http("GET", "/v1/status", role="team")
+    assert (status, body["code"]) == (503, "unavailable")
