@@ -9,6 +9,8 @@ const presenceTopic = `chat/presence/${user}`;
 const findElement = (selector) => document.querySelector(selector);
 // The lines, the last position and the unconfirmed messages are stored together, so they always agree.
 const state = JSON.parse(localStorage.getItem(`chat/${user}`)) ?? { lines: [], position: "0", outbox: [] };
+// Each browser keeps its own lines, so it needs its own session.
+state.clientId ??= crypto.randomUUID();
 const presence = new Map();
 let client;
 
@@ -33,6 +35,8 @@ function handleMessage(topic, payload, { properties }) {
     // The backlog may follow a newer retained value.
     const isNewer = BigInt(position) > (presence.get(sender)?.position ?? 0n);
     if (isNewer) presence.set(sender, { position: BigInt(position), isOnline: payload.length > 0 });
+    // This is the will of another browser of the user.
+    if (isNewer && sender === user && payload.length === 0) publishPresence();
   } else if (BigInt(position) > BigInt(state.position)) {
     state.position = position;
     state.lines.push(`${sender}: ${payload}`);
@@ -50,6 +54,10 @@ function publishMessage({ key, text }) {
   });
 }
 
+function publishPresence() {
+  client?.publish(presenceTopic, "online", { qos: 1, retain: true });
+}
+
 function handleConnect({ sessionPresent }) {
   if (!sessionPresent) {
     presence.clear();
@@ -57,7 +65,7 @@ function handleConnect({ sessionPresent }) {
   }
   // A repeated subscribe keeps the backlog, and sends the retained values again.
   client.subscribe("chat/#", { qos: 1 });
-  client.publish(presenceTopic, "online", { qos: 1, retain: true });
+  publishPresence();
   state.outbox.forEach(publishMessage);
   renderPage();
 }
@@ -66,7 +74,7 @@ function handleConnect({ sessionPresent }) {
 function runConnection({ name, url }, token) {
   const connection = mqtt.connect(url, {
     protocolVersion: 5,
-    clientId: "browser",
+    clientId: state.clientId,
     clean: false,
     username: "jwt",
     password: token,
@@ -119,6 +127,7 @@ findElement("#composer").addEventListener("submit", (event) => {
 });
 findElement(user === null ? "#login" : "main").hidden = false;
 if (user !== null) {
+  saveState();
   renderPage();
   const reason = await stayConnected();
   findElement("#status").textContent = reason;

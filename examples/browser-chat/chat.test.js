@@ -23,7 +23,7 @@ async function assertLines(page, expectedLines) {
 
 const waitForPresence = (page, names) => page.locator("#presence").getByText(names, { exact: true }).waitFor();
 
-test("users see each message once through a killed node, an absence and a second tab", async (context) => {
+test("users see each message once through a killed node, an absence, a second browser and a second tab", async (context) => {
   const server = spawn(process.execPath, [resolvePath("server.js")], {
     stdio: ["ignore", "pipe", "inherit"],
     env: { LISTCAST_EXECUTABLE: resolvePath("../../target/debug/listcast"), ...process.env, BROWSER: "true" },
@@ -34,9 +34,9 @@ test("users see each message once through a killed node, an absence and a second
   const browser = await chromium.launch({ executablePath });
   context.after(() => browser.close());
   const profile = await browser.newContext();
-  profile.setDefaultTimeout(TIMEOUT_MS);
-  const openChat = async (user) => {
-    const page = await profile.newPage();
+  const openChat = async (user, browserContext = profile) => {
+    const page = await browserContext.newPage();
+    page.setDefaultTimeout(TIMEOUT_MS);
     await page.goto(url);
     await page.getByLabel("Name").fill(user);
     await page.getByRole("button", { name: "Join" }).click();
@@ -66,6 +66,16 @@ test("users see each message once through a killed node, an absence and a second
   const returnedBob = await openChat("bob");
   await assertLines(returnedBob, lines);
   for (const page of [alice, returnedBob]) await waitForPresence(page, "alice, bob");
+
+  const secondBob = await openChat("bob", await browser.newContext());
+  await waitForPresence(secondBob, "alice, bob");
+  await sendMessage(secondBob, "from another browser");
+  lines.push("bob: from another browser");
+  await assertLines(secondBob, lines.slice(-1));
+  await returnedBob.reload();
+  await sendMessage(returnedBob, "after a reload");
+  lines.push("bob: after a reload");
+  await assertLines(returnedBob, lines);
 
   await assertLines(await openChat("alice"), lines);
   await alice.getByText("alice has opened the chat in another tab.").waitFor();

@@ -223,6 +223,18 @@ def test_ack_passes_no_message_that_only_an_earlier_cursor_has_skipped(environme
     assert environment.get_cursor() == sequence
 
 
+def test_rewind_holds_back_an_ack_before_its_first_message_is_read(environment):
+    client, group = environment.connect_member(), environment.group
+    send_messages(client, group, 10)
+    client.call("subscribe", cursors={group: 8})
+    assert receive_sequences(client, 1) == [9]
+    client.call("unsubscribe")
+    client.call("subscribe", cursors={group: 0})
+    ack_messages(client, 0)
+    client.call("close")
+    assert environment.get_cursor() == 0
+
+
 def test_cursor_counts_only_once_the_next_message_is_acknowledged(environment):
     client, group = start_consumer(environment, 1), environment.group
     send_messages(client, group, 4)

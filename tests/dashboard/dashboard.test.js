@@ -238,6 +238,34 @@ test("each member that is not up is marked", async () => {
   });
 });
 
+test("devices are told apart, and are not marked as down", async () => {
+  const members = ["1", "2"].map((digit) => ({
+    peer_id: "de71ce0000".padEnd(32, digit),
+    cursor: 0,
+    owed_message_count: 0,
+  }));
+  await page.route("**/departed/members", (route) => route.fulfill({ json: { members, next_after: null } }));
+  await inspectGroup("departed");
+  await retryUntilPassed(async () => {
+    assert.deepEqual(
+      (await readRows("#members")).map(([member]) => member),
+      ["device …11111111", "device …22222222"],
+    );
+  });
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a peer that the directory has removed is counted as absent", async () => {
+  // The directory removes a peer only after ten minutes, so the count is mocked.
+  await page.route("**/v1/cluster", async (route) => {
+    const cluster = await (await route.fetch()).json();
+    assert.equal(cluster.absent_peer_count, 0);
+    await route.fulfill({ json: { ...cluster, absent_peer_count: 1 } });
+  });
+  await page.locator("#health", { hasText: /^Storage is healthy.*absent peers: 1/ }).waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("a listed group opens with its exact name, and a deleted one shows who holds its backlog", async () => {
   for (const name of [" two  spaces", "gone"]) {
     runCommand(nodes[0], "group", "create", name, `--member=${nodes.at(-1).peer_id}`);

@@ -46,7 +46,9 @@ export function createTile(label, value, className = "", ...children) {
 
 export const createNote = (...children) => createElement("p", { class: "note" }, ...children);
 export const createFailure = (error) => createElement("p", { class: "bad" }, error.message);
-export const shortenPeerId = (peerId) => peerId.slice(0, 8);
+const DEVICE_PREFIX = "de71ce0000";
+export const isDevice = (peerId) => peerId.startsWith(DEVICE_PREFIX);
+export const shortenPeerId = (peerId) => (isDevice(peerId) ? `device …${peerId.slice(-8)}` : peerId.slice(0, 8));
 export const createPeerId = (peerId) => createElement("code", { title: peerId }, shortenPeerId(peerId));
 export const formatInteger = (value) => integerFormat.format(value);
 export const formatMeasurement = (value) => (Number.isFinite(value) ? measurementFormat.format(value) : "–");

@@ -1,7 +1,7 @@
 // Renders one group's members, and lists of groups.
 
 import { fetchJson } from "./api.js";
-import { createElement, createNote, createPeerId, createTable, formatInteger } from "./dom.js";
+import { createElement, createNote, createPeerId, createTable, formatInteger, isDevice } from "./dom.js";
 
 export function formatGroupPath(name) {
   if (name === "." || name === "..") throw new Error(`A browser removes "${name}" from URLs; use the CLI.`);
@@ -47,7 +47,8 @@ async function fetchDeletedGroup(name) {
 export function describeMembers({ name, page, summary, livePeerIds }) {
   const peers = new Map();
   for (const { peer_id, cursor, owed_message_count } of page.members) {
-    const note = livePeerIds.has(peer_id) ? "" : " down";
+    // The directory has no devices.
+    const note = livePeerIds.has(peer_id) || isDevice(peer_id) ? "" : " down";
     peers.set(peer_id, { cursor: formatInteger(cursor), lag: owed_message_count, note });
   }
   for (const { peer_id, owed_message_count, is_member, is_live } of summary.backlog_holders) {

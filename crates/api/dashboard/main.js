@@ -2,7 +2,7 @@
 
 import { fetchJson, fetchRoute, setToken } from "./api.js";
 import { describePeers, describeShards, fetchPeers, summarizeCluster } from "./cluster.js";
-import { createElement, createFailure, createNote, replaceContent } from "./dom.js";
+import { createElement, createFailure, createNote, formatInteger, replaceContent } from "./dom.js";
 import { catchNotFound, describeGroups, describeMembers, fetchGroup, formatGroupPath } from "./group.js";
 import { Poller } from "./poller.js";
 import { describeRates, recordMetrics } from "./rates.js";
@@ -46,8 +46,10 @@ function renderPage() {
     return;
   }
   const downCount = peerList.currentValue?.downCount ?? "0";
+  // This includes the peers that the directory has removed after ten minutes.
+  const absentCount = cluster.currentValue?.absent_peer_count ?? 0;
   const [className, summary] = cluster.currentValue
-    ? summarizeCluster(cluster.value, downCount !== "0")
+    ? summarizeCluster(cluster.value, downCount !== "0" || absentCount > 0)
     : ["unknown", `Unknown: ${cluster.error?.message ?? "no answer yet"}`];
   const age = cluster.value ? ` · last report ${cluster.ageSeconds} s ago` : [];
   // Only a leader of the controllers marks a peer down.
@@ -55,7 +57,8 @@ function renderPage() {
   const downText = `peers down: ${isCountKnown ? downCount : "unknown"}`;
   const down =
     downCount === "0" && !cluster.value?.outage ? [] : [" · ", createElement("span", { class: "bad" }, downText)];
-  replaceContent("#health", createElement("strong", { class: className }, summary), down, age);
+  const absent = absentCount ? ` · absent peers: ${formatInteger(absentCount)}` : [];
+  replaceContent("#health", createElement("strong", { class: className }, summary), down, absent, age);
   for (const [selector, [poller, describeValue]] of panels) {
     replaceContent(
       selector,
@@ -97,6 +100,7 @@ async function showSnapshot(selector, title, createContent) {
 }
 
 function inspectGroup(name) {
+  document.querySelector("#inspect input").value = name;
   panels.set("#members", [new Poller(() => fetchGroup(name)), describeMembers]);
   refreshPage();
   const createTree = async () => drawTrace(await fetchJson(`${formatGroupPath(name)}/trace`), status.value?.site);

@@ -8,11 +8,11 @@ const SEND_COUNT = 'listcast_request_duration_seconds_count{operation="send"}';
 
 /** Each tile's label, and its value between two samples. */
 const TILES = [
-  ["sends/s", computeRate(SEND_COUNT)],
-  ["deliveries/s", computeRate("listcast_member_delivery_total")],
-  ["failed sends/s", computeRate("listcast_request_errors_total", 'operation="send"')],
-  ["forwarded frames/s", computeRate("listcast_forward_sent_frame_total")],
-  ["bytes out/s", computeRate("listcast_transport_bytes_sent_total")],
+  ["sends/s", computeRate(/^listcast_request_duration_seconds_count.*operation="send"/)],
+  ["deliveries/s", computeRate(/^listcast_(member_|member_transient_|edge_)delivery_total/)],
+  ["failed sends/s", computeRate(/^listcast_request_errors_total.*operation="send"/)],
+  ["forwarded frames/s", computeRate(/^listcast_forward_sent_frame_total/)],
+  ["bytes out/s", computeRate(/^listcast_transport_bytes_sent_total/)],
   ["send p50, ms", estimateSendLatency(0.5)],
   ["send p99, ms", estimateSendLatency(0.99)],
   ["subscriber lag, s", (_start, end) => end.values.get("listcast_subscriber_lag_seconds")],
@@ -47,9 +47,9 @@ function computeIncrease(start, end, series) {
   return end.values.get(series) - (start.values.get(series) ?? 0);
 }
 
-function computeRate(prefix, label = "") {
+function computeRate(pattern) {
   return (start, end) => {
-    const series = [...end.values.keys()].filter((name) => name.startsWith(prefix) && name.includes(label));
+    const series = [...end.values.keys()].filter((name) => pattern.test(name));
     return series.reduce((sum, name) => sum + computeIncrease(start, end, name), 0) / (end.time - start.time);
   };
 }

@@ -93,7 +93,11 @@ function describeLags(hops) {
   lagging.sort((a, b) => b.subscriber_lag_ms - a.subscriber_lag_ms);
   const formatLag = (hop) => `${shortenPeerId(hop.peer_id)} (${formatMeasurement(hop.subscriber_lag_ms / 1000)} s)`;
   return lagging.length
-    ? [createNote(`Longest subscriber lags: ${lagging.slice(0, 20).map(formatLag).join(", ")}.`)]
+    ? [
+        createNote(
+          `Longest subscriber lags of these nodes, in any group: ${lagging.slice(0, 20).map(formatLag).join(", ")}.`,
+        ),
+      ]
     : [];
 }
 

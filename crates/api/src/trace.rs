@@ -6,12 +6,12 @@ use listcast_group::{GroupName, MAX_PAGE_LENGTH, OperationError};
 use listcast_node::{Directory, Node, TraceHop};
 use std::collections::BTreeSet;
 
-/// Traces `group`. Every other member is either in a hop or missing.
+/// Traces `group`. Every other member is either in a hop or missing, except for devices, which no probe reaches.
 pub(crate) async fn run_trace(node: &Node, group: GroupName) -> Result<TraceBody, OperationError> {
     let (mut missing, mut after) = (BTreeSet::new(), None);
     loop {
         let page = node.list_members(&group, after, MAX_PAGE_LENGTH).await?;
-        missing.extend(page.members.iter().map(|member| member.peer_id));
+        missing.extend(page.members.iter().map(|member| member.peer_id).filter(|peer_id| !peer_id.is_device()));
         after = page.next_after;
         if after.is_none() {
             break;

@@ -58,6 +58,11 @@ impl GroupProgress {
         self.get_awaited_ack() != (0, 0)
     }
 
+    /// Must follow the start of a subscription. A delivery after its cursor no longer lets an ack pass `unread`.
+    pub fn apply_rewind(&mut self) {
+        self.delivered_sequence = self.delivered_sequence.min(self.cursor.unwrap_or(0));
+    }
+
     pub fn record_delivery(&mut self, first_sequence: Sequence, last_sequence: Sequence) {
         // The subscription has passed these sequences, so a handler of an earlier one need not finish them.
         remove_range(&mut self.unprocessed, self.cursor.map_or(0, |cursor| cursor.saturating_add(1)), last_sequence);

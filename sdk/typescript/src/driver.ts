@@ -143,6 +143,7 @@ export class Driver {
     }
     this.#acks.forgetCursors(false);
     for (const [group, cursor] of cursors) this.#acks.getProgress(group).cursor = cursor;
+    for (const progress of this.#acks.groups.values()) progress.applyRewind();
     const inbox = new Inbox(++this.#lastId, fields, this.limits, this.#acks);
     this.#inbox = inbox;
     this.scheduleFlush();

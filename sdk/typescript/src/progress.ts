@@ -50,6 +50,11 @@ export class GroupProgress {
     return this.unprocessed.length + this.pendingEvents.length > 0;
   }
 
+  /** Must follow the start of a subscription. A delivery after its cursor no longer lets an ack pass `#unread`. */
+  applyRewind(): void {
+    this.#deliveredSequence = Math.min(this.#deliveredSequence, this.cursor ?? 0);
+  }
+
   recordDelivery(firstSequence: number, last: number): void {
     const cursor = this.cursor ?? 0;
     // The subscription has passed these sequences, so a handler of an earlier one need not finish them.

@@ -52,6 +52,10 @@ class GroupProgress:
     def has_handlers(self) -> bool:
         return bool(self.unprocessed or self.pending_events)
 
+    def apply_rewind(self) -> None:
+        """Must follow the start of a subscription. A delivery after its cursor no longer lets an ack pass `unread`."""
+        self.delivered_sequence = min(self.delivered_sequence, self.cursor or 0)
+
     def record_delivery(self, first_sequence: int, last_sequence: int) -> None:
         ranges, cursor = self.unprocessed, self.cursor or 0
         if ranges and ranges[-1][1] > cursor:
