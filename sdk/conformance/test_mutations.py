@@ -23,12 +23,8 @@ MUTATIONS = {
         scenarios.test_reconnect_neither_repeats_nor_skips_events,
         "repeated or skipped",
         {
-            "typescript": ("progress.js", "this.cursor = last;", ""),
-            "python": (
-                "_acks.py",
-                "self.unprocessed_event_id = last_sequence, 0",
-                "self.unprocessed_event_id = None, 0",
-            ),
+            "typescript": ("progress.js", "this.cursor = this.#deliveredSequence", "this.#deliveredSequence"),
+            "python": ("_progress.py", "self.cursor = self.delivered_sequence", "self.delivered_sequence"),
         },
     ),
     "timeout_always_refused": (
@@ -43,8 +39,8 @@ MUTATIONS = {
         consumers.test_ack_message_advances_only_over_processed_messages,
         "unprocessed message",
         {
-            "typescript": ("acks.js", "removeRange(firstSequence,", "removeRange(0,"),
-            "python": ("_acks.py", "remove_range(first_sequence,", "remove_range(0,"),
+            "typescript": ("progress.js", "removeRange(this.unprocessed, first,", "removeRange(this.unprocessed, 0,"),
+            "python": ("_progress.py", "(self.unprocessed, first_sequence,", "(self.unprocessed, 0,"),
         },
     ),
     "any_cluster_after_reconnect": (

@@ -162,7 +162,7 @@ test("the releases and the namespaces are listed", async () => {
   runCommand(nodes[0], "namespace", "create", MARKUP, "--site=oregon", "--max-bytes=2KB");
   await retryUntilPassed(async () => {
     assert.deepEqual(await readRows("#namespaces"), [[MARKUP, "oregon", "2,000", "–"]]);
-    assert.deepEqual(await readRows("#versions"), [[version, "4 to 5", String(PEER_COUNT), "0"]]);
+    assert.deepEqual(await readRows("#versions"), [[version, "4 to 6", String(PEER_COUNT), "0"]]);
   });
 });
 
