@@ -5,9 +5,9 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import heal_network, partition_nodes, wait_until
 from harness.mqtt import MQTT_PORT, WEBSOCKET_PORT, MqttClient, add_edge
-from harness.raw_mqtt import PacketType, RawClient, encode_packet, encode_publish, encode_string
+from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_packet, encode_publish, encode_string
 
 DISCONNECT = encode_packet(PacketType.DISCONNECT)
 CLEAN_CONNECT = encode_packet(
@@ -67,6 +67,59 @@ def test_abandoned_connection_has_no_effect(edges):
     time.sleep(1)
     edges[0].save_message("log", "current")
     assert client.receive_packet().payload == b"current"
+
+
+@pytest.mark.parametrize("early_count", [0, 100])
+def test_claim_at_a_cut_off_edge_ends_with_its_connection(edges, early_count):
+    partition_nodes([edges[1]], [node for node in edges[0].cluster.nodes if node is not edges[1]])
+    abandoned = RawClient(edges[1], "sensor", is_clean=True, waits_for_connack=False)
+    abandoned.send_packets(*[encode_publish("log", "." * 4000)] * early_count)
+    time.sleep(1)
+    abandoned.close()
+    client = RawClient(edges[0], "sensor", is_clean=True)
+    client.subscribe_filters("log")
+    heal_network()
+    time.sleep(4)
+    edges[0].save_message("log", "current")
+    assert client.receive_packet().payload == b"current"
+
+
+def test_open_identifier_of_an_earlier_process_closes_only_one_connection(edges):
+    def publish_message(payload):
+        """Uses MQTT 3.1.1, QoS 2 and the identifier 1, and sends no PUBREL. Returns whether it gets a PUBREC."""
+        with socket.create_connection((edges[0].ip, MQTT_PORT), 30) as connection:
+            body = encode_string("MQTT") + bytes([4, 0, 0, 0]) + encode_string("meter")
+            connection.sendall(encode_packet(PacketType.CONNECT, body))
+            assert connection.recv(4)[3] == 0
+            connection.sendall(encode_packet(PacketType.PUBLISH, encode_string("log") + b"\0\x01" + payload, 4))
+            return connection.recv(4) == encode_ack(PacketType.PUBREC, 1)
+
+    assert [publish_message(payload) for payload in (b"first", b"second", b"second")] == [True, False, True]
+    assert list_payloads(edges[0]) == ["first", "second"]
+
+
+def test_open_deliveries_of_two_lost_connections_end_no_session(edges):
+    window, payloads = 1024, [str(number) for number in range(3000)]
+    client, publisher = RawClient(edges[0], "device"), RawClient(edges[0], "publisher")
+    client.subscribe_filters("jobs", qos=2)
+    client.disconnect()
+    for start in range(0, len(payloads), 100):
+        batch = enumerate(payloads[start : start + 100], 1)
+        publisher.send_packets(*(encode_publish("jobs", payload, 2, packet_id) for packet_id, payload in batch))
+        publisher.receive_through(PacketType.PUBREC, 100)
+        publisher.send_packets(*(encode_ack(PacketType.PUBREL, packet_id) for packet_id in range(1, 101)))
+        publisher.receive_through(PacketType.PUBCOMP, 100)
+    client = RawClient(edges[0], "device", receive_maximum=window)
+    packets = client.receive_through(PacketType.PUBLISH, window, sends_acks=False)
+    client.send_packets(*(encode_ack(PacketType.PUBREC, packet.packet_id) for packet in packets))
+    client.receive_through(PacketType.PUBREL, window, sends_acks=False)
+    client.close()
+    client = RawClient(edges[0], "device", receive_maximum=window)
+    client.receive_through(PacketType.PUBLISH, window, sends_acks=False)
+    client.close()
+    client = RawClient(edges[0], "device", receive_maximum=window)
+    time.sleep(0.5)
+    assert client.receive_payloads(len(payloads) - window) == payloads[window:]
 
 
 def encode_frame(opcode, payload=b""):

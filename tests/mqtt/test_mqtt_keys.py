@@ -133,3 +133,11 @@ def test_token_of_a_key_on_p_521_connects(start_cluster, tmp_path):
     edge = add_edge(start_cluster(init_arguments=["--replicas", "1"]), "--mqtt-jwks", key_file)
     claims = {"sub": "alice", "aud": "listcast", "exp": int(time.time()) + 3600}
     assert MqttClient(edge, "a", jwt.encode(claims, jwt.Key.load(key, "ES512"), "ES512")).code == 0
+
+
+@pytest.mark.known_issue(1543)
+def test_token_of_another_user_does_not_extend_a_kick(edge, issuer):
+    require(MqttClient(edge, "phone", issuer.create_token("bob", iat=time.time() + 55)).code == 0, "a refused token")
+    edge.run_command("user", "kick", "alice")
+    time.sleep(2)
+    assert MqttClient(edge, "phone", issuer.create_token("alice", iat=time.time())).code == 0

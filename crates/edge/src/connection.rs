@@ -12,7 +12,7 @@ use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_group::device::{
     DeviceAction, DeviceCall, DeviceSend, Epoch, Filter, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, SessionTerms,
-    StoredWill,
+    StoredWill, is_transient,
 };
 use listcast_group::edge::Attachment;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
@@ -416,7 +416,12 @@ impl Connection {
                 (None, Some(error)) => tracing::debug!(session = ?self.identity.session, %error, "a will was refused"),
                 (None, None) => {}
             }
-            error.filter(|_| has_failed).into_iter().for_each(|error| self.fail(context, shared, error));
+            match error.filter(|_| has_failed) {
+                Some(error) if is_transient(&error) => self.fail(context, shared, error),
+                // The device may have to save its state before it disconnects.
+                Some(_) => self.publications.cancel_sends(),
+                None => {}
+            }
         }
         self.verify_ownership(context, shared);
         self.publications.start_round(context, &mut shared.outbox, self.id, &self.identity);

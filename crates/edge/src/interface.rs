@@ -93,8 +93,8 @@ pub struct Publication {
     pub idempotency_key: Option<String>,
     /// Whether a retained value creates its group, if that is absent.
     pub creates_group: bool,
-    /// Whether a refusal other than `group_not_found` closes the connection as an open outcome does, because the device
-    /// will repeat the publication.
+    /// Whether a refusal other than `group_not_found` cancels the connection's later publications, because the device
+    /// will disconnect and repeat this one.
     pub is_refusal_fatal: bool,
 }
 

@@ -32,7 +32,7 @@ struct QueuedSend {
 }
 
 impl QueuedSend {
-    /// Returns whether no later send may start, and the connection must close.
+    /// Returns whether no later send may start.
     fn has_failed(&self) -> bool {
         let Progress::Decided(Err(error)) = &self.progress else { return false };
         is_transient(error) || (self.is_refusal_fatal && error.code != ErrorCode::GroupNotFound)
@@ -126,7 +126,7 @@ impl Publications {
         matches!(progress, Progress::Decided(Ok(_)))
     }
 
-    /// Removes the first send if it is decided, and returns its token, its result, and whether that closes the connection.
+    /// Removes the first send if it is decided, and returns its token, its result, and whether no later one may start.
     pub fn poll_answer(&mut self) -> Option<(Option<u64>, SendResult, bool)> {
         let has_failed = self.sends.front()?.has_failed();
         let QueuedSend { token, progress: Progress::Decided(result), .. } =

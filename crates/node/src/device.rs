@@ -90,7 +90,8 @@ impl Node {
 }
 
 impl Device {
-    /// Enqueues `command`, which starts after [`Self::recv`] has returned the first event.
+    /// Enqueues `command`, which starts after [`Self::recv`] has returned the first event. A disconnect that follows no
+    /// other command starts at once, and so ends the claim.
     ///
     /// Fails as `overloaded` if it has an answer, and [`Self::recv`] has yet to return those of
     /// [`MAX_PENDING_COMMANDS`] earlier ones.
@@ -103,8 +104,10 @@ impl Device {
             self.unanswered_count += 1;
         }
         match &mut self.early_commands {
-            Some(commands) => commands.push(command),
-            None => self.link.push_command(command),
+            Some(commands) if !(commands.is_empty() && matches!(command, DeviceCommand::Disconnect { .. })) => {
+                commands.push(command)
+            }
+            _ => self.link.push_command(command),
         }
         Ok(())
     }

@@ -95,17 +95,25 @@ impl Connection {
             && self.has_output_room()
             && let Some((group, delivery)) = self.window.unsent.pop_front()
         {
-            if self.exchanges.count_deliveries() >= MAX_DELIVERY_COUNT {
-                return self.end_session(now, format!("{MAX_DELIVERY_COUNT} deliveries await their PUBCOMP"));
-            }
             let options = match &delivery {
                 Delivery::Message(_, options) => &options[..],
                 Delivery::Value(_, options) => std::slice::from_ref(options),
                 Delivery::Gap { .. } | Delivery::Removed { .. } => &[],
             };
-            if options.iter().any(|&bits| FilterOptions(bits).get_qos() == QoS::ExactlyOnce)
-                && !self.exchanges.has_free_id()
+            let is_exactly_once = options.iter().any(|&bits| FilterOptions(bits).get_qos() == QoS::ExactlyOnce);
+            if is_exactly_once
+                && self.exchanges.count_deliveries() >= MAX_DELIVERY_COUNT
+                && !self.is_inherited(&group, &delivery)
             {
+                if let Delivery::Message(message, _) = &delivery {
+                    self.pass_deliveries(&group, message.sequence.saturating_sub(1));
+                }
+                if !self.exchanges.awaits_client() {
+                    return self.end_session(now, format!("{MAX_DELIVERY_COUNT} deliveries await their repetition"));
+                }
+                return self.window.unsent.push_front((group, delivery));
+            }
+            if is_exactly_once && !self.exchanges.has_free_id() {
                 self.window.unsent.push_front((group, delivery));
                 let packet_ids = self.exchanges.release_unknown_ids();
                 return self.send_releases(packet_ids);
@@ -115,6 +123,11 @@ impl Connection {
         if self.window.unsent.is_empty() {
             self.window.unsent.shrink_to(1);
         }
+    }
+
+    fn is_inherited(&self, group: &GroupName, delivery: &Delivery) -> bool {
+        let Delivery::Message(message, _) = delivery else { return false };
+        self.exchanges.find_inherited_id(group.get_hash(), message.sequence).is_some()
     }
 
     /// Returns the first of the connection's identifiers at QoS 1.

@@ -183,7 +183,7 @@ impl Connection {
         matches!(self.phase, Phase::Claiming(_))
     }
 
-    /// Shortens the time for the claim, because the client has closed the connection and may soon have a later one.
+    /// Shortens the time for the claim, because the client may have closed the connection, and may soon have a later one.
     pub fn handle_early_end(&mut self, deadline: Instant) {
         if let Phase::Claiming(claim) = &mut self.phase {
             claim.deadline = deadline;

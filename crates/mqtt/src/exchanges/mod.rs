@@ -238,6 +238,11 @@ impl<Output> Exchanges<Output> {
         self.state.deliveries.len()
     }
 
+    /// Returns whether the client's answers will end an open delivery.
+    pub fn awaits_client(&self) -> bool {
+        self.state.deliveries.len() > self.inherited_ids.len()
+    }
+
     pub fn count_groups(&self) -> usize {
         self.state.received_sequences.len()
     }

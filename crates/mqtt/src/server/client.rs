@@ -1,7 +1,7 @@
 //! The task of one client.
 
 use super::registry::TakeoverRequest;
-use super::transport::Transport;
+use super::transport::{MAX_EARLY_INPUT_BYTES, Transport};
 use super::{ServerState, Socket};
 use crate::codec::Codec;
 use crate::connection::{CLOSE_TIMEOUT, Connection, Handshake, Policy};
@@ -27,8 +27,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// The time that a client has to read its last packet.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
-/// The input that is read before the CONNACK, in order to notice its end.
-const MAX_EARLY_INPUT_BYTES: usize = 64 << 10;
 /// A busy connection yields to the others of its thread after this many rounds of reading and writing.
 const MAX_ROUND_COUNT: usize = 4;
 
@@ -135,7 +133,7 @@ async fn check_client_presence(transport: &mut Transport, codec: &mut Codec) -> 
         while codec.input.len() < MAX_EARLY_INPUT_BYTES
             && let Poll::Ready(Ok(())) = transport.poll_receive(context, &mut codec.input)
         {}
-        Poll::Ready((!transport.is_abandoned()).then_some(()))
+        Poll::Ready((!transport.is_abandoned(&codec.input)).then_some(()))
     })
     .await
 }
@@ -179,7 +177,7 @@ impl Client {
     /// Returns whether another round may make progress without a wake-up.
     fn exchange_data(&mut self, context: &mut Context, now: Instant) -> bool {
         let Self { transport, connection, device, .. } = self;
-        if connection.is_claiming() && transport.is_abandoned() {
+        if connection.is_claiming() && transport.is_abandoned(&connection.codec.input) {
             connection.close(now, None);
         }
         while !connection.is_finished()
@@ -219,7 +217,10 @@ impl Client {
     fn read_input(&mut self, context: &mut Context, now: Instant) -> bool {
         let Self { transport, connection, .. } = self;
         let is_claiming = connection.is_claiming();
-        if !(connection.accepts_input() || is_claiming && connection.codec.input.len() < MAX_EARLY_INPUT_BYTES) {
+        if is_claiming && connection.codec.input.len() >= MAX_EARLY_INPUT_BYTES {
+            connection.handle_early_end(transport.get_claim_deadline());
+            return false;
+        } else if !is_claiming && !connection.accepts_input() {
             return false;
         }
         match transport.poll_receive(context, &mut connection.codec.input) {
@@ -228,7 +229,7 @@ impl Client {
                 return true;
             }
             // A client may write all its packets at once, and close. Its end is read again after them.
-            Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned() => {
+            Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned(&connection.codec.input) => {
                 connection.handle_early_end(transport.get_claim_deadline())
             }
             Poll::Ready(Err(_)) => connection.close(now, None),

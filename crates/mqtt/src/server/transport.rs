@@ -18,6 +18,8 @@ use tokio_tungstenite::tungstenite::http::{HeaderValue, header::SEC_WEBSOCKET_PR
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 const READ_BYTES: usize = 16 << 10;
+/// The input that is read before the CONNACK, in order to notice its end. Any more may hide that end.
+pub(super) const MAX_EARLY_INPUT_BYTES: usize = 64 << 10;
 /// The packets of a client that has closed without waiting for its CONNACK count only for this long after the first.
 const MAX_INPUT_AGE: Duration = Duration::from_millis(500);
 /// A client that closes this long after its last packet has waited for an answer, and has given up.
@@ -107,13 +109,16 @@ impl Transport {
         self.has_event(PollFlags::IN)
     }
 
-    /// Returns whether the client has closed the connection before its CONNACK, unless it has just written all its packets
-    /// without waiting for any answer.
-    pub fn is_abandoned(&self) -> bool {
-        (self.is_ended || self.has_event(PollFlags::RDHUP))
-            && (Instant::now() >= self.get_claim_deadline()
-                || measure_input_ages(self.stream.get_socket())
-                    .is_none_or(|[data_age, end_age, _]| data_age >= end_age + MIN_WAIT_TIME))
+    /// Returns whether the client may have closed the connection before its CONNACK, unless it has just written all its
+    /// packets without waiting for any answer. `early_input` has the bytes that were read after the CONNECT.
+    pub fn is_abandoned(&self, early_input: &[u8]) -> bool {
+        let is_late = Instant::now() >= self.get_claim_deadline();
+        if !self.is_ended && !self.has_event(PollFlags::RDHUP) {
+            return is_late && early_input.len() >= MAX_EARLY_INPUT_BYTES;
+        }
+        let ages = measure_input_ages(self.stream.get_socket());
+        let has_waited = ages.is_none_or(|[data_age, end_age, _]| data_age >= end_age + MIN_WAIT_TIME);
+        is_late || has_waited || (self.is_ended && early_input.is_empty())
     }
 
     /// Returns until when the packets of a client count that has closed without waiting for its CONNACK.

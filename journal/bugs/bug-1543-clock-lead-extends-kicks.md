@@ -1,0 +1,6 @@
+# 1543: One token from a fast clock extends every later kick (open)
+
+- **Found by** a tester (a model), with real nodes. The fix of [1521](bug-1521-kick-misses-fast-issuer.md) has caused it.
+- **Cause:** A node subtracts a key's largest lead from every `iat`, until it restarts.
+- **Why it stays:** A token that a correct clock issues 5 s after a kick equals one that a clock with a lead of 50 s has issued 45 s before it. Accepting both would be 1521 again, which is worse than a refusal for up to 60 s. A lead that expires would shorten the effect, and is not built.
+- **Test:** `test_token_of_another_user_does_not_extend_a_kick` in tests/mqtt/test_mqtt_keys.py, as an expected failure.
