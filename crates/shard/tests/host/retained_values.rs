@@ -146,3 +146,17 @@ fn device_removes_a_value_at_a_quota() {
         assert_eq!(errors, [None, Some(ErrorCode::StorageFull)]);
     }
 }
+
+#[test]
+fn plain_publication_does_not_delete_a_group_before_its_first_value() {
+    for mut harness in create_harnesses() {
+        let payload = Headers::default().prepend_to(b"reading");
+        let send = DeviceSend { payload, key: None, idempotency_key: None, creates_group: false };
+        let results = [DeviceAction::Create, DeviceAction::Send(send, Default::default())].map(|action| {
+            let call = harness.create_call(NAME, create_device_call(action));
+            harness.complete_call(CALLER, Call { is_operator: true, ..call }).map(drop)
+        });
+        assert_eq!(results, [Ok(()), Err(ErrorCode::GroupNotFound)]);
+        publish_value(&mut harness, "status", 10).unwrap();
+    }
+}

@@ -127,6 +127,9 @@ impl Server<'_> {
                 self.pass_fence(key, epoch)?;
                 let decided_links = &self.service.calls.decided_links;
                 require(link.previous.is_none_or(|id| decided_links.contains(&(device, epoch, id))), SequenceConflict)?;
+                // The send would delete a group that has just been created for its first value.
+                let is_unused = self.state.find_live_group(name).is_some_and(|group| group.is_unused());
+                require(send.key.is_some() || !is_unused, GroupNotFound)?;
                 return match self.decide_send(device, call, send.as_send(), row) {
                     // A device's group comes and goes with its members, so its deletion says nothing about the key.
                     Err(Refusal { reason: PredecessorKey, value }) => Ok((value, None)),

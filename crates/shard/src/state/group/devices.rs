@@ -33,7 +33,7 @@ impl Group {
     }
 
     /// Returns whether a device has created the group, and it has neither a member nor a value.
-    pub(in crate::state) fn is_unused(&self) -> bool {
+    pub fn is_unused(&self) -> bool {
         self.get_member_count() == 0
             && self.admins.len() == 1
             && self.admins.contains(AUTOMATIC_ADMIN)
