@@ -6,7 +6,7 @@
 
 **Cause.** A token's ID is the tenancy's revision, which a restore rolls back.
 
-**Fix.** A successor's revision continues from its restored version, which comes from the clock. A restore of a backup always does that, and a successor from disks does once protocol version 6 is active.
+**Fix.** A successor's revision continues from its restored version, which comes from the clock. That needs protocol version 6, which a restore of a backup [activates](bug-1430-restore-keeps-old-protocol-version.md).
 
 **Test.** `test_rehearsal_sends_nothing_to_the_live_cluster_and_repeats_no_token_id` in tests/durability/test_rehearsed_restores.py.
 

@@ -17,7 +17,10 @@ It adds all revoked peers from its own directory. The calls must wait, because a
 A [successor cluster](../successor-clusters.md) may start from logs that lack a removal altogether. Each peer that moves to it names the removals in its old directory and controller log in its request for admission:
 first their hash, and the list only if the leader does not know that. The old directory is overwritten only after the admission, so a crash loses nothing of it.
 
-**Limits.** A successor keeps a peer that has a replica or a vote in it, because a backup's own nodes may have been decommissioned since. It also keeps a decommissioned peer that has already joined it.
+**Third fix.** A successor kept a revoked peer that had a replica or a vote in its first log, which a tester showed on real nodes. It now [stores that revocation](../successor-inheritance.md), and repeats it once the checks of `peer revoke` pass:
+`test_successor_repeats_the_revocation_of_a_replica` in tests/durability/test_successor_inheritance.py.
+
+**Limits.** A successor keeps a decommissioned peer that has a replica or a vote in it, because a backup's own nodes may have been decommissioned since. It also keeps a decommissioned peer that has already joined it.
 A controller log that is replaced just before a crash passes nothing on.
 
 **Cost.** One comparison per call. At the upgrade, each shard of a cluster that has ever removed a peer scans its groups once before it serves.

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import require
+from harness import drop_packets, get_messages, heal_network, require, wait_until
 
 GROUPS = [f"room-{index}" for index in range(40)]
 
@@ -83,3 +83,42 @@ def test_restored_nodes_run_although_retention_has_changed_since_backup(start_cl
         cluster.nodes[0].run_command("cluster", "recover", "--accept-data-loss")
     time.sleep(8)
     assert [node.process.poll() for node in cluster.nodes] == [None] * 3
+
+
+def list_replicas(cluster):
+    return [node for node in cluster.storage_nodes if node.is_running() and node.get_metric("shard_groups") > 0]
+
+
+def replace_backup(cluster):
+    """Kills a replica that is no primary, and returns it once it has a substitute."""
+    node = next(node for node in list_replicas(cluster) if not node.get_field("primary_shards"))
+    node.kill_process()
+    wait_until(lambda: len(list_replicas(cluster)) == 2 and cluster.is_settled(), "the substitute", 90)
+    time.sleep(3)
+    return node
+
+
+def test_forced_recovery_waits_for_newest_replica_that_is_cut_off_meanwhile(start_cluster):
+    """Both replicas are lost, and two earlier ones return. The newer one is cut off for 12 s during the command."""
+    cluster = start_cluster(9, 1, init_arguments=["--shards=1", "--replicas=2", "--write-quorum=2"])
+    (member,) = cluster.member_nodes
+    member.create_group("room", [member])
+    saved = member.save_messages(["room"], 10, label="first")
+    older_node = replace_backup(cluster)
+    saved |= member.save_messages(["room"], 10, label="second")
+    newer_node = replace_backup(cluster)
+    cluster.kill_nodes(list_replicas(cluster))
+    older_node.start()
+
+    def is_recoverable():
+        return any(shard.get("recoverable_epoch") for shard in cluster.get_status().get("unavailable_shards", []))
+
+    wait_until(is_recoverable, "the report of the older replica")
+    newer_node.start()
+    command = cluster.start_process(member.build_command("cluster", "recover", "--accept-data-loss"))
+    time.sleep(2)
+    drop_packets(f"meta l4proto udp ip saddr {newer_node.ip}")
+    time.sleep(12)
+    heal_network()
+    assert command.wait(90) == 0
+    assert get_messages(member.receive_through(saved, 15)) == saved

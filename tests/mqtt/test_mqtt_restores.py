@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import poll_until, require
+from harness import RELEASE_EXECUTABLE, poll_until, require
 from harness.mqtt import MqttClient, add_edge
 from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_publish
 
@@ -31,6 +31,16 @@ def restore_cluster(cluster, edge, source):
     edge.run_command("cluster", "restore", source, "--secret-file", edge.secret_file)
     edge.start()
     cluster.wait_until_settled()
+
+
+def test_session_learns_of_the_restore_of_a_backup_of_the_previous_release(start_cluster, find_release, tmp_path):
+    cluster = start_cluster(init_arguments=["--replicas", "1"], executable=find_release("0.5.0"))
+    edge = add_edge(cluster, "--mqtt-anonymous")
+    RawClient(edge, "phone").subscribe_filters(GAP_TOPIC)
+    edge.run_command("cluster", "backup", tmp_path / "backup")
+    cluster.set_executable(RELEASE_EXECUTABLE)
+    restore_cluster(cluster, edge, tmp_path / "backup")
+    assert RawClient(edge, "phone").receive_payloads(1) == [RESTORE_NOTICE]
 
 
 def test_session_learns_that_its_subscriptions_may_be_undone(cluster, edge, tmp_path):

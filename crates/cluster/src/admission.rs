@@ -3,7 +3,7 @@
 use crate::leader::LeaderLocator;
 use crate::retry::{FIRST_DELAY, MAX_DELAY, Retry};
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
-use listcast_directory::{Directory, InheritedRemovals, PeerState, ProtocolVersion, Removal};
+use listcast_directory::{Directory, InheritedDirectory, InheritedRemovals, PeerState, ProtocolVersion, Removal};
 use listcast_wire::{Backoff, DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
@@ -86,6 +86,8 @@ pub(crate) struct Admission {
     /// What the disk knows of a predecessor's removals, and whether the leader has asked for the list.
     inherited_removals: BTreeSet<Removal>,
     are_removals_requested: bool,
+    /// The latest directory of a predecessor on the disk.
+    inherited_directory: Option<Directory>,
     identity_refusal_count: u32,
     needs_restart: bool,
     fatal_error: Option<FatalError>,
@@ -107,6 +109,7 @@ impl Admission {
             lost_position: None,
             inherited_removals: BTreeSet::new(),
             are_removals_requested: false,
+            inherited_directory: None,
             identity_refusal_count: 0,
             needs_restart: false,
             fatal_error: is_name_too_long.then_some(FatalError::NameTooLong),
@@ -143,11 +146,19 @@ impl Admission {
         }
         tracing::info!(index = endpoint.index.0, incarnation = endpoint.incarnation, "admitted to the cluster");
         (self.endpoint, self.retry, self.inherited_removals) = (Some(endpoint), Retry::default(), BTreeSet::new());
+        self.inherited_directory = None;
         true
     }
 
     pub fn inherit_removals(&mut self, removals: impl IntoIterator<Item = Removal>) {
         self.inherited_removals.extend(removals);
+    }
+
+    pub fn inherit_directory(&mut self, directory: &Directory) {
+        self.inherit_removals(directory.iter_removals());
+        if self.inherited_directory.as_ref().is_none_or(|known| known.version() < directory.version()) {
+            self.inherited_directory = Some(directory.clone());
+        }
     }
 
     pub fn handle_removals_request(&mut self, now: Time, nonce: u64) {
@@ -277,10 +288,14 @@ impl Admission {
         let attempt = self.retry.poll_attempt_with_delay(now, get_delay, random)?;
         let position = self.lost_position.or(directory.and_then(Directory::get_position));
         let mut inherited_removals = InheritedRemovals::new(&self.inherited_removals);
-        if !std::mem::take(&mut self.are_removals_requested) {
+        let is_requested = std::mem::take(&mut self.are_removals_requested);
+        if !is_requested {
             inherited_removals.iter_mut().for_each(|inherited| inherited.removals = Vec::new());
         }
-        Some((attempt, ToController::Admit(AdmissionRequest { position, inherited_removals, ..self.request.clone() })))
+        let inherited_directory =
+            self.inherited_directory.as_ref().map(|directory| InheritedDirectory::new(directory, is_requested));
+        let request = AdmissionRequest { position, inherited_removals, inherited_directory, ..self.request.clone() };
+        Some((attempt, ToController::Admit(request)))
     }
 
     fn get_max_retry_delay(&self, peer_count: Option<u32>) -> Duration {

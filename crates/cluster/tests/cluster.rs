@@ -55,6 +55,7 @@ fn create_peer(index: u32) -> Cluster {
         has_directory: false,
         position: None,
         inherited_removals: None,
+        inherited_directory: None,
         nonce: 1,
         address,
         site,

@@ -77,8 +77,9 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    /// Reads the stored log. A damaged disk counts as an empty one. Data that passes the storage's checksums but cannot
-    /// be decoded comes from a later version, so it is an error and is left as it is.
+    /// Reads the stored log. A damaged disk counts as an empty one, and so does an outdated release's image. Other data
+    /// that passes the storage's checksums but cannot be decoded comes from a later version, so it is an error and is
+    /// left as it is.
     pub fn open<M: StateMachine>(storage: Box<dyn Storage>) -> Result<(Self, StoredLog<M>), StorageError> {
         let mut disk =
             Self { storage, promise: Generation::default(), synced_count: 0, image_bytes: 0, needs_checkpoint: false };
@@ -89,6 +90,11 @@ impl Disk {
         };
         match disk.decode_contents(contents) {
             Ok(log) => Ok((disk, log)),
+            Err(error @ ConsensusError::OutdatedEncoder) => {
+                tracing::warn!(%error, "the controller's log is treated as empty");
+                (disk.promise, disk.needs_checkpoint) = (Generation::default(), true);
+                Ok((disk, None))
+            }
             Err(error) => Err(StorageError(format!("the controller's log is in an unknown format: {error}"))),
         }
     }

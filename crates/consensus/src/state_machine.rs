@@ -16,6 +16,9 @@ pub enum ConsensusError {
     /// The decoded value breaks an invariant.
     #[error("{0}")]
     Invalid(String),
+    /// A release that has missed an activation has encoded the snapshot, and has dropped the fields that it does not know.
+    #[error("an earlier release has written the snapshot after an activation")]
+    OutdatedEncoder,
 }
 
 impl ConsensusError {

@@ -364,15 +364,23 @@ impl Controller {
         self.consensus.is_log_superseded()
     }
 
-    /// Returns the removals in the log, if it is a predecessor's. It omits the decommissioned peers that have returned.
+    fn get_predecessor_state(&self) -> Option<&State> {
+        self.consensus.get_stored_state().filter(|_| self.consensus.has_predecessor_log())
+    }
+
+    /// Returns the directory in the log, if it is a predecessor's.
+    pub fn get_predecessor_directory(&self) -> Option<&Directory> {
+        self.get_predecessor_state().map(|state| &state.directory)
+    }
+
+    /// Returns the removals that only the log has, if it is a predecessor's. It omits the decommissioned peers that have
+    /// returned.
     pub fn list_predecessor_removals(&self) -> Vec<Removal> {
-        let Some(state) = self.consensus.get_stored_state().filter(|_| self.consensus.has_predecessor_log()) else {
-            return Vec::new();
-        };
+        let Some(state) = self.get_predecessor_state() else { return Vec::new() };
         let versions = state.tables.decommission_versions.iter();
         let versions = versions.filter(|(peer_id, _)| state.directory.find_index(peer_id).is_none());
         let decommissions = versions.map(|(&peer_id, &version)| Removal::Decommission(version, peer_id));
-        decommissions.chain(state.directory.iter_removals()).collect()
+        decommissions.chain(state.tables.deferred_revocations.iter().copied().map(Removal::Revocation)).collect()
     }
 
     /// Panics unless the committed state is consistent.

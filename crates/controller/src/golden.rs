@@ -51,6 +51,11 @@ fn list_changes() -> Vec<Change> {
     changes.extend(list_tenancy_changes().map(|change| Change::Tenancy(change.into())));
     changes.push(Change::SetSegmentCopyCount { copy_count: 7 });
     changes.push(Change::ConfirmTenancy { revision: 15 });
+    let create_directory = || Directory::new([7; 16], ClusterSettings::default());
+    let mut predecessor = create_directory();
+    predecessor.apply_changes(changes.clone()).unwrap();
+    let tenancy = listcast_directory::InheritedDirectory::new(&predecessor, true).tenancy.unwrap();
+    changes.push(Change::InheritHomes(tenancy.find_later_homes(&create_directory()).unwrap().into()));
     changes
 }
 
@@ -160,6 +165,8 @@ fn create_lines() -> Vec<Line> {
     let settings =
         ClusterSettings { initial_shard_count: 2, retention: Duration::from_secs(3600), ..ClusterSettings::default() };
     let mut state = State { directory: Directory::new([7; 16], settings), tables: Tables::default() };
+    state.tables.predecessor =
+        Some(crate::state::Predecessor { restored_version: 46, tenancy_revision: 47, is_backup: true });
     let mut lines = vec![encode_snapshot(&state)];
     let mut apply_batch = |state: &mut State, batch: Batch| {
         lines.push(Line::new("command", &[&batch.encode_command()]));
@@ -186,6 +193,7 @@ fn create_lines() -> Vec<Line> {
         host_names: vec![(PeerIndex(6), "host".into())],
         refused_commands: refusals.collect(),
         accepted_commands: vec![([9; 32], 44)],
+        deferred_revocations: vec![PeerId([45; 16])],
         recently_slow_hosts: Some(vec![listcast_directory::HostId(43)]),
         creates_storage_peers: Some(true),
         lifecycle: Some(crate::lifecycle::LifecycleUpdate {

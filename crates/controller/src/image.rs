@@ -2,7 +2,9 @@
 
 use crate::state::{Batch, State};
 use listcast_consensus::{ConsensusError, Loss, StateMachine};
-use listcast_directory::{Assignment, Change, Configuration, Directory, FinalId, LogPosition, PeerState, ShardId};
+use listcast_directory::{
+    Assignment, Change, Configuration, Directory, FinalId, LogPosition, PeerState, Release, ShardId,
+};
 use listcast_storage::Storage;
 use listcast_wire::PeerId;
 use std::collections::BTreeMap;
@@ -36,7 +38,7 @@ impl ControllerImage {
 
     /// Writes the first state of a successor cluster, whose only controller is `founder`, to an empty `storage`, and starts
     /// a checkpoint. All peers of the predecessor are down, and have no role. Each shard waits for a peer with a log that
-    /// ends at its value of `positions`.
+    /// ends at its value of `positions`. The newest protocol version is active, because the rules for a restore need it.
     pub fn create_successor(
         self,
         storage: &mut dyn Storage,
@@ -45,7 +47,8 @@ impl ControllerImage {
         SuccessorOptions { final_id, wall_time, generation_id }: SuccessorOptions,
     ) -> Result<(), ConsensusError> {
         let Self(mut state) = self;
-        let mut changes = vec![Change::SetControllers { controllers: Vec::new() }];
+        let activation = Change::ActivateVersion { version: Release::CURRENT.protocols.max };
+        let mut changes = vec![Change::SetControllers { controllers: Vec::new() }, activation];
         for (index, record) in state.directory.iter_peers() {
             changes.extend(record.is_storage.then_some(Change::StopStorage { index }));
             changes.extend(record.is_live().then_some(Change::SetState { index, state: PeerState::Down }));
@@ -71,7 +74,7 @@ impl ControllerImage {
             ..Batch::default()
         })?;
         state.start_generation(generation_id, Some(Loss { final_id, wall_time }), &mut Vec::new())?;
-        state.directory.skip_lost_tenancy_ids();
+        state.tables.predecessor.iter_mut().for_each(|predecessor| predecessor.is_backup = true);
         listcast_consensus::create_group(storage, founder, state, Some(final_id));
         Ok(())
     }

@@ -60,6 +60,9 @@ pub(crate) struct Batch {
     /// Empty until protocol version 6 is active.
     #[cbor(n(9), with = "as_positional", default)]
     pub accepted_commands: Vec<CommandId>,
+    /// Additions to [`Tables::deferred_revocations`].
+    #[cbor(n(10), with = "as_positional", default)]
+    pub deferred_revocations: Vec<PeerId>,
 }
 
 impl Batch {
@@ -109,6 +112,25 @@ pub(crate) struct Tables {
     /// The highest token of each process whose result has been forgotten. The last one that was raised comes last.
     #[cbor(n(10), with = "as_positional", default)]
     pub command_floors: Vec<CommandId>,
+    /// Present in a successor. Like the next field it needs no activation: release 0.5.0 drops it, and inherits less.
+    #[n(11)]
+    pub predecessor: Option<Predecessor>,
+    /// The peers that a predecessor has revoked, and whose disks the successor may still need.
+    #[cbor(n(12), with = "as_positional", default)]
+    pub deferred_revocations: Vec<PeerId>,
+}
+
+/// The state from which a successor has started.
+#[derive(Clone, Copy, Encode, Decode)]
+pub(crate) struct Predecessor {
+    /// Identifies its history.
+    #[n(0)]
+    pub restored_version: DirectoryVersion,
+    #[n(1)]
+    pub tenancy_revision: u64,
+    /// Whether it is that of a backup. No shard then has data that depends on a later directory.
+    #[n(2)]
+    pub is_backup: bool,
 }
 
 fn drain_oldest<T>(items: &mut Vec<T>, max_count: usize) -> std::vec::Drain<'_, T> {
@@ -210,6 +232,7 @@ impl State {
             self.create_storage_peers();
         }
         batch.lifecycle.iter().for_each(|update| self.begin_lifecycle_update(update));
+        self.tables.deferred_revocations.extend(&batch.deferred_revocations);
         for delta in &batch.deltas {
             let skipped_count = delta.version.saturating_sub(self.directory.version() + 1);
             self.directory.apply_delta(delta).map_err(ConsensusError::from_cause)?;
@@ -250,6 +273,7 @@ impl State {
         for &(index, is_full) in &batch.storage_changes {
             _ = if is_full { tables.full_peers.insert(index) } else { tables.full_peers.remove(&index) };
         }
+        tables.deferred_revocations.retain(|peer_id| !self.directory.is_revoked(peer_id));
         tables.record_commands(batch, self.directory.is_version_6_active());
         tables.site_distances.extend(&batch.site_distances);
         batch.recently_slow_hosts.iter().for_each(|hosts| tables.recently_slow_hosts.clone_from(hosts));
@@ -282,6 +306,13 @@ impl StateMachine for State {
         loss: Option<Loss>,
         outputs: &mut Vec<Delta>,
     ) -> Result<(), ConsensusError> {
+        if loss.is_some() {
+            self.tables.predecessor = Some(Predecessor {
+                restored_version: self.directory.restored_version(),
+                tenancy_revision: self.directory.tenancy().revision(),
+                is_backup: false,
+            });
+        }
         let delta = match loss {
             Some(loss) => self.create_restore_delta(loss, generation_id),
             None => self.directory.create_delta(vec![Change::StartGeneration { generation_id }]),
@@ -318,7 +349,12 @@ impl StateMachine for State {
 
     fn decode_snapshot(mut bytes: &[u8]) -> Result<Self, ConsensusError> {
         let state = if is_tagged(bytes) {
-            Self { tables: take_tagged(&mut bytes)?, directory: decode(bytes)? }
+            let tables = take_tagged(&mut bytes)?;
+            let directory = decode(bytes).map_err(|error| match Directory::has_outdated_encoder(bytes) {
+                true => ConsensusError::OutdatedEncoder,
+                false => error.into(),
+            })?;
+            Self { tables, directory }
         } else {
             Self { directory: take_decoded(&mut bytes)?, tables: decode_tagged(&legacy::convert_tables(bytes)?)? }
         };

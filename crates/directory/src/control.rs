@@ -96,6 +96,17 @@ pub struct AdmissionRequest {
     /// version 4, whose controllers would ignore it.
     #[n(11)]
     pub lease: Option<Duration>,
+    /// The directory on a disk that is a predecessor's. The leader takes what it lacks of it before it admits the peer.
+    #[n(12)]
+    pub inherited_directory: Option<crate::InheritedDirectory>,
+}
+
+impl AdmissionRequest {
+    /// Returns whether it has a list that the leader has asked for with [`FromController::SendRemovals`].
+    fn has_inherited_list(&self) -> bool {
+        self.inherited_removals.as_ref().is_some_and(|inherited| !inherited.removals.is_empty())
+            || self.inherited_directory.as_ref().is_some_and(|inherited| inherited.tenancy.is_some())
+    }
 }
 
 /// A message from a peer to the controllers.
@@ -365,9 +376,7 @@ impl ToController {
         const MAX_RELIABLE_REPORTER_COUNT: usize = 4096;
         match self {
             Self::Suspect { .. } if peer_count > MAX_RELIABLE_REPORTER_COUNT => Lane::Unreliable,
-            Self::Admit(request) if request.inherited_removals.as_ref().is_none_or(|next| next.removals.is_empty()) => {
-                Lane::Unreliable
-            }
+            Self::Admit(request) if !request.has_inherited_list() => Lane::Unreliable,
             _ => Lane::Control,
         }
     }
@@ -401,7 +410,8 @@ pub enum FromController {
         #[n(2)]
         peer_count: Option<u32>,
     },
-    /// The leader does not know the hash of [`AdmissionRequest::inherited_removals`], and needs the list.
+    /// The leader needs the list of [`AdmissionRequest::inherited_removals`], or the tenancy of
+    /// [`AdmissionRequest::inherited_directory`]. The next request has both.
     #[n(1)]
     SendRemovals {
         /// The value from the request.

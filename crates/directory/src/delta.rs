@@ -146,6 +146,8 @@ pub enum Change {
         /// The controllers' [`crate::Tenancy::revision`].
         revision: u64,
     },
+    /// Replaces the homes by a predecessor's later ones, before any shard has served. It needs protocol version 6.
+    InheritHomes(Box<crate::InheritedHomes>),
 }
 
 /// The changes that lead from one directory version to the next.
@@ -171,6 +173,7 @@ impl Delta {
             Change::Admit { site_name, .. } => site_name.capacity(),
             Change::SetControllers { controllers } => controllers.capacity() * size_of::<PeerIndex>(),
             Change::Tenancy(change) => size_of_val(&**change),
+            Change::InheritHomes(homes) => listcast_wire::encode(homes).len(),
             _ => 0,
         };
         self.changes.capacity() * size_of::<Change>() + self.changes.iter().map(get_owned_bytes).sum::<usize>()
@@ -255,6 +258,7 @@ impl DirectoryUpdate {
                 Change::Tenancy(ref change) => {
                     self.may_change_homes |= matches!(**change, crate::TenancyChange::EndProposal(_))
                 }
+                Change::InheritHomes(_) => self.may_change_homes = true,
                 Change::Restore => self.is_reset = true,
                 Change::SetControllers { .. }
                 | Change::StartGeneration { .. }

@@ -415,6 +415,7 @@ impl Contents {
                 }
             }
             Change::Tenancy(ref change) => Arc::make_mut(&mut self.tenancy).apply_change(change),
+            Change::InheritHomes(ref homes) => self.inherit_homes(homes),
             Change::Split { shard } => self.shards.split_leaf(shard),
             Change::SetControllers { ref controllers } => self.controllers.clone_from(controllers),
             Change::StartGeneration { generation_id } => {
@@ -468,7 +469,7 @@ impl Contents {
         self.site_names.iter().position(|name| name == site_name).map(|position| SiteId(position as u16))
     }
 
-    fn intern_site(&mut self, site_name: &str) -> SiteId {
+    pub(crate) fn intern_site(&mut self, site_name: &str) -> SiteId {
         self.find_site(site_name).unwrap_or_else(|| {
             Arc::make_mut(&mut self.site_names).push(site_name.to_owned());
             SiteId(self.site_names.len() as u16 - 1)

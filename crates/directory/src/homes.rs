@@ -133,6 +133,11 @@ impl Homes {
         self.prefixes.len() - self.iter_inner_homes(prefix).count() < Self::MAX_PREFIX_COUNT
     }
 
+    /// Returns these homes with other IDs of the same `sites`.
+    pub(crate) fn with_sites(&self, sites: Vec<SiteId>) -> Self {
+        Self { sites, ..self.clone() }
+    }
+
     /// Moves every name with `prefix` to `site`. No shard may have one, and `floor` must cover all shards.
     pub(crate) fn move_prefix(&mut self, prefix: Prefix, site: SiteId, floor: NameFloor) {
         let Some(index) = self.find_index(site) else { return };

@@ -131,6 +131,15 @@ pub enum SnapshotError {
 }
 
 impl Directory {
+    /// Returns whether the serialized directory `bytes` is refused as [`SnapshotError::OutdatedEncoder`].
+    pub fn has_outdated_encoder(bytes: &[u8]) -> bool {
+        let first_chunk = listcast_wire::decode::<Vec<_>>(bytes).ok().and_then(|chunks| chunks.into_iter().next());
+        matches!(
+            first_chunk.map(|chunk| SnapshotDecoder::new().add_chunk(chunk)),
+            Some(Err(SnapshotError::OutdatedEncoder(_)))
+        )
+    }
+
     /// Returns the number of chunks in this version's snapshot. A small cluster has one.
     pub fn get_snapshot_chunk_count(&self) -> u32 {
         let shard_chunk_count = self.contents.shards.id_limit.div_ceil(SHARD_IDS_PER_CHUNK);
@@ -371,6 +380,7 @@ mod tests {
             let VersionedChunk::Version4(Chunk { header: Some(header), .. }, _) = &mut chunk else { unreachable!() };
             header.encoder_version = None;
             assert_eq!(SnapshotDecoder::new().decode_chunk(&listcast_wire::encode(&chunk)).is_ok(), is_accepted);
+            assert_eq!(Directory::has_outdated_encoder(&listcast_wire::encode(&vec![chunk])), !is_accepted);
         }
     }
 }

@@ -2,7 +2,6 @@
 //! See `journal/successor-clusters.md`.
 
 use crate::{Directory, FinalId};
-use std::sync::Arc;
 
 /// Returns the final ID of the successor whose secret has the hash `secret_hash`. Its second half is zero.
 pub fn create_successor_id(secret_hash: [u8; 8]) -> FinalId {
@@ -10,13 +9,6 @@ pub fn create_successor_id(secret_hash: [u8; 8]) -> FinalId {
 }
 
 impl Directory {
-    /// Gives new tokens and namespaces IDs that the lost history cannot have used, as [`crate::Change::Restore`] does
-    /// once protocol version 6 is active. It is for the first directory of a successor, which no other peer has yet.
-    pub fn skip_lost_tenancy_ids(&mut self) {
-        let restored_version = self.restored_version();
-        Arc::make_mut(&mut Arc::make_mut(&mut self.contents).tenancy).raise_revision(restored_version);
-    }
-
     /// Returns the argument of [`create_successor_id`] for this cluster, if it is a successor.
     pub fn get_successor_hash(&self) -> Option<[u8; 8]> {
         u64::try_from(u128::from_le_bytes(self.final_id()?)).ok().map(u64::to_le_bytes)

@@ -339,6 +339,17 @@ impl Tenancy {
         self.revision = self.revision.max(revision);
     }
 
+    /// Adopts `homes` and their `namespaces`, which replace those that they overlap. It ends a pending proposal.
+    pub(crate) fn replace_homes(&mut self, homes: Homes, namespaces: impl Iterator<Item = Namespace>) {
+        (self.homes, self.proposal, self.revision) = (homes, None, self.revision.saturating_add(1));
+        for namespace @ Namespace { id, prefix, .. } in namespaces {
+            self.raise_revision(id);
+            self.namespaces
+                .retain(|other, _| !other.starts_with(prefix.as_str()) && !prefix.starts_with(other.as_str()));
+            self.namespaces.insert(prefix, namespace);
+        }
+    }
+
     /// The controllers have called [`Self::check_change`].
     pub(crate) fn apply_change(&mut self, change: &TenancyChange) {
         self.revision = self.revision.saturating_add(1);

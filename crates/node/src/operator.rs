@@ -2,11 +2,12 @@
 
 use crate::Node;
 use crate::inbox::Command;
-use listcast_directory::control::{ClusterStatus, OperatorCommand};
-use listcast_directory::{AbsentPeerPage, Epoch, ProtocolVersion, ShardId};
+use listcast_directory::control::{ClusterStatus, OperatorCommand, UnavailableShard};
+use listcast_directory::{AbsentPeerPage, Directory, Epoch, ProtocolVersion, ShardId};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_peer::{ExportRequest, ExportResponse};
 use listcast_wire::PeerId;
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -31,6 +32,30 @@ fn refuse_invalid(message: impl Into<String>) -> OperationError {
 
 fn read_wall_time() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// What a command has first seen of a shard that it may force. It gives up no peer that has run since then.
+struct FirstOutage {
+    awaited_peers: Vec<PeerId>,
+    directory: Directory,
+}
+
+impl FirstOutage {
+    fn new(outage: &UnavailableShard, directory: &Directory) -> Self {
+        Self { awaited_peers: outage.awaited_peers.clone(), directory: directory.clone() }
+    }
+
+    /// Returns a peer that the later `outage` awaits although it was running. `directory` is the current one.
+    fn find_interrupted_peer(&self, outage: &UnavailableShard, directory: &Directory) -> Option<PeerId> {
+        let was_running = |peer_id: &PeerId| {
+            let record = directory.find_index(peer_id).and_then(|index| directory.get_peer(index));
+            // A successor lists the processes of its predecessor as live until it has probed them.
+            record.filter(|record| record.incarnation > directory.restored_version()).is_some_and(|record| {
+                record.incarnation > self.directory.version() || self.directory.find_live_endpoint(peer_id).is_some()
+            })
+        };
+        outage.awaited_peers.iter().copied().filter(|peer_id| !self.awaited_peers.contains(peer_id)).find(was_running)
+    }
 }
 
 impl Node {
@@ -75,7 +100,14 @@ impl Node {
     /// lost.** It is refused unless the cluster status lists `shard` with a `recoverable_epoch`. It first waits
     /// 12 s for the reports of nodes that have just started.
     pub async fn force_recovery(&self, shard: ShardId) -> Result<(), OperationError> {
-        let epoch = wait_for_replaced_replicas(shard, || self.get_cluster_status()).await?;
+        let first_directory = self.get_directory().await?;
+        let (first_outage, outage, epoch) = wait_for_replaced_replicas(shard, || self.get_cluster_status()).await?;
+        let first_outage = FirstOutage::new(&first_outage, &first_directory);
+        if let Some(peer_id) = first_outage.find_interrupted_peer(&outage, &self.get_directory().await?) {
+            return Err(refuse_invalid(format!(
+                "shard {shard} now also waits for {peer_id}, which was running; repeat the command to give it up"
+            )));
+        }
         self.submit_command(OperatorCommand::RecoverShard { shard, epoch, wall_time: read_wall_time() }).await
     }
 
@@ -87,6 +119,7 @@ impl Node {
         let (mut has_accepted_loss, mut seen_summaries) = (false, Vec::new());
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
         let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
+        let mut first_outages = BTreeMap::new();
         let mut discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
         loop {
             let status = self.get_cluster_status().await;
@@ -142,10 +175,23 @@ impl Node {
                 if status.outage.is_some() {
                     discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
                 }
+                let mut interrupted_shards = Vec::new();
+                for outage in status.unavailable_shards.iter().filter(|outage| outage.recoverable_epoch.is_some()) {
+                    let Ok(directory) = self.get_directory().await else { break };
+                    let first =
+                        first_outages.entry(outage.shard).or_insert_with(|| FirstOutage::new(outage, &directory));
+                    interrupted_shards.extend(first.find_interrupted_peer(outage, &directory).map(|_| outage.shard));
+                }
                 for command in status.plan_recovery(accepts_data_loss, is_stable, read_wall_time()) {
-                    if matches!(command, OperatorCommand::RecoverShard { .. }) && Instant::now() < discovery_deadline {
-                        progress_time = Instant::now();
-                        continue;
+                    if let OperatorCommand::RecoverShard { shard, .. } = command {
+                        if Instant::now() < discovery_deadline {
+                            progress_time = Instant::now();
+                            continue;
+                        }
+                        if interrupted_shards.contains(&shard) {
+                            continue;
+                        }
+                        first_outages.remove(&shard);
                     }
                     has_accepted_loss |= status.may_recovery_lose_data();
                     // The next status shows whether a command is still needed.
@@ -167,29 +213,29 @@ impl Node {
     }
 }
 
-fn find_recoverable_epoch(status: &ClusterStatus, shard: ShardId) -> Result<Epoch, OperationError> {
+fn find_recoverable_epoch(status: &ClusterStatus, shard: ShardId) -> Result<(UnavailableShard, Epoch), OperationError> {
     let outage = status.unavailable_shards.iter().find(|outage| outage.shard == shard);
     let outage =
         outage.ok_or_else(|| refuse_invalid(format!("the status does not list shard {shard} as unavailable")))?;
-    outage.recoverable_epoch.ok_or_else(|| {
+    outage.recoverable_epoch.map(|epoch| (outage.clone(), epoch)).ok_or_else(|| {
         refuse_invalid(format!("shard {shard} is not blocked, or has no intact log on a live peer: {}", outage.reason))
     })
 }
 
-/// Returns the epoch in which `shard` is recoverable after [`REPLICA_DISCOVERY_TIME`]. Fails at once if it is not
-/// recoverable now.
+/// Returns the outage of `shard` now and after [`REPLICA_DISCOVERY_TIME`], and the epoch in which it is recoverable then.
+/// Fails at once if it is not recoverable now.
 async fn wait_for_replaced_replicas<F: Future<Output = Result<ClusterStatus, OperationError>>>(
     shard: ShardId,
     get_status: impl Fn() -> F,
-) -> Result<Epoch, OperationError> {
-    find_recoverable_epoch(&get_status().await?, shard)?;
+) -> Result<(UnavailableShard, UnavailableShard, Epoch), OperationError> {
+    let (first_outage, _) = find_recoverable_epoch(&get_status().await?, shard)?;
     sleep(REPLICA_DISCOVERY_TIME).await;
     // A blocked shard changes its primary periodically, and is not recoverable until the new one has reported.
     let deadline = Instant::now() + STABLE_TIME;
     loop {
         let result = find_recoverable_epoch(&get_status().await?, shard);
         if result.is_ok() || Instant::now() >= deadline {
-            return result;
+            return result.map(|(outage, epoch)| (first_outage, outage, epoch));
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -236,7 +282,7 @@ mod tests {
                 11..=12 => None,
                 _ => Some(2),
             };
-            let outage = listcast_directory::control::UnavailableShard {
+            let outage = UnavailableShard {
                 shard,
                 awaited_peers: Default::default(),
                 reason: Default::default(),
@@ -245,7 +291,7 @@ mod tests {
             };
             Ok(ClusterStatus { unavailable_shards: vec![outage], ..ClusterStatus::default() })
         };
-        assert_eq!(wait_for_replaced_replicas(shard, get_status).await.unwrap(), 2);
+        assert_eq!(wait_for_replaced_replicas(shard, get_status).await.unwrap().2, 2);
     }
 
     #[test]

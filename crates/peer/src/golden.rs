@@ -34,8 +34,18 @@ fn create_lines() -> Vec<Line> {
         group_levels: Some(3),
         site: Some(listcast_directory::SiteId(2)),
     };
-    let tagged_values = [encode(&assignment), encode(&configuration), encode(&token), encode(&namespace)]
-        .map(|bytes| decode::<Bytes>(&bytes).unwrap());
+    let homes = listcast_directory::InheritedHomes::default();
+    let directory = listcast_directory::Directory::new([8; 16], Default::default());
+    let inherited = listcast_directory::InheritedDirectory::new(&directory, true);
+    let tagged_values = [
+        encode(&assignment),
+        encode(&configuration),
+        encode(&token),
+        encode(&namespace),
+        encode(&homes),
+        encode(&inherited),
+    ]
+    .map(|bytes| decode::<Bytes>(&bytes).unwrap());
     let mut byte_strings = vec![&b"bytes"[..], b""];
     byte_strings.extend(tagged_values.iter().map(|bytes| &bytes[..]));
     let channels = [

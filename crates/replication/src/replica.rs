@@ -181,10 +181,13 @@ impl<M: StateMachine> Replica<M> {
             return true;
         }
         // This peer may have been dropped while it was down, or by a primary that has not contacted it.
-        let may_be_dropped = update.is_reset
-            || update.arrived.contains(&context.local.index)
-            || (update.shards.contains(&self.shard) && !self.is_following(context.directory.get_primary(self.shard)));
-        if may_be_dropped {
+        let has_arrived = update.is_reset || update.arrived.contains(&context.local.index);
+        let primary = context.directory.get_primary(self.shard);
+        let may_be_dropped = has_arrived || (update.shards.contains(&self.shard) && !self.is_following(primary));
+        // No primary will make contact, and a forced recovery must know of this copy.
+        if has_arrived && primary.is_none() {
+            self.inquiry_deadline = Some(context.now);
+        } else if may_be_dropped {
             self.schedule_inquiry(context.now);
         }
         may_be_dropped

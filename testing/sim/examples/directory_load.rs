@@ -72,6 +72,7 @@ fn admit_and_exit(number: u32, secret: &[u8], leader: &mut SocketAddr) -> Result
             has_directory: true,
             position: None,
             inherited_removals: None,
+            inherited_directory: None,
             release: listcast_directory::Release::CURRENT,
             lease: None,
         })

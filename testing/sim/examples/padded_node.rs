@@ -68,6 +68,7 @@ fn add_exited_peers(controller: &mut Controller, peer_count: usize) {
         has_directory: true,
         position: None,
         inherited_removals: None,
+        inherited_directory: None,
         release: listcast_directory::Release::CURRENT,
         lease: None,
     });

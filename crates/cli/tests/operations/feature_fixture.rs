@@ -14,7 +14,7 @@ use listcast_client::{
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-const RELEASES: [&str; 3] = ["0.2.0", "0.3.0", "0.4.0"];
+const RELEASES: [&str; 4] = ["0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 const BASE_PORT: u16 = 17_420;
 /// The first is written before a checkpoint, and the second only to the log.
 const PHASES: [&str; 2] = ["checkpointed", "logged"];

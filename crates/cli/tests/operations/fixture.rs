@@ -18,7 +18,7 @@ use std::{
 };
 use tokio::process::Command;
 
-const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 const PEER_COUNT: usize = 3;
 /// The data directories remember these ports, which are outside the ephemeral range.
 const BASE_PORT: u16 = 17_400;

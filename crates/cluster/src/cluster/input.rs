@@ -212,6 +212,11 @@ impl Cluster {
         self.admission.inherit_removals(removals);
     }
 
+    /// Makes the leader take what it lacks of a predecessor's `directory` before it admits this process.
+    pub fn inherit_directory(&mut self, directory: &Directory) {
+        self.admission.inherit_directory(directory);
+    }
+
     /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.
     pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
         self.follower.share_directory(directory);

@@ -100,7 +100,7 @@ impl Leader {
     }
 
     /// A peer that is down does not prevent it. Such a peer is refused until it runs a release that supports `version`.
-    fn activate_version(&mut self, version: ProtocolVersion) -> Result<(), CommandError> {
+    pub(super) fn activate_version(&mut self, version: ProtocolVersion) -> Result<(), CommandError> {
         if version <= self.draft.directory.active_version() {
             return Ok(());
         }
@@ -191,7 +191,7 @@ impl Leader {
     }
 
     /// Fails if the controllers or a shard could not continue without the peer at `index`.
-    fn check_quorums_without(&self, index: PeerIndex, voters: &[PeerId]) -> Result<(), CommandError> {
+    pub(super) fn check_quorums_without(&self, index: PeerIndex, voters: &[PeerId]) -> Result<(), CommandError> {
         let directory = &self.draft.directory;
         let is_working =
             |record: PeerRecord| record.state == PeerState::Up && !self.failed_voters.contains(&record.peer_id);

@@ -1,13 +1,20 @@
-//! Repeats in a successor the removals that a moving peer knows from the predecessor, before that peer is admitted.
-//! Only then does the peer overwrite its old directory, so a crash loses none of them.
+//! Repeats in a successor what a moving peer knows from the predecessor, before that peer is admitted. Only then does
+//! the peer overwrite its old directory, so a crash loses nothing of it. See `journal/successor-inheritance.md`.
 
 use super::{Leader, MAX_BATCH_ITEM_COUNT};
-use crate::state::{State, find_peer};
+use crate::state::{Predecessor, State, find_peer};
 use listcast_directory::control::{FromController, Sender, ToController};
-use listcast_directory::{Change, DeltaError, Removal};
+use listcast_directory::{Change, DeltaError, InheritedDirectory, InheritedTenancy, ProtocolVersion, Release, Removal};
+use listcast_wire::PeerId;
 
 /// The limit on the hashes of lists that a leader remembers. A forgotten list is only sent again.
 const MAX_INHERITED_HASH_COUNT: usize = 4096;
+
+enum MergeProgress {
+    Complete,
+    NeedsTenancy,
+    NeedsNextBatch,
+}
 
 impl Leader {
     /// Plans the removals of the queued requests, and passes the requests that have none left on to the admissions.
@@ -17,6 +24,20 @@ impl Leader {
             && let Some((sender, mut request)) = self.inheriting_admissions.pop_front()
         {
             let is_own_cluster = request.expected_cluster_id.is_none_or(|id| id == self.draft.directory.cluster_id());
+            if let Some(inherited) = request.inherited_directory.take().filter(|_| is_own_cluster) {
+                match self.merge_directory(state, &inherited)? {
+                    MergeProgress::Complete => {}
+                    MergeProgress::NeedsTenancy => {
+                        self.request_removals(sender, request.nonce);
+                        continue;
+                    }
+                    MergeProgress::NeedsNextBatch => {
+                        request.inherited_directory = Some(inherited);
+                        self.inheriting_admissions.push_front((sender, request));
+                        break;
+                    }
+                }
+            }
             let inherited = request.inherited_removals.take();
             match inherited.filter(|inherited| is_own_cluster && !self.inherited_hashes.contains(&inherited.hash)) {
                 None => _ = self.admissions.push_request(sender, ToController::Admit(request)),
@@ -37,6 +58,85 @@ impl Leader {
                     request.inherited_removals = Some(inherited);
                     self.inheriting_admissions.push_front((sender, request));
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Plans one batch of what `inherited` has and this cluster lacks. It ignores another history, such as a rehearsal's.
+    fn merge_directory(&mut self, state: &State, inherited: &InheritedDirectory) -> Result<MergeProgress, DeltaError> {
+        let is_same_history = |predecessor: &Predecessor| predecessor.restored_version == inherited.restored_version;
+        let Some(predecessor) = state.tables.predecessor.filter(is_same_history) else {
+            return Ok(MergeProgress::Complete);
+        };
+        if !predecessor.is_backup && self.plan_inherited_activation(inherited.active_version) {
+            self.draft.apply_changes()?;
+            return Ok(MergeProgress::NeedsNextBatch);
+        }
+        if inherited.tenancy_revision <= predecessor.tenancy_revision.max(self.inherited_tenancy_revision) {
+            return Ok(MergeProgress::Complete);
+        }
+        let Some(tenancy) = &inherited.tenancy else { return Ok(MergeProgress::NeedsTenancy) };
+        self.plan_inherited_tenancy(predecessor, tenancy);
+        if !self.draft.changes.is_empty() {
+            self.draft.apply_changes()?;
+            return Ok(MergeProgress::NeedsNextBatch);
+        }
+        self.inherited_tenancy_revision = inherited.tenancy_revision;
+        Ok(MergeProgress::Complete)
+    }
+
+    /// Plans the next step towards the activation of `version`, and returns whether there is one. The predecessor's
+    /// outdated processes have ended. An outdated one that runs in this cluster prevents it, as it does the command.
+    fn plan_inherited_activation(&mut self, version: ProtocolVersion) -> bool {
+        let directory = &self.draft.directory;
+        if version <= directory.active_version() || !Release::CURRENT.protocols.contains(version) {
+            return false;
+        }
+        let outdated = directory.iter_outdated_peers(version).map(|(index, record)| record.get_endpoint(index));
+        let outdated = Vec::from_iter(outdated);
+        if outdated.iter().any(|endpoint| endpoint.incarnation > directory.restored_version()) {
+            tracing::warn!(
+                version,
+                "the predecessor has activated a protocol version that a live peer does not support"
+            );
+            return false;
+        }
+        for &endpoint in outdated.iter().take(MAX_BATCH_ITEM_COUNT) {
+            self.roster.mark_down(&mut self.draft, endpoint);
+        }
+        !outdated.is_empty() || self.activate_version(version).is_ok()
+    }
+
+    fn plan_inherited_tenancy(&mut self, predecessor: Predecessor, inherited: &InheritedTenancy) {
+        let directory = &self.draft.directory;
+        if !directory.is_version_5_active() {
+            return;
+        }
+        if let Some(homes) = inherited.find_later_homes(directory).filter(|_| !predecessor.is_backup) {
+            // A shard that has served may have new groups with those prefixes, which a move would hide.
+            let mut members = self.shards.assignments.values().flat_map(|assignment| assignment.get_members());
+            let has_served = members.any(|member| member.incarnation > directory.restored_version());
+            if directory.is_version_6_active() && !has_served {
+                return self.draft.changes.push(Change::InheritHomes(homes.into()));
+            }
+            tracing::error!("the predecessor has later namespaces with a site; repeat their `namespace create`");
+        }
+        let changes = inherited.iter_missing_changes(directory.tenancy(), predecessor.tenancy_revision);
+        self.draft.changes.extend(changes.take(MAX_BATCH_ITEM_COUNT).map(|change| Change::Tenancy(change.into())));
+    }
+
+    /// Repeats each deferred revocation that an operator's command could make now. It must follow the commands.
+    pub(super) fn plan_deferred_revocations(&mut self, state: &State, voters: &[PeerId]) -> Result<(), DeltaError> {
+        for &peer_id in &state.tables.deferred_revocations {
+            let index = self.draft.directory.find_index(&peer_id);
+            if !self.draft.directory.is_revoked(&peer_id)
+                && index.is_none_or(|index| self.check_quorums_without(index, voters).is_ok())
+                && self.check_expired_peer(state, peer_id)
+            {
+                self.record_holder_removal(peer_id);
+                self.roster.remove_peer(&mut self.draft, peer_id, Change::Revoke { peer_id });
+                self.draft.apply_changes()?;
             }
         }
         Ok(())
@@ -69,7 +169,10 @@ impl Leader {
         // The restored disk of a peer that was removed after the backup may have the only copy of a shard.
         let has_role = |index| self.shards.loads.is_named(index) || directory.controllers().contains(&index);
         if directory.find_index(&peer_id).is_some_and(has_role) {
-            tracing::warn!(%peer_id, ?removal, "the predecessor has removed a peer that has roles here; it stays");
+            tracing::warn!(%peer_id, ?removal, "the predecessor has removed a peer that has roles here");
+            let deferred = &mut self.draft.batch.deferred_revocations;
+            let is_deferred = state.tables.deferred_revocations.contains(&peer_id) || deferred.contains(&peer_id);
+            deferred.extend((matches!(removal, Removal::Revocation(_)) && !is_deferred).then_some(peer_id));
             return false;
         }
         // It may have been an expiry, and only an operator can give the peer this cluster's secret. So it may join again.

@@ -110,6 +110,8 @@ pub(crate) struct Leader {
     /// The requests for admission that have inherited removals, and the hashes of the lists that have been repeated.
     inheriting_admissions: VecDeque<(Sender, AdmissionRequest)>,
     inherited_hashes: rustc_hash::FxHashSet<u64>,
+    /// The highest revision of a predecessor's tenancy that this leader has merged.
+    inherited_tenancy_revision: u64,
     /// The processes that are draining for good, as far as they have told this leader.
     draining_peers: BTreeSet<Endpoint>,
     /// The voters that cannot vote, as of this batch. The directory shows one whose disk has failed as up.
@@ -163,6 +165,7 @@ impl Leader {
             namespace_usage: Default::default(),
             inheriting_admissions: VecDeque::new(),
             inherited_hashes: Default::default(),
+            inherited_tenancy_revision: 0,
             draining_peers: BTreeSet::new(),
             failed_voters: Vec::new(),
             next_roster_time: now,
@@ -199,7 +202,9 @@ impl Leader {
             self.deferred.silent_replicas.remove(&endpoint);
         }
         match (request, endpoint) {
-            (ToController::Admit(request), _) if request.inherited_removals.is_some() => {
+            (ToController::Admit(request), _)
+                if request.inherited_removals.is_some() || request.inherited_directory.is_some() =>
+            {
                 return push_bounded(&mut self.inheriting_admissions, (sender, request));
             }
             (ToController::Admit(request), _) => {
@@ -423,6 +428,7 @@ impl Leader {
             let failed_voters = members.iter().filter(|member| member.has_vote).filter(has_failed);
             self.failed_voters = failed_voters.map(|voter| voter.peer_id).collect();
             self.plan_commands(state, &voters)?;
+            self.plan_deferred_revocations(state, &voters)?;
         }
         self.plan_inherited_removals(state)?;
         let failures = self.detector.take_failures();

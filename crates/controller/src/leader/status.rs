@@ -293,6 +293,12 @@ impl<'a> StatusBuilder<'a> {
         let summary = self.shards.and_then(|shards| shards.find_segment_summary(self.now, shard));
         let awaited_holders = summary.into_iter().flat_map(|summary| summary.awaited_peers.iter().copied());
         let mut awaited_peers = Vec::from_iter(awaited_peers.map(|peer| peer.peer_id));
+        // If no member has a log, a forced recovery continues from the best one of a former member.
+        let lacks_logs = matches!(outage, ShardOutage::Blocked) && awaited.len() == members.len();
+        let former_members = self.get_assignment(shard).filter(|_| lacks_logs).map(Assignment::get_former_members);
+        let former_peers = former_members.into_iter().flatten().filter_map(|former| directory.get_peer(former.index));
+        let awaited_holders =
+            awaited_holders.chain(former_peers.filter(|peer| !peer.is_live()).map(|peer| peer.peer_id));
         awaited_peers.extend(Vec::from_iter(awaited_holders.filter(|peer| !awaited_peers.contains(peer))));
         UnavailableShard {
             shard,

@@ -192,6 +192,7 @@ impl Cluster {
                 expected_cluster_id,
                 replaced_incarnation: None,
                 inherited_removals: None,
+                inherited_directory: None,
                 release: listcast_directory::Release::CURRENT,
                 lease: None,
             },

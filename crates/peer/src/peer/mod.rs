@@ -136,11 +136,13 @@ impl PeerCore {
             position: None,
             release: options.release,
             inherited_removals: None,
+            inherited_directory: None,
             lease: None,
         };
         let controller = Controller::open(now, controller_options, controller_storage)?;
         let mut cluster = Cluster::new(now, ClusterOptions { peer_id, admission, seeds, random_seed: cluster_seed });
         cluster.inherit_removals(controller.list_predecessor_removals());
+        controller.get_predecessor_directory().into_iter().for_each(|directory| cluster.inherit_directory(directory));
         Ok(Self {
             network: Network::new(transport, address),
             cluster,
@@ -249,12 +251,12 @@ impl PeerCore {
     }
 
     /// Starts from the `directory` that an earlier run has stored. Only its descendants are followed from then on,
-    /// unless it is a predecessor's, of which only the removals are kept.
+    /// unless it is a predecessor's, which is only passed on to the leader.
     /// Returns false if the controller knows this disk to be of another history. The driver must then delete `directory`.
     #[must_use]
     pub fn restore_directory(&mut self, now: Time, directory: &Directory) -> bool {
         if self.succession.is_predecessor(directory.final_id()) {
-            self.cluster.inherit_removals(directory.iter_removals());
+            self.cluster.inherit_directory(directory);
             return true;
         }
         if self.controller.is_log_superseded() {

@@ -94,6 +94,7 @@ impl Harness {
             has_directory: true,
             position: None,
             inherited_removals: None,
+            inherited_directory: None,
             nonce: 0,
             address: get_address(index as u8 + 1),
             site: "main".into(),

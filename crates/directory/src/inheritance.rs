@@ -1,0 +1,165 @@
+//! What a successor takes from the directories of the peers that move to it, because it may start from an older log.
+//! See `journal/successor-inheritance.md`.
+
+use crate::directory::Contents;
+use crate::{Directory, Homes, Namespace, ProtocolVersion, Tenancy, TenancyChange};
+use listcast_wire::{DirectoryVersion, impl_serde_as_tagged};
+use minicbor::{Decode, Encode};
+use std::sync::Arc;
+
+/// The summary of a predecessor's directory on the disk of a moving peer.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct InheritedDirectory {
+    /// Its [`Directory::restored_version`], which identifies its history.
+    #[n(0)]
+    pub restored_version: DirectoryVersion,
+    /// Its [`Directory::active_version`].
+    #[n(1)]
+    pub active_version: ProtocolVersion,
+    /// Its [`Tenancy::revision`].
+    #[n(2)]
+    pub tenancy_revision: u64,
+    /// Absent until the leader has asked for it.
+    #[n(3)]
+    pub tenancy: Option<Box<InheritedTenancy>>,
+}
+
+/// The tenancy of a predecessor's directory.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct InheritedTenancy {
+    #[n(0)]
+    tenancy: Tenancy,
+    /// The names of [`Homes::sites`]. The successor may have given them other IDs, or none.
+    #[n(1)]
+    site_names: Vec<String>,
+}
+
+/// The homes of a predecessor, which replace those of its successor.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct InheritedHomes {
+    #[n(0)]
+    homes: Homes,
+    /// The names of [`Homes::sites`].
+    #[n(1)]
+    site_names: Vec<String>,
+    /// The namespaces that have a site.
+    #[n(2)]
+    namespaces: Vec<Namespace>,
+}
+
+impl_serde_as_tagged!(InheritedDirectory, InheritedHomes);
+
+impl InheritedDirectory {
+    /// Summarizes `directory`, with its tenancy if `includes_tenancy` is true.
+    pub fn new(directory: &Directory, includes_tenancy: bool) -> Self {
+        let copy_tenancy = || {
+            let site_names = directory.homes().sites().iter().filter_map(|&site| directory.get_site_name(site));
+            let site_names = site_names.map(str::to_owned).collect();
+            Box::new(InheritedTenancy { tenancy: Tenancy::clone(directory.tenancy()), site_names })
+        };
+        Self {
+            restored_version: directory.restored_version(),
+            active_version: directory.active_version(),
+            tenancy_revision: directory.tenancy().revision(),
+            tenancy: includes_tenancy.then(copy_tenancy),
+        }
+    }
+}
+
+impl InheritedTenancy {
+    /// Iterates over the revocations and kicks that `successor` lacks. Its history and this one have the same changes up
+    /// to `shared_revision`, which must not exceed this one's revision.
+    pub fn iter_missing_changes(
+        &self,
+        successor: &Tenancy,
+        shared_revision: u64,
+    ) -> impl Iterator<Item = TenancyChange> {
+        let shared_ids = successor.tokens().range(..=shared_revision).map(|(&id, _)| id);
+        let revoked_ids = shared_ids.filter(|id| !self.tenancy.tokens().contains_key(id));
+        let kicks = self.tenancy.kicks().iter();
+        let later_kicks =
+            kicks.clone().filter(|(user, time_ms)| successor.kicks().get(*user).is_some_and(|old| old < time_ms));
+        let new_kicks = kicks.filter(|(user, _)| !successor.kicks().contains_key(*user));
+        let new_kicks = new_kicks.take(Tenancy::MAX_KICK_COUNT.saturating_sub(successor.kicks().len()));
+        let kicks = later_kicks.chain(new_kicks).map(|(&user, &time_ms)| TenancyChange::KickUser(user, time_ms));
+        revoked_ids.map(TenancyChange::RevokeToken).chain(kicks)
+    }
+
+    /// Returns the homes if they have more moves than those of `successor`, and it has room for their sites.
+    pub fn find_later_homes(&self, successor: &Directory) -> Option<InheritedHomes> {
+        let homes = self.tenancy.homes();
+        let is_later = homes.move_count() > successor.homes().move_count()
+            && homes.sites().len() == self.site_names.len()
+            && successor.site_count() + self.site_names.len() <= Directory::MAX_SITE_COUNT;
+        is_later.then(|| InheritedHomes {
+            homes: homes.clone(),
+            site_names: self.site_names.clone(),
+            namespaces: self.tenancy.namespaces().values().filter(|next| next.site.is_some()).copied().collect(),
+        })
+    }
+}
+
+impl Contents {
+    pub(crate) fn inherit_homes(&mut self, InheritedHomes { homes, site_names, namespaces }: &InheritedHomes) {
+        let sites = Vec::from_iter(site_names.iter().map(|name| self.intern_site(name)));
+        let convert_site = |old| homes.sites().iter().zip(&sites).find(|(site, _)| **site == old).map(|(_, new)| *new);
+        let namespaces = namespaces.iter().map(|next| Namespace { site: next.site.and_then(convert_site), ..*next });
+        Arc::make_mut(&mut self.tenancy).replace_homes(homes.with_sites(sites.clone()), namespaces);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::create_admission;
+    use crate::{Change, ClusterSettings, ClusterToken, NameFloor, ProposalOutcome, Rights};
+    use listcast_wire::{decode, encode};
+
+    fn change_tenancy(directory: &mut Directory, changes: impl IntoIterator<Item = TenancyChange>) {
+        directory.apply_changes(changes.into_iter().map(|change| Change::Tenancy(change.into())).collect()).unwrap();
+    }
+
+    fn transmit_tenancy(directory: &Directory) -> Box<InheritedTenancy> {
+        decode::<InheritedDirectory>(&encode(&InheritedDirectory::new(directory, true))).unwrap().tenancy.unwrap()
+    }
+
+    #[test]
+    fn successor_lacks_only_the_revocations_of_shared_tokens_and_the_later_kicks() {
+        let (prefix, rights) = (Default::default(), Rights::default());
+        let token = ClusterToken { prefix, rights, stored_key: [1; 32], created_at_ms: 0, expires_at_ms: None };
+        let kick_user = |user: &str, time_ms| TenancyChange::KickUser(user.parse().unwrap(), time_ms);
+        let mut successor = Directory::new([0; 16], ClusterSettings::default());
+        change_tenancy(&mut successor, [TenancyChange::CreateToken(token); 2]);
+        let mut predecessor = successor.clone();
+        change_tenancy(&mut successor, [TenancyChange::CreateToken(token), kick_user("a", 5), kick_user("b", 5)]);
+        let changes = [TenancyChange::RevokeToken(2), kick_user("b", 6), kick_user("c", 1)];
+        change_tenancy(&mut predecessor, changes.into_iter().chain([kick_user("a", 4)]));
+        let inherited = transmit_tenancy(&predecessor);
+        assert_eq!(Vec::from_iter(inherited.iter_missing_changes(successor.tenancy(), 2)), changes);
+        change_tenancy(&mut successor, changes);
+        assert_eq!(inherited.iter_missing_changes(successor.tenancy(), 2).next(), None);
+    }
+
+    #[test]
+    fn inherited_home_keeps_its_range_and_the_name_of_its_site() {
+        let mut successor = Directory::new([0; 16], ClusterSettings::default());
+        let mut predecessor = successor.clone();
+        successor.apply_changes(vec![create_admission(0, "other", 0)]).unwrap();
+        let overlapping = Namespace { id: 1, prefix: "team/inner/".parse().unwrap(), ..Namespace::default() };
+        change_tenancy(&mut successor, [TenancyChange::SetNamespace(overlapping)]);
+        predecessor.apply_changes(vec![create_admission(0, "home", 0)]).unwrap();
+        let (prefix, site) = ("team/".parse().unwrap(), predecessor.find_site("home"));
+        let outcome = ProposalOutcome::Created(NameFloor { sequence: 7, log_index: 9 });
+        let namespace = Namespace { id: 1, prefix, site, ..Namespace::default() };
+        change_tenancy(&mut predecessor, [TenancyChange::SetNamespace(namespace), TenancyChange::EndProposal(outcome)]);
+
+        let inherited = transmit_tenancy(&predecessor);
+        let change = Change::InheritHomes(inherited.find_later_homes(&successor).unwrap().into());
+        successor.apply_changes(vec![decode(&encode(&change)).unwrap()]).unwrap();
+        let site = successor.find_site("home");
+        assert_eq!(successor.homes().find_home("team/a"), predecessor.homes().find_home("team/a"));
+        assert_eq!(successor.homes().sites(), site.as_slice());
+        assert!(successor.tenancy().namespaces().values().eq([&Namespace { site, ..namespace }]));
+        assert_eq!(inherited.find_later_homes(&successor), None);
+    }
+}
