@@ -15,7 +15,11 @@ pub(crate) struct AckBarriers {
 }
 
 impl AckBarriers {
-    /// Returns whether the call `id` must wait for an earlier ack.
+    pub fn has_group(&self, group: &GroupName) -> bool {
+        self.groups.contains_key(group)
+    }
+
+    /// Returns whether the call or the transient send `id` must wait for an earlier ack.
     pub fn holds_call(&self, id: u64, Request { group, source, .. }: &Request) -> bool {
         !self.groups.is_empty()
             && self
@@ -41,6 +45,7 @@ impl Calls {
         if acks.is_empty() {
             groups.remove(&group);
         }
+        self.transients.wake_group(&group);
         self.release_calls(context, outbox, &group);
     }
 }

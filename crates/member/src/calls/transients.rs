@@ -242,8 +242,12 @@ impl Calls {
             // The next flush has room again.
             return self.transients.timers.set(group.clone(), now + Duration::from_micros(1));
         }
-        // The end of the earlier call wakes the group.
-        let ready_count = queue.sends.partition_point(|send| send.previous_call < first_call);
+        // The end of the earlier call or ack wakes the group.
+        let mut ready_count = queue.sends.partition_point(|send| send.previous_call < first_call);
+        if self.ack_barriers.has_group(group) {
+            let is_ready = |send: &&PendingSend| !self.ack_barriers.holds_call(send.previous_call, &send.request);
+            ready_count = queue.sends.range(..ready_count).take_while(is_ready).count();
+        }
         let Some(counter) = ready_count.checked_sub(1).map(|index| queue.sends[index].counter) else { return };
         if self.transients.abandoned_calls.get_highest_counter(group) > queue.logged_counter {
             let id = queue.sends[0].previous_call;
