@@ -14,4 +14,6 @@
 
 A shard with 27,000 placements can have 20,000 holders, each of which needs a key agreement with a new primary. So they spread their reports over 16 s.
 
+**Exceptions that stay.** A damaged file of rows, and a copy in quarantine after a restore or an accepted loss, may be the only copy of other messages. Neither can be rewritten: the damaged blocks cannot be parsed, and no primary lists the quarantined copy, whose holder has no group state. Deleting either would trade a late erasure for a loss.
+
 **Not changed.** A segment that two shards share is erased once the other half has rewritten its part, within an hour of its primary's start.

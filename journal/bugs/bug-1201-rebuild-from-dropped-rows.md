@@ -18,4 +18,4 @@ Otherwise a rebuild must have some key of each group that has unexpired keys in 
 
 **Cost.** A rebuild first scans the location rows of its segment.
 
-**Test.** The tests in crates/shard/src/state/replacements.rs.
+**Test.** The tests in crates/shard/src/state/replacements.rs, and `erasure_keeps_the_other_messages_of_a_merged_segment_after_a_split_during_a_stalled_run` in testing/sim/tests/scripted/erasure.rs, with a mutant. The random runs missed it, because it needs a merge, a stalled run and a split in that order.

@@ -13,4 +13,4 @@ It answers a query only after an uncached read of one block, so an idle disk tha
 
 **Cost.** One read of 16 KiB per query, which a primary sends at its start and then hourly. A stall of over 5 s starts repairs, four at a time per shard.
 
-**Test.** `disk_whose_reads_hang_or_fail_confirms_no_copy_and_takes_none` in crates/holder/tests/holder/main.rs.
+**Test.** `disk_whose_reads_hang_or_fail_confirms_no_copy_and_takes_none` in crates/holder/tests/holder/main.rs, and testing/sim/tests/scripted/hung_holders.rs, with a mutant.

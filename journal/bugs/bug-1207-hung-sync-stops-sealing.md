@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `hung_sync_fails_its_order_and_leaves_no_copy` in crates/holder/tests/holder/main.rs.
+**Test.** `hung_sync_fails_its_order_and_leaves_no_copy` in crates/holder/tests/holder/main.rs, and testing/sim/tests/scripted/hung_holders.rs, with a mutant.

@@ -10,4 +10,4 @@
 
 **Cost.** One read of 16 KiB per placed copy.
 
-**Test.** `disk_whose_reads_hang_or_fail_confirms_no_copy_and_takes_none` in crates/holder/tests/holder/main.rs.
+**Test.** `disk_whose_reads_hang_or_fail_confirms_no_copy_and_takes_none` in crates/holder/tests/holder/main.rs, and `test_copies_move_off_a_disk_that_fails_reads_and_accepts_writes` in tests/durability/test_sealed_segments.py.

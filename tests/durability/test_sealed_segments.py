@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import time
 
-from harness import get_messages, poll_until, require
+from harness import build_shim, get_messages, poll_until, require, set_disk_fault
 
 GROUPS = [f"room-{index}" for index in range(8)]
 COPY_COUNT = 3
@@ -210,3 +210,20 @@ def test_node_serves_although_its_segment_directory_cannot_be_opened(start_clust
     (node.data_directory / "sealed").touch()
     node.start()
     node.assert_delivery(node.save_messages(["room"], 1))
+
+
+def test_copies_move_off_a_disk_that_fails_reads_and_accepts_writes(start_cluster):
+    cluster = start_cluster(6, 1, init_arguments=["--shards=1", "--seal-size=1MiB"], environment=build_shim())
+    (sender,) = cluster.member_nodes
+    sender.create_group("room", [], history_ms=3_600_000)
+    sender.save_messages(["room"], 300, 4096)
+    require(poll_until(lambda: sum_metric(cluster, "shard_segments") >= 16, 60), "the backlog is not sealed")
+    require(poll_until(lambda: sum_metric(cluster, "shard_sealing_shards") == 0, 60), "the run has not ended")
+    (holder,) = find_holders(cluster)
+    healthy_nodes = [node for node in cluster.storage_nodes if node is not holder]
+    segments = count_copies(cluster.storage_nodes).keys()
+
+    set_disk_fault(holder, "read")
+    require(poll_until(lambda: holder.get_metric("holder_damage_total"), 90), "no damage is found")
+    is_repaired = poll_until(lambda: count_copies(healthy_nodes) == dict.fromkeys(segments, 5), 90, 1)
+    assert is_repaired, count_copies(healthy_nodes)

@@ -140,3 +140,21 @@ def test_released_replica_erases_its_log_although_its_node_crashes(start_cluster
     member.call_route("DELETE", f"/v1/groups/room/messages/{sequence}")
     node.start()
     assert poll_until(lambda: not find_payloads(cluster.nodes, [payload]), ERASURE_TIMEOUT_S)
+
+
+def test_deleted_payload_leaves_a_storage_that_was_set_aside(start_cluster):
+    cluster = start_cluster(3, 1, init_arguments=["--shards=1"])
+    (sender,), payload = cluster.member_nodes, random.Random(1).randbytes(64).hex().encode()
+    sender.create_group("room", [], history_ms=3_600_000)
+    sequence = sender.save_message("room", payload)
+    node = next(node for node in cluster.storage_nodes if not node.get_field("primary_shards"))
+    require(poll_until(lambda: find_payloads([node], [payload]), 30), f"{node} lacks the payload")
+    cluster.kill_nodes([node])
+    for name in ["manifest-0", "manifest-1"]:
+        (node.data_directory / "shards" / name).write_bytes(bytes(4096))
+    cluster.start_nodes([node])
+    cluster.wait_until_settled()
+
+    sender.call_route("DELETE", f"/v1/groups/room/messages/{sequence}")
+    is_erased = poll_until(lambda: not find_payloads(cluster.nodes, [payload]), ERASURE_TIMEOUT_S)
+    assert is_erased, find_payloads(cluster.nodes, [payload])

@@ -35,6 +35,7 @@ pub use contacts::Origin;
 pub use disk::{MAX_DISK_DELAY, create_group};
 pub use instance::{Member, MemberHealth};
 pub use message::ConsensusMessage;
+pub use quorum::count_required_logs;
 pub use recovery::RecoveryMode;
 pub use state_machine::{ConsensusError, HistoryPosition, ImportedLog, Loss, StateMachine};
 pub use survey::{MemberSurvey, Outage};

@@ -24,9 +24,14 @@ pub(crate) fn has_read_quorum(
     // A better log, whose node cannot coordinate, says nothing about `best`.
     let logs = answers.clone().filter_map(|report| report.log).filter(|log| log.position <= best);
     let trusted_logs = logs.clone().filter(|log| log.is_trusted || is_trust_asserted);
-    let overlap_count = voters.len().div_ceil(2);
     is_majority(answers.count(), voters)
-        && (trusted_logs.count() >= overlap_count || logs.count() >= voters.len().min(overlap_count + 1))
+        && (trusted_logs.count() >= voters.len().div_ceil(2) || logs.count() >= count_required_logs(voters.len()))
+}
+
+/// Returns how many of `voter_count` logs a recovery needs if their processes have restarted, and one may be rolled back.
+pub fn count_required_logs(voter_count: usize) -> usize {
+    let overlap_count = voter_count.div_ceil(2);
+    voter_count.min(overlap_count + 1)
 }
 
 /// Returns whether a majority of `voters` still runs, so that Raft can elect a leader by itself.

@@ -52,7 +52,7 @@ pub struct ClusterStatus {
     /// How many more live storage hosts the shards need before they can change their configurations.
     #[n(12)]
     pub missing_host_count: usize,
-    /// How many more hosts, whichever they are, can fail at once while the cluster keeps serving.
+    /// How many more hosts, whichever they are, can fail at once while the cluster keeps saving sends.
     #[n(13)]
     pub tolerated_host_loss_count: usize,
     /// The sites whose loss would stop the controllers or a shard, or leave no copy of a sealed segment.

@@ -11,6 +11,13 @@ use listcast_storage::{KeyRange, Storage, StorageHealth};
 use listcast_wire::{Time, encode_into};
 use std::collections::VecDeque;
 
+/// Makes compactions keep the dead and the replaced rows of a copy.
+#[derive(Clone, Default)]
+pub(crate) struct Pin {
+    /// The keys that are being erased.
+    pub exempt_keys: std::collections::BTreeSet<Bytes>,
+}
+
 /// A batch is sealed at this size. It is also the largest buffer that a primary keeps between batches.
 const MAX_BATCH_BYTES: usize = 32 << 10;
 
@@ -30,8 +37,8 @@ pub(crate) struct ShardCopy<M> {
     pub staged_keys: Option<Vec<Bytes>>,
     pub restaging: Restaging,
     pub is_header_dirty: bool,
-    /// Whether compactions keep all rows, because a backup is reading them.
-    pub is_pinned: bool,
+    /// Present while a backup is reading the rows.
+    pub pin: Option<Pin>,
     /// Whether records or entries were lost. Such a copy supplies its rows, and otherwise waits for a snapshot.
     pub is_damaged: bool,
     /// Whether the only damage is lost entries. The state is then that of a prefix of the log.
@@ -80,7 +87,7 @@ impl<M: StateMachine> ShardCopy<M> {
             staged_keys: None,
             restaging: Restaging::default(),
             is_header_dirty: true,
-            is_pinned: false,
+            pin: None,
             is_damaged: false,
             is_truncated: false,
             complete_checkpoint_count: Some(0),
@@ -228,6 +235,7 @@ impl<M: StateMachine> ShardCopy<M> {
         Self {
             shard: children[1],
             state: self.state.split_off(children),
+            pin: self.pin.clone(),
             log: self.log.clone(),
             open_batch: OpenBatch::default(),
             staged_keys: None,

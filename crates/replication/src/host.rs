@@ -1,5 +1,6 @@
 //! The replicas of one peer: routes their inputs, and drives their timers, syncs and checkpoints.
 
+use crate::copy::ShardCopy;
 use crate::environment::{Environment, HostState};
 use crate::evacuation::{Evacuation, EvacuationProgress};
 use crate::export::{ExportRefusal, ShardExportResponse};
@@ -41,6 +42,8 @@ pub struct ReplicaHost<M> {
     is_handed_over: bool,
     /// Whether the log had records of a copy that no checkpoint has, and their erasure has yet to be requested.
     has_unerased_log: bool,
+    /// Whether it has had a copy, and no incomplete one, since it was opened.
+    has_caught_up: bool,
 }
 
 impl<M: StateMachine> ReplicaHost<M> {
@@ -50,6 +53,7 @@ impl<M: StateMachine> ReplicaHost<M> {
         let mut host = Self {
             table,
             has_unerased_log,
+            has_caught_up: false,
             state: HostState::default(),
             filler: HoleFiller::default(),
             row_server: RowServer::default(),
@@ -276,6 +280,13 @@ impl<M: StateMachine> ReplicaHost<M> {
             (storage.get_durable_count(), host.scheduler.get_completed_count(*storage), storage.is_congested());
         if std::mem::replace(&mut self.disk_progress, progress) != progress {
             self.touched.append(&mut self.waiting);
+        }
+        let is_complete = |copy: &ShardCopy<M>| {
+            !copy.is_damaged && copy.complete_checkpoint_count.is_some_and(|count| count <= progress.1)
+        };
+        if !self.has_caught_up && table.iter_copies().next().is_some() && table.iter_copies().all(is_complete) {
+            self.has_caught_up = true;
+            storage.remove_damaged_files();
         }
         if host.disk_watch.poll_change(context.now, *storage, progress.1, table.replicas.len()) {
             self.touched.extend(table.replicas.keys());

@@ -2,13 +2,14 @@
 
 use crate::StateMachine;
 use crate::copy::{ShardCopy, get_shard_keys};
+use crate::environment::Environment;
 use crate::log::{Batch, LogHistory};
 use crate::replica::Replica;
 use crate::replica_table::{ReplicaTable, get_replica_key};
 use crate::snapshot::SnapshotReceiver;
 use bytes::Bytes;
 use listcast_directory::{LogPosition, ShardId};
-use listcast_storage::{KeyRange, LogItem, Partition, StateItem, Storage, StorageError};
+use listcast_storage::{KeyRange, LogItem, Partition, Row, StateItem, Storage, StorageError};
 use listcast_wire::{as_positional, decode, decode_stored, encode, encode_tagged, transcode_to_tagged};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -150,7 +151,26 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
     }
 
     fn is_pinned(&self) -> bool {
-        self.is_pinned
+        self.pin.is_some()
+    }
+
+    fn unpin_key(&mut self, key: &Bytes) {
+        self.pin.iter_mut().for_each(|pin| _ = pin.exempt_keys.insert(key.clone()));
+    }
+
+    fn is_key_pinned(&self, key: &[u8]) -> bool {
+        self.pin.as_ref().is_some_and(|pin| !pin.exempt_keys.contains(key))
+    }
+}
+
+impl<M: StateMachine> ShardCopy<M> {
+    /// Must accompany the staging of `rows` from another replica, which supplies dead ones too until it has erased them.
+    pub fn erase_received_rows(&self, environment: &mut Environment, rows: &[Row]) {
+        let keys = rows.iter().map(|row| &row.key).filter(|key| self.state.may_omit_erased_row(key));
+        if let Some((first, last)) = keys.clone().min().zip(keys.max()) {
+            let keys = KeyRange::from_inclusive(first, last);
+            environment.host.scheduler.request_range_erasure(environment.context.now, keys);
+        }
     }
 }
 

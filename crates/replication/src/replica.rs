@@ -104,7 +104,7 @@ impl<M: StateMachine> Replica<M> {
         }
         if let Some(copy) = &mut self.copy {
             copy.seal_batch(environment.storage);
-            (copy.staged_keys, copy.is_pinned) = (None, false);
+            (copy.staged_keys, copy.pin) = (None, None);
         }
         self.schedule_inquiry(environment.context.now);
     }

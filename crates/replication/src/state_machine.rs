@@ -96,4 +96,9 @@ pub trait StateMachine: Sized {
     fn may_omit_erased_keys(&self, _old: Option<&Self>) -> bool {
         false
     }
+
+    /// Returns whether a row from another replica may have to leave the disk although [`Self::take_erased_keys`] omits it.
+    fn may_omit_erased_row(&self, _key: &[u8]) -> bool {
+        false
+    }
 }

@@ -79,6 +79,8 @@ pub struct ShardStatistics {
     pub segment_repair_count: u64,
     /// Sealed segments written as a primary to replace sparse or small ones.
     pub segment_rewrite_count: u64,
+    /// Sealed segments whose copies were checked as a primary, about once a second each.
+    pub segment_visit_count: u64,
     /// Messages read from sealed segments.
     pub sealed_read_count: u64,
     /// Buckets of sealed idempotency keys that were requested from holders.

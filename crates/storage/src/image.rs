@@ -104,6 +104,13 @@ impl DiskImage {
         self.directory.get_byte_count() + self.records.iter().flatten().map(|record| record.len()).sum::<usize>()
     }
 
+    /// Returns whether a file or a log record has `bytes`.
+    pub fn contains_bytes(&self, bytes: &[u8]) -> bool {
+        let files = self.directory.files.values().map(|file| &file[..]);
+        let mut contents = files.chain(self.records.iter().flatten().map(|record| &record[..]));
+        contents.any(|content| content.windows(bytes.len()).any(|window| window == bytes))
+    }
+
     /// Keeps only the first `record_count` log records, durable or not.
     pub fn truncate_log(&mut self, record_count: usize) {
         self.records.truncate(record_count);

@@ -222,6 +222,9 @@ pub trait Storage: Send {
     /// storage requests that of all its dead rows, because it does not store the keys.
     fn set_erasure_pending(&mut self, is_pending: bool);
 
+    /// Deletes the files that were set aside because both manifests were damaged, within seconds. No erasure reaches them.
+    fn remove_damaged_files(&mut self);
+
     /// Stages a hole: rows of `region` may exist that this storage lacks.
     fn add_hole(&mut self, region: Region);
 

@@ -46,6 +46,8 @@ pub trait Backend: Send {
     fn start_sync(&mut self, is_checkpoint: bool);
     /// Makes the next checkpoints empty the files that they recycle.
     fn erase_log(&mut self) {}
+    /// See [`Storage::remove_damaged_files`].
+    fn remove_damaged_files(&mut self) {}
     fn send_command(&mut self, command: Command);
     fn poll_event(&mut self) -> Option<Event>;
     fn get_progress(&self) -> Progress;
@@ -263,6 +265,10 @@ impl<B: Backend> Storage for Store<B> {
 
     fn set_erasure_pending(&mut self, is_pending: bool) {
         self.send_in_order(Command::SetErasurePending(is_pending));
+    }
+
+    fn remove_damaged_files(&mut self) {
+        self.backend.remove_damaged_files();
     }
 
     fn add_hole(&mut self, region: Region) {

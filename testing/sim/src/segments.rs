@@ -74,6 +74,13 @@ impl Simulation {
         (0..self.cluster.machines.len()).filter(has_payload).collect()
     }
 
+    /// Returns the running peers that have `payload` in the log or the rows of their shard storage.
+    pub fn find_unsealed_payload(&self, payload: &[u8]) -> Vec<PeerNumber> {
+        let running = self.cluster.machines.iter().enumerate().filter(|(_, machine)| machine.process.is_some());
+        let found = running.filter(|(_, machine)| machine.volumes[SHARD_VOLUME].copy_image().contains_bytes(payload));
+        found.map(|(peer, _)| peer).collect()
+    }
+
     /// Kills `peer`, and turns its rows of `group` whose keys have the byte `kind` into a hole, as the loss of their blocks does.
     pub fn lose_rows(&mut self, peer: PeerNumber, group: GroupNumber, kind: u8) {
         self.lose_named_rows(peer, &format_group_name(group), kind);

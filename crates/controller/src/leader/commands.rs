@@ -64,6 +64,11 @@ impl Leader {
                 }
             };
             match result {
+                // The removal of a voter is decided once that has left the controllers.
+                Err(CommandError::RolesRemain) if command != OperatorCommand::FinishDrain => {
+                    self.deferred.dismissing_request = Some((sender, token, command));
+                    continue;
+                }
                 _ if earlier_result.is_some() || command == OperatorCommand::FinishDrain => {}
                 Err(error) => self.draft.batch.refused_commands.push((request, error)),
                 Ok(()) if state.directory.is_version_6_active() => {
@@ -138,6 +143,7 @@ impl Leader {
         }
         directory.find_index(&peer_id).map_or(Ok(()), |index| self.check_quorums_without(index, voters))?;
         self.check_sealed_segments(peer_id)?;
+        self.dismiss_needed_voter(peer_id, voters)?;
         self.record_holder_removal(peer_id);
         self.roster.remove_peer(&mut self.draft, peer_id, Change::Revoke { peer_id });
         Ok(())
@@ -153,6 +159,7 @@ impl Leader {
             None => {}
         }
         self.check_sealed_segments(peer_id)?;
+        self.dismiss_needed_voter(peer_id, voters)?;
         self.record_holder_removal(peer_id);
         self.roster.remove_peer(&mut self.draft, peer_id, Change::Decommission { peer_id });
         Ok(())

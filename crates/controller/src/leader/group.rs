@@ -12,9 +12,13 @@ use std::time::Duration;
 const MAX_VOTER_COUNT: usize = 7;
 /// A chosen peer that has not become a member within this time, or that fails as one, is passed over for as long.
 const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A dismissed peer may be a member again after this time, because its removal has been refused or abandoned.
+const DISMISSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct GroupPlanner {
+    /// The voter that leaves before its decommission or revocation, and when that ends. One at a time keeps two voters.
+    dismissal: Option<(PeerId, Time)>,
     /// When each peer of the last plan was chosen or last seen as a working member.
     chosen_peers: BTreeMap<PeerId, Time>,
     exclusion_deadlines: BTreeMap<Endpoint, Time>,
@@ -55,6 +59,15 @@ pub(crate) fn iter_successors(
 }
 
 impl GroupPlanner {
+    /// Leaves `peer_id` out of the next plans, even below the floor.
+    pub fn dismiss_member(&mut self, now: Time, peer_id: PeerId) {
+        self.dismissal = Some((peer_id, now + DISMISSAL_TIMEOUT));
+    }
+
+    pub fn is_dismissed(&self, now: Time, peer_id: PeerId) -> bool {
+        self.dismissal.is_some_and(|(dismissed_id, deadline)| dismissed_id == peer_id && now < deadline)
+    }
+
     /// Returns the members that the group should have. The leader `local_id` is always one.
     pub fn choose_members(
         &mut self,
@@ -84,6 +97,7 @@ impl GroupPlanner {
         group.extend(voters.iter().filter(|voter| hosts.len() < floor && hosts.insert(voter.host)));
         let mut peer_ids: BTreeSet<_> = group.iter().map(|record| record.peer_id).collect();
         voters.iter().for_each(|voter| peer_ids.extend((peer_ids.len() < floor).then_some(voter.peer_id)));
+        peer_ids.retain(|&peer_id| peer_id == local_id || !self.is_dismissed(now, peer_id));
         let get_choice_time = |peer_id: &PeerId| self.chosen_peers.get(peer_id).copied().unwrap_or(now);
         self.chosen_peers = peer_ids.iter().map(|peer_id| (*peer_id, get_choice_time(peer_id))).collect();
         peer_ids

@@ -320,7 +320,7 @@ impl Leader {
         let directory = &self.draft.directory;
         let is_storage = find_peer(directory, &self.peer_id).is_some_and(|(_, record)| record.is_storage);
         let is_disk_stalled = consensus.get_disk_delay(now) >= MAX_DISK_DELAY;
-        if is_storage && !must_resign && !is_disk_stalled {
+        if is_storage && !must_resign && !is_disk_stalled && !self.group.is_dismissed(now, self.peer_id) {
             return false;
         }
         let members = consensus.list_members(now);

@@ -8,6 +8,7 @@ use super::{Leader, take_batch};
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
 use crate::state::State;
+use listcast_consensus::count_required_logs;
 use listcast_directory::control::{CommandError, FromController, OperatorCommand, Sender};
 use listcast_directory::{HolderCheck, ShardDirective, ShardId};
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
@@ -43,6 +44,8 @@ pub(super) struct DeferredCommands {
     planning_time: Option<Time>,
     next_ping_time: Time,
     expired_peers: ExpiredPeers,
+    /// The command that waits until its peer has left the voters.
+    pub dismissing_request: Option<CommandRequest>,
 }
 
 /// The expired peers that may hold sealed segments.
@@ -86,6 +89,16 @@ impl Leader {
     pub(super) fn take_ready_commands(&mut self, state: &State, voters: &[PeerId]) -> Vec<CommandRequest> {
         if state.tables.storage_peers.is_none() && self.draft.directory.is_version_6_active() {
             self.draft.batch.creates_storage_peers = Some(true);
+        }
+        if let Some(request) = self.deferred.dismissing_request.take()
+            && let Some((peer_id, _)) = find_removed_peer(state, &request)
+            && self.group.is_dismissed(self.draft.now, peer_id)
+        {
+            if voters.contains(&peer_id) {
+                self.deferred.dismissing_request = Some(request);
+            } else {
+                self.commands.push_back(request);
+            }
         }
         if self.deferred.is_empty() {
             self.defer_commands(state, voters);
@@ -137,6 +150,7 @@ impl Leader {
             planning_time: None,
             next_ping_time: now,
             expired_peers,
+            dismissing_request: self.deferred.dismissing_request.take(),
         };
     }
 
@@ -153,6 +167,18 @@ impl Leader {
             !is_asked || self.find_needed_holders(shard).is_none_or(|needed_peers| needed_peers.contains(&peer_id))
         };
         self.shards.iter_sealed_shards().find(is_unsafe).map_or(Ok(()), |shard| Err(CommandError::ShardQuorum(shard)))
+    }
+
+    /// Fails, and starts removing `peer_id` from the controllers, if it is one of `voters` and a recovery could need its log.
+    /// A removed peer exits at once, so a crash before the next configuration would leave too few logs.
+    pub(super) fn dismiss_needed_voter(&mut self, peer_id: PeerId, voters: &[PeerId]) -> Result<(), CommandError> {
+        let other_count =
+            voters.iter().filter(|&voter| *voter != peer_id && !self.failed_voters.contains(voter)).count();
+        if !voters.contains(&peer_id) || other_count >= count_required_logs(voters.len()) {
+            return Ok(());
+        }
+        self.group.dismiss_member(self.draft.now, peer_id);
+        Err(CommandError::RolesRemain)
     }
 
     /// Returns whether the expired `peer_id` may be decommissioned now. Otherwise a later question names it.

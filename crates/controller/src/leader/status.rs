@@ -135,6 +135,7 @@ impl<'a> StatusBuilder<'a> {
         }
         let mut tolerance = Tolerance::new();
         tolerance.add_quorum(storage_hosts.iter().map(|(&host, &site)| (host, site)), directory.get_replica_floor());
+        self.add_write_quorum(&mut tolerance, storage_hosts.len());
         let voters = controllers.iter().filter(|controller| controller.is_voter);
         let voters = voters.filter_map(|voter| find_peer(directory, &voter.peer_id));
         tolerance
@@ -173,6 +174,20 @@ impl<'a> StatusBuilder<'a> {
         status.critical_sites = tolerance.critical_sites.into_iter().filter_map(get_site_name).collect();
         status.awaited_peers = self.awaited_peers.iter().map(|&peer_id| self.describe_peer(peer_id)).collect();
         status
+    }
+
+    /// A shard continues with fewer replicas once hosts have failed, but keeps a full one that has no substitute. So while one
+    /// of the `host_count` storage hosts is full, a whole write quorum of the others must survive.
+    fn add_write_quorum(&self, tolerance: &mut Tolerance, host_count: usize) {
+        let (full_peers, settings) = (&self.state.tables.full_peers, self.directory.settings());
+        let peers = self
+            .directory
+            .iter_peers()
+            .filter(|(index, peer)| peer.is_storage && peer.state == PeerState::Up && !full_peers.contains(index));
+        let writable_hosts = FxHashMap::from_iter(peers.map(|(_, peer)| (peer.host, peer.site)));
+        if writable_hosts.len() < host_count {
+            tolerance.add_quorum(writable_hosts.into_iter(), settings.get_write_quorum(settings.replica_count.into()));
+        }
     }
 
     fn add_shards(&mut self, status: &mut ClusterStatus, tolerance: &mut Tolerance, host_count: usize) {

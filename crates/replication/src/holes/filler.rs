@@ -162,6 +162,7 @@ impl HoleFiller {
         }
         let row_bytes = get_row_bytes(&rows);
         environment.host.statistics.received_copy_bytes += row_bytes as u64;
+        replica.copy.iter().for_each(|copy| copy.erase_received_rows(environment, &rows));
         environment.storage.supply_rows(&covered, rows, is_complete);
         if !is_complete {
             return task.ask_next_holder(environment, replica, &mut self.requests, covered, previous_holders);

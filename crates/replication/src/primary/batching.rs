@@ -2,11 +2,12 @@
 
 use super::Primary;
 use super::confirmation::Checks;
+use super::exports::Session;
 use super::space::QuorumSpace;
 use crate::StateMachine;
 use crate::copy::{BatchWriter, ShardCopy};
 use listcast_directory::{Assignment, ClusterSettings};
-use listcast_storage::{Space, Storage};
+use listcast_storage::{Row, Space, Storage};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -59,6 +60,7 @@ pub struct LogHandle<'a> {
     batcher: &'a mut Batcher,
     checks: &'a mut Checks,
     space: &'a mut QuorumSpace,
+    exports: &'a mut [Session],
     assignment: &'a Assignment,
     staged_index: u64,
 }
@@ -76,6 +78,7 @@ impl Primary {
                 batcher: &mut self.batcher,
                 checks: &mut self.checks,
                 space: &mut self.space,
+                exports: &mut self.exports,
                 staged_index,
                 assignment: &self.assignment,
             },
@@ -137,6 +140,14 @@ impl LogHandle<'_> {
     /// Records that a group was refused for its share of the space. The replicas whose space is scarce then count as full.
     pub fn record_refused_share(&mut self) {
         self.space.has_refused_share = true;
+    }
+
+    /// Must precede the entry that erases a live row. The backups that are reading an earlier state get it from memory.
+    pub fn keep_exported_row(&mut self, encode_row: impl FnOnce() -> Row) {
+        if !self.exports.is_empty() {
+            let row = encode_row();
+            self.exports.iter_mut().for_each(|session| session.keep_row(&row));
+        }
     }
 
     /// Appends `entry`, whose replication should start by `deadline`, and returns its index.

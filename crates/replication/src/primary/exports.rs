@@ -1,7 +1,7 @@
 //! Serves the sessions of backups: a snapshot, and then the rows that are live at its position.
 //!
-//! While a session exists, compactions keep all rows of the copy. A hole ends it, because the replica that fills the hole
-//! may have dropped rows that the snapshot needs.
+//! While a session exists, compactions keep all rows of the copy, except the erased ones, which the session keeps in memory.
+//! A hole ends it, because the replica that fills the hole may have dropped rows that the snapshot needs.
 
 use super::Primary;
 use crate::StateMachine;
@@ -10,9 +10,11 @@ use crate::environment::Environment;
 use crate::export::{ExportCursor, ExportRefusal, ShardExportRequest, ShardExportResponse};
 use crate::message::Body;
 use crate::snapshot::SnapshotSender;
+use bytes::Bytes;
 use listcast_directory::ShardId;
-use listcast_storage::{Read, ReadId, ReadResult, Region};
+use listcast_storage::{Read, ReadId, ReadResult, Region, Row};
 use listcast_wire::{Endpoint, Lane, Threshold, ThresholdKind, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A session ends this long after its last request.
@@ -21,6 +23,8 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_SESSION_COUNT: usize = 4;
 /// An answer ends with the key that reaches this size.
 const ROW_RESPONSE_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Snapshot, 256 << 10, 512);
+/// A session ends once this much of its snapshot has been erased. The backup then takes a new snapshot of the shard.
+const MAX_ERASED_BYTES: usize = 64 << 20;
 
 /// The process that waits for an answer, and the ID of its request.
 #[derive(Clone, Copy)]
@@ -41,7 +45,7 @@ enum Phase {
     Opening,
     Snapshot(Box<SnapshotSender>),
     /// The snapshot at this index has been encoded. Its end waits for the commit.
-    Committing(u64, bytes::Bytes),
+    Committing(u64, Bytes),
     /// The snapshot at this index has been sent.
     Rows(u64, Option<ReadId>),
 }
@@ -53,9 +57,53 @@ pub(super) struct Session {
     is_answered: bool,
     phase: Phase,
     deadline: Time,
+    erased_rows: ErasedRows,
+}
+
+/// The rows of a snapshot that have been erased since, by key.
+#[derive(Default)]
+struct ErasedRows {
+    rows: BTreeMap<Bytes, Row>,
+    byte_count: usize,
+}
+
+impl ErasedRows {
+    /// Adds those of `covered` that `rows` lack. If they exceed the size of a response, `covered` ends earlier.
+    fn complete_rows(&self, covered: &mut Region, rows: &mut Vec<Row>) {
+        let erased = self.rows.range(covered.keys.start.clone()..).map(|(_, row)| row);
+        let erased = erased.take_while(|row| covered.keys.contains(&row.key));
+        let is_absent = |row: &&Row| rows.binary_search_by(|other| other.key.cmp(&row.key)).is_err();
+        let absent = erased.filter(|row| covered.indexes.contains(&row.index)).filter(is_absent);
+        let (mut added_rows, mut added_bytes, mut end_key) = (Vec::new(), 0, None);
+        for row in absent {
+            if added_bytes >= ROW_RESPONSE_BYTES.get() {
+                end_key = Some(row.key.clone());
+                break;
+            }
+            added_bytes += row.key.len() + row.value.len();
+            added_rows.push(row.clone());
+        }
+        covered.keys.end = end_key.unwrap_or_else(|| covered.keys.end.clone());
+        rows.retain(|row| covered.keys.contains(&row.key));
+        rows.append(&mut added_rows);
+        rows.sort_by(|first, second| first.key.cmp(&second.key));
+    }
 }
 
 impl Session {
+    /// Keeps `row` if the snapshot may need it. One that has no index yet will follow the row's erasure.
+    pub fn keep_row(&mut self, row: &Row) {
+        let snapshot_index = match &self.phase {
+            Phase::Opening => None,
+            Phase::Snapshot(sender) => sender.index,
+            Phase::Committing(index, _) | Phase::Rows(index, _) => Some(*index),
+        };
+        if snapshot_index >= Some(row.index) {
+            self.erased_rows.byte_count += size_of::<Row>() + row.key.len() + row.value.len();
+            self.erased_rows.rows.insert(row.key.clone(), row.clone());
+        }
+    }
+
     pub fn get_snapshot_mut(&mut self) -> Option<&mut SnapshotSender> {
         if let Phase::Snapshot(sender) = &mut self.phase { Some(sender) } else { None }
     }
@@ -75,9 +123,12 @@ impl Primary {
         request: ShardExportRequest,
     ) {
         let (shard, deadline) = (self.assignment.shard, environment.context.now + SESSION_TIMEOUT);
+        let mut erased_rows = ErasedRows::default();
         let mut take_phase = |cursor| {
             let is_named = |session: &mut Session| session.cursor == cursor && session.is_answered;
-            self.exports.extract_if(.., is_named).next().map(|session| session.phase)
+            let session = self.exports.extract_if(.., is_named).next()?;
+            erased_rows = session.erased_rows;
+            Some(session.phase)
         };
         let phase = match request {
             ShardExportRequest::Open => Some(Phase::Opening),
@@ -106,7 +157,7 @@ impl Primary {
         }
         self.round_count += 1;
         let cursor = ExportCursor { epoch: self.assignment.epoch, number: self.round_count };
-        self.exports.push(Session { cursor, requester, is_answered: false, phase, deadline });
+        self.exports.push(Session { cursor, requester, is_answered: false, phase, deadline, erased_rows });
     }
 
     /// Returns `result` unless a session has waited for it.
@@ -122,10 +173,11 @@ impl Primary {
         };
         let found = self.exports.iter().enumerate().find_map(|(ordinal, next)| Some((ordinal, find_session(next)?)));
         let Some((ordinal, index)) = found else { return Some(result) };
-        let (shard, ReadResult { covered, rows, is_complete, .. }) = (self.assignment.shard, result);
+        let (shard, ReadResult { mut covered, mut rows, is_complete, .. }) = (self.assignment.shard, result);
         if is_complete {
             let session = &mut self.exports[ordinal];
             session.phase = Phase::Rows(index, None);
+            session.erased_rows.complete_rows(&mut covered, &mut rows);
             session.send_response(
                 environment,
                 shard,
@@ -145,13 +197,15 @@ impl Primary {
             let refusal = match copy.complete_checkpoint_count {
                 _ if !self.is_serving() => ExportRefusal::NotPrimary,
                 None => ExportRefusal::Incomplete,
-                _ if session.deadline <= now => ExportRefusal::SessionEnded,
+                _ if session.deadline <= now || session.erased_rows.byte_count > MAX_ERASED_BYTES => {
+                    ExportRefusal::SessionEnded
+                }
                 _ => return true,
             };
             session.send_response(environment, shard, ShardExportResponse::Declined(refusal));
             false
         });
-        copy.is_pinned = !sessions.is_empty();
+        copy.pin = (!sessions.is_empty()).then(|| copy.pin.take().unwrap_or_default());
         for session in &mut sessions {
             self.schedule_review(session.deadline);
             if matches!(session.phase, Phase::Opening) {

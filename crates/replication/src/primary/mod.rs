@@ -275,7 +275,7 @@ impl Primary {
         } else if self.resignation.is_some() {
             self.followers.clear();
         }
-        if let Some(copy) = copy.as_mut().filter(|copy| copy.is_pinned || !self.exports.is_empty()) {
+        if let Some(copy) = copy.as_mut().filter(|copy| copy.pin.is_some() || !self.exports.is_empty()) {
             self.serve_exports(environment, copy);
         }
         self.continue_resignation(environment);

@@ -190,6 +190,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
             imported_rows.install_rows(environment.storage, &get_shard_keys(self.shard), &state, &self.rows);
         }
         let installed = copy.insert(self.stage_copy(environment.storage, state, summary, kept_index));
+        installed.erase_received_rows(environment, &self.rows);
         let checkpoint_count = environment.host.scheduler.request_checkpoint();
         if let Some((record, old_copy)) = record.zip(logged_copy) {
             installed.await_record(environment.storage.append_record(&record));

@@ -387,6 +387,10 @@ impl StateMachine for ShardState {
         self.has_unlisted_deletions(old)
     }
 
+    fn may_omit_erased_row(&self, key: &[u8]) -> bool {
+        self.has_unlisted_deletions(None) && self.may_be_deleted_row(key)
+    }
+
     fn is_row_live(&self, key: &[u8], index: u64) -> bool {
         Self::is_row_live(self, key, index)
     }

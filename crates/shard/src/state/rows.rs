@@ -179,9 +179,20 @@ pub(super) fn parse_sequence_key(expected_kind: u8, key: &[u8]) -> Option<(Group
 
 /// Puts the row of the message that the entry at `index` saved.
 pub(crate) fn put_message(storage: &mut dyn Storage, name: &GroupName, index: u64, message: Message) {
+    let head = encode_message_head(&message);
+    storage.put_row_parts(&get_message_key(name, message.sequence), index, &head, message.payload);
+}
+
+/// Returns the row that [`put_message`] puts.
+pub(crate) fn encode_message(name: &GroupName, index: u64, message: &Message) -> Row {
+    let value = [&encode_message_head(message)[..], &message.payload].concat().into();
+    Row { key: get_message_key(name, message.sequence).into(), index, value }
+}
+
+fn encode_message_head(message: &Message) -> Vec<u8> {
     let mut head = Vec::with_capacity(32);
     encode_into(&(message.sender, Extended::new(&message.key, message.saved_at_ms)), &mut head);
-    storage.put_row_parts(&get_message_key(name, message.sequence), index, &head, message.payload);
+    head
 }
 
 pub(crate) fn decode_message(row: &Row) -> Option<Message> {

@@ -243,7 +243,11 @@ impl SegmentTable {
 
     /// Returns the segments in the order in which they were added.
     pub fn iter_segments(&self) -> impl Iterator<Item = (SegmentIndex, &Segment)> + Clone {
-        self.segments.iter().map(|(index, segment)| (*index, segment))
+        self.iter_segments_from(0)
+    }
+
+    pub fn iter_segments_from(&self, first: SegmentIndex) -> impl Iterator<Item = (SegmentIndex, &Segment)> + Clone {
+        self.segments.range(first..).map(|(index, segment)| (*index, segment))
     }
 
     /// Returns the segments that may have messages or idempotency keys of `name`, in the order in which they were added.

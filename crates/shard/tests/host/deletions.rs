@@ -48,11 +48,11 @@ impl Harness {
         (page.entries.iter().map(|entry| entry.sequence).collect(), page.last_sequence)
     }
 
-    /// Lets `READER` report that it has received every event of `chat` and the status `status_index`, and acknowledged nothing.
-    fn report_receipt(&mut self, received: Position, status_index: u64) {
+    /// Lets the peer `number` report that it has received every event of `chat` and the status `status_index`, and acknowledged nothing.
+    fn report_receipt(&mut self, number: u8, received: Position, status_index: u64) {
         let report = create_report("chat".parse().unwrap(), Position::default());
         let report = Report { received: Some(received), status_index, ..report };
-        self.send_as_peer(READER, ToShard::Reports(vec![report]));
+        self.send_as_peer(number, ToShard::Reports(vec![report]));
     }
 
     fn delete_message(&mut self, number: u8, sequence: Sequence, requires_sender: bool) -> CallResult {
@@ -185,7 +185,7 @@ fn notice_of_a_deletion_or_a_purge_is_repeated_until_it_is_confirmed_also_by_a_n
         let mut harness = Harness::new(DAY);
         let numbers = READER..READER + 70;
         numbers.clone().for_each(|number| harness.admit_peer(number));
-        let members = Vec::from_iter(numbers.map(|number| PeerId([number; 16])).chain([CALLER_ID]));
+        let members = Vec::from_iter(numbers.clone().map(|number| PeerId([number; 16])).chain([CALLER_ID]));
         harness.create_group("chat", &members, GroupSettings::default());
         harness.send_text("chat", "text");
         let old_status = harness.fetch_backlog(READER, "chat").0;
@@ -195,7 +195,7 @@ fn notice_of_a_deletion_or_a_purge_is_repeated_until_it_is_confirmed_also_by_a_n
             harness.restart_intact_host();
         }
         let mut take_reminder = |status_index| {
-            harness.report_receipt(head, status_index);
+            numbers.clone().for_each(|number| harness.report_receipt(number, head, status_index));
             harness.outputs.clear();
             harness.advance_time(40 * SECOND);
             harness.take_statuses(READER).concat().pop()

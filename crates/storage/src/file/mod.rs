@@ -207,6 +207,10 @@ impl Backend for FileBackend {
         self.shared.queue.lock().erases_log = true;
     }
 
+    fn remove_damaged_files(&mut self) {
+        self.shared.removes_damaged_files.store(true, Ordering::Relaxed);
+    }
+
     fn send_command(&mut self, command: Command) {
         match &mut self.opened {
             // Staged changes need no thread, and the replay stages some while it still reads through the engine.

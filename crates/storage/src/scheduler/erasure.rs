@@ -60,13 +60,17 @@ impl Erasure {
     }
 
     /// Must precede the start of each checkpoint.
-    pub fn stage_erasure(&mut self, now: Time, storage: &mut dyn Storage, partitions: &[&mut dyn Partition]) {
+    pub fn stage_erasure(&mut self, now: Time, storage: &mut dyn Storage, partitions: &mut [&mut dyn Partition]) {
         if std::mem::take(&mut self.is_due) {
             // The entry that killed a row may have been lost.
             let is_live = |key: &Bytes| {
                 partitions.iter().any(|next| next.get_keys().contains(key) && next.is_row_live(key, u64::MAX))
             };
             let keys = Vec::from_iter(std::mem::take(&mut self.keys).into_iter().filter(|key| !is_live(key)));
+            for partition in partitions.iter_mut().filter(|next| next.is_pinned()) {
+                let range = partition.get_keys();
+                keys.iter().filter(|key| range.contains(key)).for_each(|key| partition.unpin_key(key));
+            }
             // Another replica may still supply these rows.
             let is_in_hole = |key: &&Bytes| storage.get_holes().iter().any(|hole| hole.keys.contains(key));
             self.add_keys(now, keys.iter().filter(is_in_hole).cloned().collect());

@@ -43,7 +43,7 @@ impl Classifier {
             let partition_index = ranges.partition_point(|keys| keys.end <= key);
             if !ranges.get(partition_index).is_some_and(|keys| keys.contains(key))
                 || *index > partitions[partition_index].get_committed_index()
-                || partitions[partition_index].is_pinned()
+                || partitions[partition_index].is_key_pinned(key)
                 || self.stalled.iter().any(|dependency| dependency.keys.contains(key))
             {
                 Liveness::Unknown

@@ -57,6 +57,12 @@ pub trait Partition {
     fn is_pinned(&self) -> bool {
         false
     }
+    /// Exempts `key`, which is being erased, from the present pin.
+    fn unpin_key(&mut self, _key: &bytes::Bytes) {}
+    /// Returns whether it is pinned, and `key` is not exempt.
+    fn is_key_pinned(&self, _key: &[u8]) -> bool {
+        self.is_pinned()
+    }
 }
 
 /// Call [`Scheduler::run`] after each batch of inputs, at [`Scheduler::poll_timeout`] and on storage progress.

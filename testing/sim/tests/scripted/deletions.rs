@@ -38,8 +38,8 @@ fn delete_buffered_value(has_failover: bool) -> TestResult {
     call_group(&mut simulation, Operation::CreateWithOptions { members, options })?;
     simulation.set_subscriber_stalled(RECEIVER, true);
     // These values fill the client's window.
-    for index in 0..12 {
-        send_value(&mut simulation, &index.to_string(), " ".repeat(50_000))?;
+    for index in 0..150 {
+        send_value(&mut simulation, &index.to_string(), " ".repeat(4000))?;
     }
     let Response::Sent { sequence } = send_value(&mut simulation, "key", SECRET.into())? else { unreachable!() };
     simulation.advance_time(SECOND * 5)?;

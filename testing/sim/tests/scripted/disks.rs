@@ -519,3 +519,26 @@ fn empty_disk_with_a_thousand_shards_is_rebuilt() -> TestResult {
     assert_eq!(simulation.get_counter(peer, "shard_replicas"), 1024);
     Ok(())
 }
+
+#[test]
+fn status_counts_no_full_disk_among_the_tolerated_losses() -> TestResult {
+    for (host_count, expected_count) in [(5, 0), (6, 1), (7, 2)] {
+        let mut simulation = start_cluster(1, 2, |_| {})?;
+        (STORAGE_PEERS.len()..host_count).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+        simulation.wait_until_healthy()?;
+        let list_others = |simulation: &Simulation, excluded| {
+            let primary = simulation.find_primary(GROUP).unwrap();
+            Vec::from_iter(STORAGE_PEERS.filter(|&peer| peer != primary && Some(peer) != excluded))
+        };
+        let full_peer = list_others(&simulation, None)[0];
+        simulation.apply_fault(Fault::SetDiskCondition(full_peer, DiskCondition::AtQuota))?;
+        simulation.advance_time(SECOND * 30)?;
+        let status = simulation.query_cluster_status(SENDER)?.unwrap();
+        assert_eq!((status.storage_full_peers.len(), status.tolerated_host_loss_count), (1, expected_count));
+        let lost_peers = list_others(&simulation, Some(full_peer)).into_iter().take(expected_count);
+        apply_faults(&mut simulation, lost_peers.map(Fault::Retire))?;
+        simulation.advance_time(SECOND * 30)?;
+        save_message(&mut simulation)?;
+    }
+    Ok(())
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use listcast_directory::control::OperatorCommand;
 use listcast_sim::check::Violation;
 use listcast_sim::history::PeerNumber;
-use listcast_sim::{Fault, Simulation};
+use listcast_sim::{Fault, RunConfiguration, Simulation};
 
 use crate::dropped_rows::assert_all_delivered;
 use crate::segments::*;
@@ -110,5 +110,30 @@ fn decommission_counts_no_voter_whose_failure_is_not_detected_yet() -> TestResul
     let voters = Vec::from_iter(STORAGE_PEERS.filter(|&peer| !needed_peers.contains(&Some(peer))));
     apply_faults(&mut simulation, [Fault::Pause(voters[0]), Fault::Pause(voters[1])])?;
     assert!(!try_removals(&mut simulation, voters[2])?);
+    Ok(())
+}
+
+#[test]
+fn crash_right_after_the_decommission_of_one_of_three_voters_needs_no_recovery() -> TestResult {
+    const HOST_COUNT: usize = 3;
+    for (removed_offset, is_stopped) in [(0, false), (1, false), (1, true)] {
+        let mut simulation = Simulation::start(RunConfiguration::new(1, HOST_COUNT, 1))?;
+        simulation.wait_until_healthy()?;
+        let removed_peer = (simulation.find_controller_leader().unwrap() + removed_offset) % HOST_COUNT;
+        if is_stopped {
+            simulation.apply_fault(Fault::Retire(removed_peer))?;
+            simulation.advance_time(SECOND * 10)?;
+        }
+        let peer_id = simulation.get_peer_id(removed_peer);
+        simulation.start_decommission(HOST_COUNT, removed_peer);
+        let is_removed = |next: &Simulation| next.find_newest_directory().unwrap().find_index(&peer_id).is_none();
+        assert!(simulation.wait_until(SECOND * 2, is_removed)?);
+        let other_peers = (0..HOST_COUNT).filter(|&peer| peer != removed_peer);
+        apply_faults(&mut simulation, other_peers.clone().map(Fault::Kill).chain([Fault::Retire(removed_peer)]))?;
+        apply_faults(&mut simulation, other_peers.map(Fault::Start))?;
+        simulation.advance_time(SECOND * 30)?;
+        let status = simulation.query_cluster_status(HOST_COUNT)?.unwrap();
+        assert!(status.outage.is_none() && status.unavailable_shard_count == 0, "{status:?}");
+    }
     Ok(())
 }

@@ -85,6 +85,8 @@ fn hole_among_the_fingerprints_saves_no_retry_again() -> TestResult {
     let (mut simulation, sends) = start_with_sealed_keys(1)?;
     lose_rows(&mut simulation, FINGERPRINT_KIND)?;
     assert_eq!(simulation.complete_call(SENDER, GROUP, sends[0].0.clone())?, CallResult::Unknown);
+    // A new leader would not know of the hole yet.
+    move_leadership_to_replica(&mut simulation)?;
     // These holders cannot supply the fingerprints before the rows are given up.
     let holders = list_first_holders(&simulation);
     apply_faults(&mut simulation, holders.iter().copied().map(Fault::Kill))?;

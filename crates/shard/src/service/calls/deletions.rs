@@ -32,8 +32,10 @@ impl Server<'_> {
     ) -> Decision {
         let group = self.state.groups.get(&call.group).ok_or(GroupNotFound)?;
         let (message, row_index) = match (group.find_unstored(sequence), &row) {
-            // No segment has a message without a row.
-            (Some(message), _) if group.is_retained(sequence) => (message, u64::MAX),
+            // An earlier primary may have sealed a message that has no row on this replica yet.
+            (Some(message), _) if group.is_retained(sequence) || message.is_deleted => {
+                (message, group.find_unstored_index(sequence).unwrap_or(u64::MAX))
+            }
             (None, StoredRow::Message(message, row_index)) => (&**message, *row_index),
             _ => return Err(Refusal { reason: MessageNotRetained, value: sequence }),
         };
@@ -48,6 +50,9 @@ impl Server<'_> {
         // A tombstone grows the group's record before its payload is freed.
         require(self.get_free_bytes() > 0, DiskFull)?;
         let tombstone = Message { payload: Bytes::new(), is_deleted: true, ..message.clone() }.into();
+        if !message.is_deleted {
+            self.log.keep_exported_row(|| rows::encode_message(&call.group, row_index, message));
+        }
         self.mark_draft_for_erasure(&rows::get_message_key(&call.group, sequence), row_index);
         Ok((sequence, Some(Effect::DeleteMessage { tombstone, row_index })))
     }

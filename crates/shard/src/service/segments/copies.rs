@@ -10,7 +10,7 @@ use crate::state::segments::{Placement, Segment, SegmentEntry, SegmentIndex};
 use itertools::Itertools;
 use listcast_holder::{Address, Body, CopyId, CopyState, SegmentId};
 use listcast_wire::{Endpoint, Threshold, ThresholdKind, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// A segment lists at most this many copies beyond its target.
@@ -20,8 +20,9 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A holder reports damage only once, so each copy is queried again at this interval.
 const QUERY_INTERVAL: Threshold<Duration> =
     Threshold::new(ThresholdKind::Segment, Duration::from_secs(3600), Duration::from_secs(10));
-/// The copies that one review queries. Each holder may need a key agreement.
+/// The holders that one review queries, each of which may need a key agreement, and the copies in one query.
 const MAX_QUERY_COUNT: usize = 256;
+const MAX_QUERY_LENGTH: usize = 2048;
 const MAX_REPAIR_COUNT: usize = 4;
 /// A repair yields to other traffic until a segment is down to this many copies. It then also takes the higher rate.
 const URGENT_COPY_COUNT: usize = 2;
@@ -68,6 +69,20 @@ pub(super) struct Copies {
     failed_repairs: BTreeMap<SegmentId, Time>,
     /// The segments that lacked copies at the last review.
     pub under_replicated_count: usize,
+    /// Those whose repair has not been considered since, the one with the fewest copies first.
+    repair_queue: VecDeque<SegmentIndex>,
+    /// Those of which no copy was usable, and that their rows should replace.
+    lost_indexes: VecDeque<SegmentIndex>,
+}
+
+/// What a [survey](super::survey) has found so far.
+#[derive(Default)]
+pub(super) struct CopySurvey {
+    copy_target: usize,
+    queries: BTreeMap<Endpoint, Vec<CopyId>>,
+    /// The segments that lack copies, each after the number that it has.
+    repairs: Vec<(usize, SegmentIndex)>,
+    lost_indexes: VecDeque<SegmentIndex>,
 }
 
 /// Returns one holder for each host that has a copy with one of `statuses` and is not draining.
@@ -161,90 +176,116 @@ impl Server<'_> {
         true
     }
 
-    /// Queries, unlists and repairs copies. Returns a segment that its rows should replace.
-    pub(super) fn review_copies(&mut self) -> Option<SegmentIndex> {
-        let (directory, target) = (self.context.directory, self.get_copy_target());
+    pub(super) fn start_copy_survey(&mut self) -> CopySurvey {
+        let directory = self.context.directory;
         self.service.segments.copies.spare_holders.retain(|_, holders| {
             holders.retain(|holder| directory.is_live(holder.endpoint));
             !holders.is_empty()
         });
-        let (mut queries, mut repairs, mut lost_index) = (Vec::new(), Vec::new(), None);
-        let segments = self.state.segments.iter_segments();
-        let all_copies = segments.map(|(index, segment)| (index, segment.id, self.list_copies(segment))).collect_vec();
-        self.review_health(&all_copies);
-        for (index, id, copies) in all_copies {
-            self.collect_queries(id, &copies, &mut queries);
-            let is_complete = list_counted_holders(&copies, &[Status::Intact]).len() >= target;
+        CopySurvey { copy_target: self.get_copy_target(), ..Default::default() }
+    }
+
+    /// Unlists the needless `copies` of a segment, and adds its queries and its repair to `survey`.
+    pub(super) fn survey_copies(
+        &mut self,
+        survey: &mut CopySurvey,
+        (index, id): (SegmentIndex, SegmentId),
+        copies: &[ListedCopy],
+    ) {
+        self.collect_queries(id, copies, &mut survey.queries);
+        if list_counted_holders(copies, &[Status::Intact]).len() >= survey.copy_target {
             // Until then a denied copy may come back, as with a volume that was not mounted, and a damaged one has most blocks.
-            let is_needless = |copy: &ListedCopy| is_complete && matches!(copy.status, Status::Gone | Status::Damaged);
+            let is_needless = |copy: &ListedCopy| matches!(copy.status, Status::Gone | Status::Damaged);
             if copies.iter().any(is_needless) {
                 self.set_holders(
                     index,
                     copies.iter().filter(|copy| !is_needless(copy)).map(|copy| copy.placement).collect(),
                 );
             }
-            let holders = list_counted_holders(&copies, &[Status::Intact, Status::Expected]);
-            if is_complete {
-                self.service.segments.copies.spare_holders.remove(&id);
-            } else if holders.len() < target {
-                repairs.push((index, holders));
-                lost_index =
-                    lost_index.or_else(|| (!has_usable_copy(&copies) && self.is_replaceable(index)).then_some(index));
+            self.service.segments.copies.spare_holders.remove(&id);
+        } else if let holders = list_counted_holders(copies, &[Status::Intact, Status::Expected])
+            && holders.len() < survey.copy_target
+        {
+            survey.repairs.push((holders.len(), index));
+            survey.lost_indexes.extend((!has_usable_copy(copies) && self.is_replaceable(index)).then_some(index));
+        }
+    }
+
+    /// Sends the queries of `survey`, and starts its repairs.
+    pub(super) fn finish_copy_survey(&mut self, CopySurvey { queries, mut repairs, lost_indexes, .. }: CopySurvey) {
+        for (holder, mut ids) in queries {
+            // A query revokes a release, so it must not follow that of a copy which was unlisted during the survey.
+            ids.retain(|id| self.service.segments.copies.confirmations.contains_key(id));
+            self.send_segment_message(Address::for_holder(holder), Body::Query(ids));
+        }
+        repairs.sort_unstable();
+        // The urgent repairs wait for the running ones.
+        if repairs.first().is_some_and(|&(copy_count, _)| copy_count <= URGENT_COPY_COUNT) {
+            self.service.segments.orders.promote_orders(URGENT_BYTES_PER_SECOND);
+        }
+        let copies = &mut self.service.segments.copies;
+        (copies.under_replicated_count, copies.lost_indexes) = (repairs.len(), lost_indexes);
+        copies.repair_queue = repairs.into_iter().map(|(_, index)| index).collect();
+        self.start_repairs();
+    }
+
+    /// Returns the next segment that its rows should replace.
+    pub(super) fn take_lost_segment(&mut self) -> Option<SegmentIndex> {
+        while let Some(index) = self.service.segments.copies.lost_indexes.pop_front() {
+            if self.is_replaceable(index) {
+                return Some(index);
             }
         }
-        queries.sort_unstable();
-        for part in queries.chunk_by(|first, second| first.0 == second.0) {
-            self.send_segment_message(
-                Address::for_holder(part[0].0),
-                Body::Query(part.iter().map(|next| next.1).collect()),
-            );
-        }
-        self.service.segments.copies.under_replicated_count = repairs.len();
-        repairs.sort_by_key(|(_, holders)| holders.len());
-        self.start_repairs(repairs);
-        lost_index
+        None
     }
 
     /// Adds those `copies` of `segment` to `queries` that are due for one.
-    fn collect_queries(&mut self, segment: SegmentId, copies: &[ListedCopy], queries: &mut Vec<(Endpoint, CopyId)>) {
+    fn collect_queries(
+        &mut self,
+        segment: SegmentId,
+        copies: &[ListedCopy],
+        queries: &mut BTreeMap<Endpoint, Vec<CopyId>>,
+    ) {
         let (now, confirmations) = (self.context.now, &mut self.service.segments.copies.confirmations);
         for (endpoint, id) in
             copies.iter().filter_map(|copy| Some((copy.holder?.endpoint, copy.placement.get_copy_id(segment))))
         {
             let previous = confirmations.get(&id).filter(|confirmation| confirmation.endpoint == endpoint);
-            if queries.len() < MAX_QUERY_COUNT && previous.is_none_or(|previous| previous.next_query_time <= now) {
+            if previous.is_none_or(|previous| previous.next_query_time <= now)
+                && queries.get(&endpoint).map_or(queries.len() < MAX_QUERY_COUNT, |ids| ids.len() < MAX_QUERY_LENGTH)
+            {
                 let (state, is_silent) =
                     previous.map_or((None, false), |previous| (previous.state, previous.is_queried));
                 let next_query_time = now + QUERY_TIMEOUT;
                 confirmations
                     .insert(id, Confirmation { endpoint, state, is_silent, is_queried: true, next_query_time });
-                queries.push((endpoint, id));
+                queries.entry(endpoint).or_default().push(id);
             }
         }
     }
 
-    /// Orders one further copy of each of the first segments, given the holders that count for it.
-    fn start_repairs(&mut self, repairs: Vec<(SegmentIndex, Vec<Holder>)>) {
-        let (mut candidates, min_count) = (BTreeMap::new(), self.get_min_copy_count());
-        // The urgent repairs wait for the running ones.
-        if repairs.iter().any(|(_, holders)| holders.len() <= URGENT_COPY_COUNT) {
-            self.service.segments.orders.promote_orders(URGENT_BYTES_PER_SECOND);
+    /// Orders one further copy of each of the first segments in the queue.
+    pub(super) fn start_repairs(&mut self) {
+        if self.service.segments.copies.repair_queue.is_empty() {
+            return;
         }
-        for (index, holders) in repairs {
+        let (mut candidates, min_count, target) = (BTreeMap::new(), self.get_min_copy_count(), self.get_copy_target());
+        loop {
+            let ordered_ids = self.service.segments.orders.iter_segments();
+            let repaired_ids = ordered_ids.filter(|&id| self.state.segments.find_segment(id).is_some()).collect_vec();
+            let queue = &mut self.service.segments.copies.repair_queue;
+            let Some(index) = queue.pop_front_if(|_| repaired_ids.len() < MAX_REPAIR_COUNT) else { return };
             let Some(segment) = self.state.segments.get_segment(index) else { continue };
-            let (id, segments) = (segment.id, &self.service.segments);
-            if segments.copies.failed_repairs.get(&id).is_some_and(|&retry_time| self.context.now < retry_time) {
+            let (id, segments, copies) = (segment.id, &self.service.segments, self.list_copies(segment));
+            let holders = list_counted_holders(&copies, &[Status::Intact, Status::Expected]);
+            if holders.len() >= target
+                || segments.copies.failed_repairs.get(&id).is_some_and(|&retry_time| self.context.now < retry_time)
+            {
                 continue;
-            }
-            let repaired_ids =
-                segments.orders.iter_segments().filter(|&id| self.state.segments.find_segment(id).is_some());
-            let repaired_ids = repaired_ids.collect_vec();
-            if repaired_ids.len() >= MAX_REPAIR_COUNT {
-                return;
             }
             let spares = segments.copies.spare_holders.get(&id).into_iter().flatten().copied();
             let is_drained = |copy: &ListedCopy| copy.holder.is_some_and(|holder| holder.is_draining);
-            let is_waited_for = holders.len() < min_count || self.list_copies(segment).iter().any(is_drained);
+            let is_waited_for = holders.len() < min_count || copies.iter().any(is_drained);
             let limit = if is_waited_for { FillLimit::UrgentRepair } else { FillLimit::Repair };
             let spares = spares.filter(|holder| self.can_order_from(holder, limit)).collect_vec();
             let candidates = candidates.entry(limit).or_insert_with(|| self.list_candidates(limit));
@@ -295,7 +336,8 @@ impl Server<'_> {
         self.set_holders(index, copies.iter().map(|copy| copy.placement).chain([placement]).collect());
         self.record_listed_copy_state(&holder, placement.get_copy_id(id), CopyState::Intact);
         self.environment.statistics.segment_repair_count += 1;
-        self.service.segments.review_time = Some(self.context.now);
+        self.service.segments.has_finished_repair = true;
+        self.request_review();
     }
 
     /// Logs the copies of the segment at `index`, and releases its other ones.

@@ -118,8 +118,8 @@ impl Drafts {
 }
 
 impl Server<'_> {
-    /// Continues the draft, or starts the most urgent one. The rows can replace the segment at `lost_index`.
-    pub(super) fn review_drafts(&mut self, lost_index: Option<SegmentIndex>) {
+    /// Continues the draft, or starts the most urgent one.
+    pub(super) fn review_drafts(&mut self) {
         let (send_count, last_send) =
             (self.environment.statistics.send_count, &mut self.service.segments.drafts.last_send);
         last_send.take_if(|(count, _)| *count != send_count);
@@ -136,7 +136,9 @@ impl Server<'_> {
                 Purpose::Erasure if self.start_erasure() => return,
                 Purpose::Erasure => {}
                 _ if !self.can_start_draft(purpose) => {}
-                Purpose::Rebuild => lost_index.into_iter().for_each(|index| self.start_rebuild(purpose, index)),
+                Purpose::Rebuild => {
+                    self.take_lost_segment().into_iter().for_each(|index| self.start_rebuild(purpose, index))
+                }
                 Purpose::Salvage => self.start_salvage(),
                 Purpose::Run => self.continue_run(),
                 Purpose::Rewrite => self.start_rewrite(),
@@ -276,7 +278,8 @@ impl Server<'_> {
         if draft.purpose == Purpose::Erasure {
             segments.drafts.failed_erasure_index = 0;
         }
-        segments.review_time = Some(self.context.now);
+        segments.has_finished_draft = true;
+        self.request_review();
         *draft
     }
 

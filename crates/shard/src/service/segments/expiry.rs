@@ -10,7 +10,7 @@ use crate::state::segments::{Segment, SegmentEntry, SegmentIndex};
 use itertools::Itertools;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{Threshold, ThresholdKind, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 const MAX_LIST_READ_COUNT: usize = 4;
@@ -43,6 +43,8 @@ pub(super) struct Expiry {
     pub usages: BTreeMap<SegmentIndex, Usage>,
     /// The segments that may have messages of a group that was purged since their last read.
     purged_indexes: BTreeSet<SegmentIndex>,
+    /// The segments whose lists were due at the last review, and have not been requested since.
+    due_indexes: VecDeque<SegmentIndex>,
     /// The segments whose lists are being read.
     reading_indexes: BTreeSet<SegmentIndex>,
     /// The segment whose list was requested last. The later ones go next, so an unreadable one blocks no other.
@@ -81,12 +83,20 @@ impl Server<'_> {
             (is_requested || expiry.usages.get(index).is_none_or(is_outdated))
                 && !expiry.reading_indexes.contains(index)
         });
-        let due = due.map(|(index, segment)| (index, segment.list_offset..segment.id.data_bytes));
-        let due = due.sorted_by_key(|(index, _)| *index <= expiry.cursor);
-        for (index, range) in due.take(MAX_LIST_READ_COUNT - expiry.reading_indexes.len()) {
-            self.service.segments.expiry.cursor = index;
-            self.service.segments.expiry.reading_indexes.insert(index);
-            self.start_range_read(index, range, ReadPurpose::ExtentList(index));
+        expiry.due_indexes = due.map(|(index, _)| index).collect();
+        expiry.due_indexes.rotate_left(expiry.due_indexes.partition_point(|&index| index <= expiry.cursor));
+        self.start_list_reads();
+    }
+
+    pub(super) fn start_list_reads(&mut self) {
+        while let expiry = &mut self.service.segments.expiry
+            && expiry.reading_indexes.len() < MAX_LIST_READ_COUNT
+            && let Some(index) = expiry.due_indexes.pop_front()
+        {
+            let Some(segment) = self.state.segments.get_segment(index) else { continue };
+            expiry.cursor = index;
+            expiry.reading_indexes.insert(index);
+            self.start_range_read(index, segment.list_offset..segment.id.data_bytes, ReadPurpose::ExtentList(index));
         }
     }
 
@@ -117,7 +127,8 @@ impl Server<'_> {
                 self.append_segment_entry(SegmentEntry::AddSegment { segment, extents, replaced: vec![index] });
                 // Otherwise its list would be read again, ahead of those of the segments for which readers wait.
                 self.service.segments.expiry.usages.insert(self.log.get_last_index(), usage);
-                self.service.segments.review_time = Some(self.context.now);
+                self.service.segments.has_finished_expiry = true;
+                self.request_review();
             }
             Some(usage) => {
                 self.service.segments.expiry.purged_indexes.remove(&index);
@@ -162,7 +173,8 @@ impl Server<'_> {
         if let Some(segment) = self.state.segments.get_segment(index).cloned() {
             self.append_segment_entry(SegmentEntry::RemoveSegment(index));
             self.release_segment(&segment);
-            self.service.segments.review_time = Some(self.context.now);
+            self.service.segments.has_finished_expiry = true;
+            self.request_review();
         }
     }
 }

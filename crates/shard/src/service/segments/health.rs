@@ -30,6 +30,16 @@ pub(super) struct Health {
     last_report: Option<(Time, SegmentSummary)>,
 }
 
+/// What a [survey](super::survey) has found so far.
+#[derive(Default)]
+pub(super) struct HealthSurvey {
+    summary: SegmentSummary,
+    copy_target: usize,
+    unreadable_since: BTreeMap<SegmentId, Time>,
+    missing_indexes: Vec<SegmentIndex>,
+    has_expected_copy: bool,
+}
+
 fn add_peers<'a>(peers: &mut Vec<PeerId>, copies: impl Iterator<Item = &'a ListedCopy>) {
     for peer in copies.map(|copy| copy.placement.peer) {
         peers.extend((peers.len() < SegmentSummary::MAX_PEER_COUNT && !peers.contains(&peer)).then_some(peer));
@@ -37,35 +47,47 @@ fn add_peers<'a>(peers: &mut Vec<PeerId>, copies: impl Iterator<Item = &'a Liste
 }
 
 impl Server<'_> {
-    /// Finds the missing segments, given the `copies` of each listed one, and reports a summary.
-    pub(super) fn review_health(&mut self, copies: &[(SegmentIndex, SegmentId, Vec<ListedCopy>)]) {
-        let (now, target) = (self.context.now, self.get_copy_target());
-        let mut summary = SegmentSummary { version: self.context.directory.version(), ..Default::default() };
-        let (mut unreadable_since, mut missing_indexes) = (BTreeMap::new(), Vec::new());
-        for (index, id, copies) in copies {
-            let holders = list_counted_holders(copies, &[Status::Intact]);
-            summary.add_segment(id.data_bytes, holders.len(), target);
-            summary.critical_sites.extend(holders.iter().map(|holder| holder.site).all_equal_value().ok());
-            let is_needed = |copy: &&ListedCopy| holders.iter().all(|holder| holder.peer == copy.placement.peer);
-            add_peers(
-                &mut summary.needed_peers,
-                copies.iter().filter(|copy| copy.status != Status::Gone).filter(is_needed),
-            );
-            if has_usable_copy(copies) || self.has_untried_spare(*id) {
-                continue;
-            }
-            let health = &self.service.segments.health;
-            let since = *unreadable_since.entry(*id).or_insert(*health.unreadable_since.get(id).unwrap_or(&now));
-            if now - since >= MISSING_TIMEOUT && !health.given_up_ids.contains(id) && !self.is_replaceable(*index) {
-                summary.missing_count += 1;
-                missing_indexes.push(*index);
-                add_peers(&mut summary.awaited_peers, copies.iter());
-            }
+    pub(super) fn start_health_survey(&self) -> HealthSurvey {
+        let summary = SegmentSummary { version: self.context.directory.version(), ..Default::default() };
+        HealthSurvey { summary, copy_target: self.get_copy_target(), ..Default::default() }
+    }
+
+    /// Adds the listed segment with `copies` to `survey`.
+    pub(super) fn survey_health(
+        &self,
+        survey: &mut HealthSurvey,
+        (index, id): (SegmentIndex, SegmentId),
+        copies: &[ListedCopy],
+    ) {
+        let (now, summary) = (self.context.now, &mut survey.summary);
+        let holders = list_counted_holders(copies, &[Status::Intact]);
+        summary.add_segment(id.data_bytes, holders.len(), survey.copy_target);
+        summary.critical_sites.extend(holders.iter().map(|holder| holder.site).all_equal_value().ok());
+        let is_needed = |copy: &&ListedCopy| holders.iter().all(|holder| holder.peer == copy.placement.peer);
+        add_peers(
+            &mut summary.needed_peers,
+            copies.iter().filter(|copy| copy.status != Status::Gone).filter(is_needed),
+        );
+        survey.has_expected_copy |= copies.iter().any(|copy| copy.status == Status::Expected);
+        if has_usable_copy(copies) || self.has_untried_spare(id) {
+            return;
         }
-        let health = &mut self.service.segments.health;
+        let health = &self.service.segments.health;
+        let since = *survey.unreadable_since.entry(id).or_insert(*health.unreadable_since.get(&id).unwrap_or(&now));
+        if now - since >= MISSING_TIMEOUT && !health.given_up_ids.contains(&id) && !self.is_replaceable(index) {
+            summary.missing_count += 1;
+            survey.missing_indexes.push(index);
+            add_peers(&mut summary.awaited_peers, copies.iter());
+        }
+    }
+
+    /// Notes the missing segments of `survey`, and reports its summary.
+    pub(super) fn finish_health_survey(&mut self, survey: HealthSurvey) {
+        let HealthSurvey { summary, unreadable_since, missing_indexes, has_expected_copy, .. } = survey;
+        let (now, health) = (self.context.now, &mut self.service.segments.health);
         health.given_up_ids.retain(|id| unreadable_since.contains_key(id));
         health.unreadable_since = unreadable_since;
-        health.is_surveyed |= copies.iter().flat_map(|(.., copies)| copies).all(|copy| copy.status != Status::Expected);
+        health.is_surveyed |= !has_expected_copy;
         let is_due = health.last_report.as_ref().is_none_or(|(time, last)| {
             now - *time >= if *last == summary { REPEAT_INTERVAL } else { MIN_REPORT_INTERVAL }
         });
@@ -105,6 +127,11 @@ impl Server<'_> {
         let sealing = &self.state.header.sealing;
         !sealing.has_dropped_rows_of(segment)
             && (sealing.loss_index < *segment.region.indexes.start() || segment.placements.is_empty())
+    }
+
+    /// Returns whether the last survey has found no usable copy of the segment `id`.
+    pub(super) fn is_unreadable(&self, id: SegmentId) -> bool {
+        self.service.segments.health.unreadable_since.contains_key(&id)
     }
 
     pub(super) fn is_given_up(&self, index: SegmentIndex) -> bool {

@@ -19,6 +19,7 @@ mod removals;
 mod rewrites;
 mod row_scan;
 mod sealing;
+mod survey;
 mod unlisted;
 
 use super::{Server, Service};
@@ -38,6 +39,9 @@ use std::time::Duration;
 const REVIEW_INTERVAL: Threshold<Duration> =
     Threshold::new(ThresholdKind::Segment, Duration::from_secs(1), Duration::from_millis(250));
 
+/// A review takes a few microseconds per segment. One that a finished task requests waits this long per segment.
+const MIN_INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(200);
+
 /// Why data of a segment is being read.
 enum ReadPurpose {
     Extents(reads::ExtentRead),
@@ -50,6 +54,12 @@ enum ReadPurpose {
 #[derive(Default)]
 pub(super) struct Segments {
     review_time: Option<Time>,
+    last_review_time: Time,
+    survey: Option<Box<survey::Survey>>,
+    /// Whether the end of a task has made room for the next one of the last review.
+    has_finished_draft: bool,
+    has_finished_repair: bool,
+    has_finished_expiry: bool,
     /// The last entry at the activation. IDs are issued once it is committed.
     activation_index: u64,
     issued_id_count: u64,
@@ -73,7 +83,8 @@ pub(super) struct Segments {
 
 impl Segments {
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.review_time, self.reader.poll_timeout(), self.drafts.poll_timeout()].into_iter().flatten().min()
+        let review_time = self.survey.as_ref().map(|survey| survey.step_time).or(self.review_time);
+        [review_time, self.reader.poll_timeout(), self.drafts.poll_timeout()].into_iter().flatten().min()
     }
 }
 
@@ -100,7 +111,7 @@ impl Server<'_> {
     pub(super) fn run_segments(&mut self) {
         let (now, segments) = (self.context.now, &mut self.service.segments);
         segments.reader.run_timers(self.context);
-        segments.review_time.take_if(|time| *time <= now);
+        segments.review_time.take_if(|time| *time <= now && segments.survey.is_none());
         let has_work = self.state.segments.len() > 0
             || segments.copies.under_replicated_count > 0
             || segments.drafts.current.is_some()
@@ -110,25 +121,65 @@ impl Server<'_> {
         if self.service.segments.review_time.is_none() && (has_work || self.service.segments.is_sealing) {
             self.service.segments.review_time = Some(now + REVIEW_INTERVAL.get());
             if self.service.segments.activation_index <= self.log.get_commit_index() {
-                self.review_segments();
+                self.start_review();
             }
+        }
+        if self.continue_survey() {
+            self.finish_review();
         }
         self.continue_rewrite();
         self.poll_range_reads();
+        while self.start_next_tasks() {
+            self.continue_rewrite();
+            self.poll_range_reads();
+        }
     }
 
-    fn review_segments(&mut self) {
+    /// Advances the next review, as far as the reviews then take a small share of the time.
+    fn request_review(&mut self) {
+        let segments = &mut self.service.segments;
+        let interval = MIN_INTERVAL_PER_SEGMENT * self.state.segments.len() as u32;
+        let time = (segments.last_review_time + interval).max(self.context.now);
+        segments.review_time = Some(segments.review_time.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    fn start_review(&mut self) {
+        self.service.segments.last_review_time = self.context.now;
         self.repeat_orders();
-        if !self.is_backlogged() {
-            let lost_index = self.review_copies();
-            self.review_unlisted_search();
-            self.review_expiry();
-            self.review_drop();
-            self.review_drafts(lost_index);
-            self.repeat_releases();
-        } else {
+        if self.is_backlogged() {
             self.service.segments.drafts.erasure_ticket = None;
+        } else {
+            self.start_survey();
         }
+    }
+
+    fn finish_review(&mut self) {
+        self.review_unlisted_search();
+        self.review_expiry();
+        self.review_drop();
+        self.review_drafts();
+        self.repeat_releases();
+    }
+
+    /// Replaces the tasks that have finished, without a review. Returns whether there was one.
+    fn start_next_tasks(&mut self) -> bool {
+        let Segments { has_finished_draft, has_finished_repair, has_finished_expiry, .. } = &mut self.service.segments;
+        let finished = [has_finished_draft, has_finished_repair, has_finished_expiry].map(std::mem::take);
+        let [has_finished_draft, has_finished_repair, has_finished_expiry] = finished;
+        if !finished.contains(&true) || self.is_backlogged() {
+            return false;
+        }
+        if has_finished_repair {
+            self.start_repairs();
+        }
+        if has_finished_expiry {
+            self.start_list_reads();
+        }
+        if has_finished_draft {
+            self.review_drop();
+            self.review_drafts();
+        }
+        true
     }
 
     /// Handles a message for this primary from the storage peer `from`.

@@ -125,7 +125,13 @@ impl Server<'_> {
         placements: impl Iterator<Item = &'a Placement>,
     ) {
         for placement in placements {
-            self.release_until_confirmed(placement.peer, vec![placement.get_copy_id(segment)]);
+            let ids = vec![placement.get_copy_id(segment)];
+            // An absent holder may have the only intact copy of a segment that was given up. Its report starts a quarantine.
+            if !(self.is_unreadable(segment) && placement.id.position.index < self.state.header.sealing.loss_index) {
+                self.release_until_confirmed(placement.peer, ids);
+            } else if let Some(holder) = self.context.directory.find_live_endpoint(&placement.peer) {
+                self.hold_release(holder, ids, Duration::ZERO);
+            }
         }
     }
 

@@ -16,6 +16,16 @@ impl ShardState {
         recent.len() >= MAX_RECENT_COUNT && old.is_none_or(|old| !old.header.recent_deletions.contains(&recent[0]))
     }
 
+    /// Returns whether the row with `key` may be that of a deleted message, also of a group that has left memory since.
+    pub(in crate::state) fn may_be_deleted_row(&self, key: &[u8]) -> bool {
+        rows::parse_message_key(key).is_some_and(|(name, sequence)| {
+            self.groups.get(&name).is_none_or(|group| {
+                group.may_be_deleted(sequence)
+                    || (sequence <= group.get_inherited_sequence() && !group.is_retained(sequence))
+            })
+        })
+    }
+
     /// `row_index` is that of the message's row, or any within the region of the segment that it was read from.
     pub(super) fn apply_deletion(
         &mut self,

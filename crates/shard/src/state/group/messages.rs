@@ -172,10 +172,16 @@ impl Group {
 
     /// Returns the retained message `sequence`, unless it is in a row. A deleted one never is.
     pub fn find_unstored(&self, sequence: Sequence) -> Option<&Message> {
-        self.find_deleted(sequence).or_else(|| {
-            let index = self.unstored.binary_search_by_key(&sequence, |stored| stored.message.sequence).ok()?;
-            Some(&self.unstored[index].message)
-        })
+        self.find_deleted(sequence).or_else(|| Some(&self.find_stored_message(sequence)?.message))
+    }
+
+    /// Returns the index of the entry that has saved `sequence`, unless that message is in a row.
+    pub fn find_unstored_index(&self, sequence: Sequence) -> Option<u64> {
+        Some(self.find_stored_message(sequence)?.log_index)
+    }
+
+    fn find_stored_message(&self, sequence: Sequence) -> Option<&StoredMessage> {
+        self.unstored.get(self.unstored.binary_search_by_key(&sequence, |stored| stored.message.sequence).ok()?)
     }
 
     /// Returns the sequence before which all retained messages are in rows.
