@@ -10,4 +10,4 @@
 
 **Cost.** The deferred purge needs protocol version 6. On a full disk, a group with archived members cannot be deleted or listed before it is purged. Beyond the overdraft, a returning peer waits for space.
 
-**Test.** The last three tests in crates/shard/tests/host/full_disks.rs.
+**Test.** The last three tests in crates/shard/tests/host/full_disks.rs. A shard that 0.5.0 has stopped does not always recover with the upgrade alone, which tests/upgrades/test_stopped_by_full_disks.py shows.

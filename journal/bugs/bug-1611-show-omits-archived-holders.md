@@ -10,4 +10,4 @@
 
 **Cost.** Such a `show` reads the disk. Beyond 4,096, only `backlog` names those holders: restoring up to 200,000 would make each `show` of a large group take seconds, and an exact summary without a restore needs the index that [1107](bug-1107-former-members-stall-shard.md) lacks too.
 
-**Test.** `summary_names_an_archived_holder` in crates/shard/tests/host/lag.rs.
+**Test.** `summary_names_an_archived_holder` in crates/shard/tests/host/lag.rs. What stays open has `test_show_names_the_holders_among_many_archived_former_members` in tests/large_groups/test_former_members.py.

@@ -172,3 +172,19 @@ fn archived_former_members_of_a_compact_group_keep_only_their_own_replaced_value
     harness.advance_time(2 * DAY);
     assert_eq!(harness.host.statistics().retained_messages, 2);
 }
+
+#[test]
+fn purge_of_former_members_with_adjacent_messages_takes_linear_time() {
+    const FORMER_COUNT: u64 = 60_000;
+    let mut harness = Harness::new(DAY);
+    harness.create_group("chat", &[], GroupSettings::default());
+    let visit_time = measure_cpu_time(|| {
+        for peer in (0..FORMER_COUNT).map(create_absent_peer).map(Some) {
+            harness.call_group("chat", Operation::Join { peer }).unwrap();
+            harness.send_text("chat", "x");
+            harness.call_group("chat", Operation::Leave { peer }).unwrap();
+        }
+    });
+    let purge_time = measure_cpu_time(|| _ = harness.call_group("chat", Operation::Purge).unwrap());
+    assert!(4 * purge_time < visit_time, "the visits took {visit_time:?}, and the purge {purge_time:?}");
+}

@@ -185,7 +185,7 @@ impl Backlog {
     /// Returns the last sequence of a range that is not retained.
     pub(super) fn find_last_missing(&self, (first, mut last): SequenceRange) -> Option<Sequence> {
         for span in self.spans[..self.spans.partition_point(|span| span.first <= last)].iter().rev() {
-            if span.last < last {
+            if span.last < last || last < first {
                 break;
             }
             last = span.first - 1;
