@@ -29,6 +29,8 @@ address randomization each of 256 processes trains them from nothing. That expla
 the machines have no performance counters. The executable is now linked at a fixed address, which measured the same as
 turning randomization off (402 against 396 µs). The stack, the heap and the C library stay randomized.
 
+From 0.6.0 on, that needs `LISTCAST_FIXED_ADDRESS=1`. A real host runs one node and gains nothing from it, so the default is the safer build. A comparison of many nodes per machine with an earlier release must set it.
+
 ## What did not work
 
 | Tried | Result |

@@ -83,7 +83,7 @@ enum Command {
     Status(status::StatusArguments),
     /// Print the tree that a send to a group takes from this node
     Trace(trace::TraceArguments),
-    /// Print the URL of the node's dashboard, which contains dashboard.token
+    /// Print the URL of the node's dashboard, which contains dashboard.token, or the token that is passed
     Dashboard(connection::ConnectionArguments),
     /// List, drain, decommission and revoke peers
     #[command(subcommand)]

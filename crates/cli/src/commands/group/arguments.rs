@@ -60,7 +60,7 @@ pub struct SettingArguments {
     /// The time without progress after which a member's messages expire, or `default` for the cluster's
     #[arg(long, env = "LISTCAST_GROUP_RETENTION", value_name = "DURATION", value_parser = parse_retention)]
     retention: Option<Setting>,
-    /// The retained size, such as 100MiB, at which sends are refused, or `default` for a fair share of the disk
+    /// The retained size, such as 100MiB, at which the oldest history is dropped and then sends are refused, or `default` for a fair share of the disk
     #[arg(long, env = "LISTCAST_MAX_BYTES", value_name = "SIZE", value_parser = parse_max_bytes)]
     max_bytes: Option<Setting>,
     /// How long messages stay readable although nobody is owed them
