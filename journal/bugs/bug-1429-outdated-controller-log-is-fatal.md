@@ -8,6 +8,6 @@
 
 **Fix.** That refusal has its own error, and such a log counts as empty, like a damaged one.
 
-**Test.** `test_controller_that_missed_the_activation_starts_with_the_later_release` in tests/upgrades/test_missed_activation.py. The trigger is a race, which it tries on four controllers.
+**Test.** `test_controller_that_missed_the_activation_starts_with_the_later_release` in tests/upgrades/test_missed_activation.py.
 
 **Cost.** That node copies the controllers' state again before it votes.

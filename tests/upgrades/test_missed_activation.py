@@ -72,21 +72,19 @@ def test_outdated_node_exits_although_it_cannot_decode_the_activation(start_clus
     assert late_node.process.wait(90) == OUTDATED_EXIT_CODE
 
 
-@pytest.mark.parametrize("attempt", range(2))
-def test_controller_that_missed_the_activation_starts_with_the_later_release(start_cluster, find_release, attempt):
-    """It stores the controllers' snapshot, unless the directory arrives first and ends the process."""
-    cluster = start_cluster(5, executable=find_release("0.5.0"), init_arguments=["--shards=2"])
-    nodes, late_nodes = cluster.nodes[:3], cluster.nodes[3:]
+def test_controller_that_missed_the_activation_starts_with_the_later_release(start_cluster, find_release):
+    """All nodes start at once, so the controllers' recovery sends their snapshot to the outdated one."""
+    cluster = start_cluster(3, executable=find_release("0.5.0"), init_arguments=["--shards=2"])
+    *nodes, late_node = cluster.nodes
     install_release(nodes, RELEASE_EXECUTABLE)
-    partition_nodes(late_nodes, nodes)
+    late_node.stop_process()
     wait_until(lambda: nodes[0].try_command("cluster", "upgrade", "--activate")[0] == 0, "the activation")
-    # These exceed the entries that the controllers retain.
-    for _ in range(300):
-        nodes[0].call_route("POST", "/v1/tokens", {"prefix": "team/", "rights": ["read"]}, role="operator")
-    heal_network()
-    for node in late_nodes:
-        assert node.process.wait(90) == OUTDATED_EXIT_CODE
-        node.executable = RELEASE_EXECUTABLE
+    cluster.kill_nodes(nodes)
+    for node in [late_node, *nodes]:
         node.start_process()
-        poll_until(lambda node=node: not node.is_running() or node.is_ready(), 60)
-        assert node.is_ready(), node.log_file.read_text().splitlines()[-1]
+    assert late_node.process.wait(90) == OUTDATED_EXIT_CODE
+
+    late_node.executable = RELEASE_EXECUTABLE
+    late_node.start_process()
+    poll_until(lambda: not late_node.is_running() or late_node.is_ready(), 60)
+    assert late_node.is_ready(), late_node.log_file.read_text().splitlines()[-1]
