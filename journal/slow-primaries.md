@@ -34,6 +34,8 @@ All simulated, with 10% loss at one, 3 of 60 or all of 16 hosts.
   A primary whose copies filled an uplink of 250 kB/s still handed over, below the limit of 1 MB/s. A process that transfers more than it replicates now counts as busy at any rate.
 - **Counting a probe whose two round trips are both late.** The asked follower's full link delays both, and the followers' longer history hid that at its onset.
 - **Judging the backups from a late primary.** Its full uplink dropped mostly the appends of one backup, which then lost its replica. The rule for backups now also rests while the primary finds itself slow.
+- **Always probing the two fastest followers.** A lossy primary cannot rank them. With 3 of 60 hosts lossy, one primary compared itself with another lossy host, which excused it for over 2 s.
+  After a late round trip between two followers, probes now prefer the others for 3 s.
 
 ## Results
 

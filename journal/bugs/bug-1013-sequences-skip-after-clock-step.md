@@ -10,4 +10,4 @@
 
 **Cost.** One clock read and about 25 bytes per write of the marker.
 
-**Test.** `step_of_the_wall_clock_does_not_age_a_marker` in crates/node.
+**Test.** `step_of_the_wall_clock_does_not_age_a_marker` in crates/node. The second case is an expected failure in tests/exactly_once/test_sequence_skips.py.

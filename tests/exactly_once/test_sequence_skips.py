@@ -135,3 +135,30 @@ def test_member_that_has_read_many_groups_since_undone_messages_gets_every_send(
     events = member.receive_through(saved, cursors={"room": 3} | dict.fromkeys(groups, 150))
     gaps = [(event["group"], event["first_sequence"], event["reason"]) for event in events if event["type"] == "gap"]
     assert (gaps, get_messages(events)) == ([("room", 4, "lost")], saved)
+
+
+@pytest.mark.known_issue(1013)
+def test_sequences_stay_consecutive_after_reboot_of_minority(start_cluster):
+    cluster = start_cluster(init_arguments=["--shards=1"], is_in_memory=True)
+    for _ in range(5):
+        node = cluster.create_node()
+        (node.disk / "runtime").mkdir()
+        node.arguments += ["--runtime-dir", node.disk / "runtime"]
+        node.start()
+    cluster.wait_until_settled()
+    sender, *_, last_node = cluster.nodes
+    sender.create_group("room", [sender])
+    previous_sequence = sender.save_message("room")
+    require(previous_sequence < 1000, f"the first sequence {previous_sequence} is above a skip")
+
+    cluster.kill_nodes(cluster.nodes)
+    # A reboot empties the runtime directory, and with it the marker.
+    for node in cluster.nodes[:2]:
+        shutil.rmtree(node.disk / "runtime")
+        (node.disk / "runtime").mkdir()
+    cluster.start_nodes(cluster.nodes[:4])
+    sender.get_json("/v1/groups/room")
+    last_node.start()
+    cluster.wait_until_settled()
+
+    assert sender.save_message("room") == previous_sequence + 1

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import Subscription, poll_until
+from harness import Subscription, poll_until, wait_until
 
 LEASE_S = 4
 MAX_DELAY_S = 15
@@ -108,3 +108,27 @@ def test_storage_node_refuses_a_lease(start_cluster):
     node = start_cluster().create_node(arguments=["--lease", "30s"])
     node.start_process()
     assert node.process.wait(30) != 0 and "--no-storage" in node.log_file.read_text()
+
+
+@pytest.mark.known_issue(1011, is_intermittent=True)
+def test_expired_peer_returns_despite_unavailable_shard(start_cluster):
+    cluster = start_cluster(5, 1, init_arguments=["--replicas", "1", "--shards", "8"])
+    (observer,) = cluster.member_nodes
+    pod = cluster.add_member(arguments=["--lease", "2s"])
+    groups = [f"room-{index}" for index in range(32)]
+    for group in groups:
+        observer.create_group(group, [], open=True)
+    leader = cluster.find_leader()
+    failed_node = next(
+        node for node in cluster.storage_nodes if node is not leader and node.get_json("/v1/status")["primary_shards"]
+    )
+    failed_node.kill_process()
+    wait_until(lambda: cluster.get_status().get("unavailable_shard_count"), "an unavailable shard")
+    pod.stop_process()
+    time.sleep(10)
+    healthy_group = next(group for group in groups if observer.send_message(group, "probe", timeout_ms=2000)[0] == 200)
+
+    pod.start_process()
+    join_path = f"/v1/groups/{healthy_group}/members/self?timeout_ms=1000"
+    has_joined = poll_until(lambda: pod.send_http("PUT", join_path)[0] == 200, 10, 0.5)
+    assert has_joined, pod.get_field("not_ready_reason")

@@ -1,8 +1,8 @@
 //! Carrying the shard replicas' reports to the leader, and its directives back.
 
-use listcast_directory::{Directory, ShardDirective, ShardReport};
+use listcast_directory::{Directory, NamespaceUsage, ShardDirective, ShardId, ShardReport};
 use listcast_wire::{DirectoryVersion, Time};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The bound of each queue. The oldest entry is dropped beyond it, and its sender repeats it.
@@ -16,16 +16,28 @@ pub(crate) struct ShardRelay {
     reports: VecDeque<(Time, ShardReport)>,
     /// The number of reports at the back of the queue that have not been sent to the presumed leader.
     unsent_count: usize,
+    /// The last usage report of each shard. A new leader answers none until it has all, and their interval grows with the shards.
+    usage_reports: BTreeMap<ShardId, (Time, NamespaceUsage)>,
     directives: VecDeque<(DirectoryVersion, ShardDirective)>,
 }
 
 impl ShardRelay {
     pub fn add_report(&mut self, now: Time, report: ShardReport) {
+        if let ShardReport::NamespaceUsage(usage) = &report {
+            self.usage_reports.insert(usage.shard, (now, usage.clone()));
+        }
         push_bounded(&mut self.reports, (now, report));
         self.unsent_count += 1;
     }
 
-    pub fn repeat_reports(&mut self) {
+    pub fn repeat_reports(&mut self, now: Time, directory: &Directory) {
+        // A shard that has missed its next report has another primary, or no quota is left.
+        let usage_lifetime = NamespaceUsage::get_report_interval(directory) + REPORT_LIFETIME;
+        self.usage_reports.retain(|_, (time, _)| now - *time <= usage_lifetime);
+        self.reports.retain(|(_, report)| !matches!(report, ShardReport::NamespaceUsage(_)));
+        for (_, usage) in self.usage_reports.values() {
+            push_bounded(&mut self.reports, (now, ShardReport::NamespaceUsage(usage.clone())));
+        }
         self.unsent_count = self.reports.len();
     }
 
@@ -73,6 +85,20 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, entry: T) {
 mod tests {
     use super::*;
     use listcast_directory::Change;
+
+    #[test]
+    fn new_leader_gets_the_last_usage_report_of_each_shard() {
+        let directory = Directory::new([0; 16], Default::default());
+        let report = ShardReport::NamespaceUsage(NamespaceUsage { shard: ShardId::ROOT, byte_counts: BTreeMap::new() });
+        let mut relay = ShardRelay::default();
+        (0..2).for_each(|_| relay.add_report(Time(0), report.clone()));
+        let repeated_reports = [0, 2500, 60_000].map(|millis| {
+            let now = Time(0) + Duration::from_millis(millis);
+            relay.repeat_reports(now, &directory);
+            relay.poll_reports(now).map(|reports| reports.len())
+        });
+        assert_eq!(repeated_reports, [Some(1), Some(1), None]);
+    }
 
     #[test]
     fn directive_of_another_history_is_dropped_and_delays_no_other() {

@@ -2,8 +2,10 @@
 //!
 //! Each such message takes a slot, which an answer of its primary frees at once. A redirect or silence frees it only after
 //! [`SLOT_LIFETIME`], and shrinks the window. So while nothing serves, the rate depends on no number of shards or groups.
+//! Retries get their slots in the order of their first requests, so that no silent primary starves another.
 
 use listcast_wire::{Endpoint, Time};
+use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -11,14 +13,25 @@ const SLOT_LIFETIME: Duration = Duration::from_secs(1);
 /// The initial size too, because a new process may be one of a whole cluster that has restarted.
 const MIN_SLOT_COUNT: usize = 4;
 const MAX_SLOT_COUNT: usize = 64;
+/// A caller repeats a refused request within [`SLOT_LIFETIME`] for as long as it has a message to send.
+const REQUEST_LIFETIME: Duration = SLOT_LIFETIME.saturating_mul(2);
 
 /// The kind of a message to a primary that is not known to serve.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Contact {
     /// The primary has not failed to answer.
     First,
-    /// These get half of the window, so that unavailable shards do not delay the others.
-    Retry,
+    /// Both kinds of retry together get half of the window, so that unavailable shards do not delay the others.
+    FetchRetry,
+    CallRetry,
+}
+
+/// A retry that waits for a slot, or has yet to use it.
+struct RetryRequest {
+    /// Its position in the order of arrival.
+    number: u64,
+    expiry_time: Time,
+    has_slot: bool,
 }
 
 struct Slot {
@@ -34,6 +47,8 @@ pub(crate) struct ContactWindow {
     /// The size of the window beyond [`MIN_SLOT_COUNT`].
     extra_slot_count: usize,
     has_new_slot: bool,
+    retry_requests: FxHashMap<(Endpoint, Contact), RetryRequest>,
+    last_request_number: u64,
 }
 
 impl ContactWindow {
@@ -42,11 +57,28 @@ impl ContactWindow {
         while self.slots.pop_front_if(|slot| slot.expiry_time <= now).is_some() {
             self.extra_slot_count = self.extra_slot_count.saturating_sub(1);
         }
+        if contact == Contact::First {
+            return self.slots.len() < MIN_SLOT_COUNT + self.extra_slot_count || self.has_slot(primary);
+        }
+        self.last_request_number += 1;
+        let new_request = RetryRequest { number: self.last_request_number, expiry_time: now, has_slot: false };
+        self.retry_requests.entry((primary, contact)).or_insert(new_request).expiry_time = now + REQUEST_LIFETIME;
+        self.assign_retry_slots(now);
+        self.retry_requests[&(primary, contact)].has_slot
+    }
+
+    fn assign_retry_slots(&mut self, now: Time) {
         let slot_count = MIN_SLOT_COUNT + self.extra_slot_count;
-        let count_retries = || self.slots.iter().filter(|slot| slot.contact == Contact::Retry).count();
-        match contact {
-            Contact::First => self.slots.len() < slot_count || self.has_slot(primary),
-            Contact::Retry => self.slots.len() < slot_count && count_retries() < slot_count / 2,
+        let retry_count = self.slots.iter().filter(|slot| slot.contact != Contact::First).count();
+        let free_count = slot_count.saturating_sub(self.slots.len()).min((slot_count / 2).saturating_sub(retry_count));
+        for _ in 0..free_count {
+            self.retry_requests.retain(|_, request| now < request.expiry_time);
+            let requests = self.retry_requests.iter_mut().filter(|(_, request)| !request.has_slot);
+            let Some((&(primary, contact), request)) = requests.min_by_key(|(_, request)| request.number) else {
+                return;
+            };
+            request.has_slot = true;
+            self.slots.push_back(Slot { primary, contact, expiry_time: now + SLOT_LIFETIME });
         }
     }
 
@@ -56,7 +88,9 @@ impl ContactWindow {
 
     /// Charges a message that [`Self::has_room`] has allowed. The first contacts with one primary share a slot.
     pub fn record_contact(&mut self, now: Time, primary: Endpoint, contact: Contact) {
-        if contact == Contact::Retry || !self.has_slot(primary) {
+        if contact != Contact::First {
+            self.retry_requests.remove(&(primary, contact));
+        } else if !self.has_slot(primary) {
             self.slots.push_back(Slot { primary, contact, expiry_time: now + SLOT_LIFETIME });
         }
     }
@@ -116,7 +150,20 @@ mod tests {
     #[test]
     fn retries_leave_room_for_first_contacts() {
         let mut window = ContactWindow::default();
-        assert_eq!(fill_window(&mut window, Time(0), 0, Contact::Retry).len(), 2);
+        assert_eq!(fill_window(&mut window, Time(0), 0, Contact::CallRetry).len(), 2);
         assert_eq!(fill_window(&mut window, Time(0), 10, Contact::First).len(), 2);
+    }
+
+    #[test]
+    fn retries_take_turns_and_abandoned_requests_take_no_slot() {
+        let mut window = ContactWindow::default();
+        let mut request_slots = |second: u32, indexes: std::ops::Range<u32>| {
+            let now = Time(0) + SLOT_LIFETIME * second;
+            Vec::from_iter(
+                indexes.filter(|&index| window.try_record_contact(now, create_endpoint(index), Contact::CallRetry)),
+            )
+        };
+        assert_eq!([0, 1, 2, 3].map(|second| request_slots(second, 0..6)), [[0, 1], [2, 3], [4, 5], [0, 1]]);
+        assert_eq!(request_slots(5, 10..16), [10, 11]);
     }
 }

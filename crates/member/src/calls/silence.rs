@@ -1,6 +1,5 @@
 //! Holds new calls back while their shard is silent, so that their timeout ends as `refused`, and probes the shard.
 
-use super::window::ShardWindow;
 use super::{Calls, PendingCall};
 use crate::contact_window::Contact;
 use crate::outbox::Outbox;
@@ -9,6 +8,7 @@ use listcast_group::GroupName;
 use listcast_group::protocol::ToShard;
 use listcast_wire::{Backoff, Endpoint, Lane, Time};
 use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A shard is silent once it has answered nothing for this long, or for the reply timeout, after a transmission.
@@ -54,17 +54,37 @@ impl Calls {
         let Some(queue) = self.queues.get(&group) else { return };
         let silence = self.windows.get_mut(&queue.shard).and_then(|window| window.silence.as_mut());
         let Some((silence, primary)) = silence.zip(queue.primary) else { return };
-        if silence.probed_primary.replace(primary) != Some(primary) {
-            let attempt_count = silence.backoff.attempt_count();
-            let contact = if attempt_count == 0 { Contact::First } else { Contact::Retry };
-            if outbox.contacts.try_record_contact(context.now, primary, contact) {
-                let lane = if attempt_count >= FIRST_RELIABLE_ATTEMPT { Lane::Data } else { Lane::Recoverable };
+        silence.held_groups.insert(group.clone());
+        if silence.probed_primary.replace(primary) == Some(primary) {
+            return;
+        }
+        let attempt_count = silence.backoff.attempt_count();
+        self.probes.set(queue.shard, context.now + silence.backoff.next_delay(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL));
+        if attempt_count > 0 {
+            let lane = if attempt_count >= FIRST_RELIABLE_ATTEMPT { Lane::Data } else { Lane::Recoverable };
+            self.try_probe_primary(context, outbox, primary, lane);
+        } else if outbox.contacts.try_record_contact(context.now, primary, Contact::First) {
+            outbox.send_to_shard(primary, Lane::Recoverable, ToShard::Probe(group));
+        }
+    }
+
+    /// Probes all silent shards of `primary` together if the contact window has room, and returns whether it has.
+    /// Otherwise those of its shards that lack a quorum would take the turns of the others.
+    fn try_probe_primary(&self, context: &Context, outbox: &mut Outbox, primary: Endpoint, lane: Lane) -> bool {
+        let has_room = outbox.contacts.try_record_contact(context.now, primary, Contact::CallRetry);
+        if has_room {
+            let queues = self.queues.iter().filter(|(_, queue)| queue.primary == Some(primary));
+            let groups = BTreeMap::from_iter(queues.map(|(group, queue)| (queue.shard, group)));
+            for (_, group) in groups.into_iter().filter(|&(shard, _)| self.is_shard_silent(context.now, shard)) {
                 outbox.send_to_shard(primary, lane, ToShard::Probe(group.clone()));
             }
-            let delay = silence.backoff.next_delay(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
-            self.probes.set(queue.shard, context.now + delay);
         }
-        silence.held_groups.insert(group);
+        has_room
+    }
+
+    fn is_shard_silent(&self, now: Time, shard: ShardId) -> bool {
+        let silence = self.windows.get(&shard).and_then(|window| window.silence.as_ref());
+        silence.is_some_and(|silence| silence.start_time <= now)
     }
 
     /// Probes those of `shards` that are silent at once, because the directory has named their primaries anew.
@@ -79,12 +99,10 @@ impl Calls {
 
     /// Returns whether the calls of `group` may be repeated now. Those to a silent primary need room in the contact window.
     pub(super) fn try_charge_repetition(&self, context: &Context, outbox: &mut Outbox, group: &GroupName) -> bool {
-        let window = self.queues.get(group).and_then(|queue| self.windows.get(&queue.shard));
-        let is_silent =
-            |window: &&ShardWindow| window.silence.as_ref().is_some_and(|next| next.start_time <= context.now);
-        let silent_primary = window.filter(is_silent).and_then(|window| window.primary);
+        let queue = self.queues.get(group).filter(|queue| self.is_shard_silent(context.now, queue.shard));
+        let silent_primary = queue.and_then(|queue| self.windows[&queue.shard].primary);
         (silent_primary.filter(|&primary| outbox.find_primary(context, group) == Some(primary)))
-            .is_none_or(|primary| outbox.contacts.try_record_contact(context.now, primary, Contact::Retry))
+            .is_none_or(|primary| self.try_probe_primary(context, outbox, primary, Lane::Recoverable))
     }
 
     /// Examines the held groups of `shard` again, which repeats the probe if a call still waits.

@@ -61,6 +61,10 @@ pub(crate) struct RoundTrips {
     probe_time: Time,
     /// Present until that probe is answered.
     probe_sites: Option<ProbeSites>,
+    probed_followers: [Endpoint; 2],
+    /// The last two followers with a late round trip between them, and until when probes prefer others. A slow primary cannot
+    /// rank its followers, and one that is slow too would excuse it.
+    late_followers: ([Endpoint; 2], Time),
     samples: VecDeque<Sample>,
     /// The size of all entries that the primaries of this process have released.
     pub released_bytes: u64,
@@ -92,6 +96,9 @@ impl RoundTrips {
         let [late_own, late_reference] = [(&own, own_distance), (&reference, reference_distance)]
             .map(|(times, distance)| &times[times.partition_point(|time| *time <= distance + max_delay)..]);
         self.is_suspicious = !late_own.is_empty();
+        if sample.reference_round_trip > reference_distance + max_delay {
+            self.late_followers = (self.probed_followers, now + SAMPLE_LIFETIME);
+        }
         if late_reference.len() >= MIN_LATE_COUNT.max(reference.len() / (LATE_SHARE_FACTOR + 1)) {
             self.common_lateness_deadline = now + SAMPLE_LIFETIME;
         }
@@ -138,7 +145,13 @@ impl Primary {
     /// Sends a probe while the shard is in use and even its fastest follower is late, an earlier probe was, or packets are lost.
     pub(super) fn probe_round_trip(&mut self, environment: &mut Environment) {
         let (context, round_trips) = (environment.context, &mut environment.host.round_trips);
-        let mut followers = self.followers.iter().filter(|follower| follower.is_measured());
+        let (late_followers, expiry_time) = round_trips.late_followers;
+        let iter_followers = |is_late: bool| {
+            let followers = self.followers.iter().filter(|follower| follower.is_measured());
+            followers
+                .filter(move |next| is_late == (context.now < expiry_time && late_followers.contains(&next.endpoint)))
+        };
+        let mut followers = iter_followers(false).chain(iter_followers(true));
         let Some((asked, pinged)) = followers.next().zip(followers.next()) else { return };
         let is_suspicious = round_trips.is_suspicious || context.now < context.network.lossy_until;
         if !(is_suspicious || asked.last_latency > LATE_MARGIN)
@@ -165,6 +178,7 @@ impl Primary {
         if is_suspicious || (has_new_entry && asked.last_latency > distance + LATE_MARGIN) {
             (round_trips.probe_time, round_trips.probe_sites) =
                 (context.now, Some([own_site, asked_site, pinged_site]));
+            round_trips.probed_followers = [asked.endpoint, pinged.endpoint];
             let message = ToBackup::MeasureRoundTrip { token: context.now.0, members: vec![pinged.endpoint] };
             asked.send_message(environment, Lane::Data, message);
         }

@@ -1,0 +1,54 @@
+"""A cluster with many shards starts and fails over as quickly as their number allows."""
+
+import time
+
+import pytest
+
+from harness import Stream, encode_payload, heal_network, partition_nodes, poll_until, require
+
+
+@pytest.mark.known_issue(1009, is_intermittent=True)
+def test_empty_cluster_with_many_shards_becomes_available(start_cluster):
+    """A quarter of these shards take 3 to 8 s."""
+    cluster = start_cluster(init_arguments=["--shards=16384"], is_in_memory=True)
+    for _ in range(5):
+        cluster.create_node().start_process()
+    assert poll_until(lambda: cluster.get_status().get("unavailable_shard_count") == 0, 32, 3)
+
+
+def send_repeatedly(stream, groups, duration_s):
+    """Keeps one send per group in flight, at most one a second. Returns the time of each group's first success."""
+    start_time, send_times, pending_groups, success_times = time.monotonic(), {}, set(), {}
+    while (now := time.monotonic()) < start_time + duration_s:
+        for group in groups:
+            if group not in pending_groups and send_times.get(group, 0) < now - 1:
+                pending_groups.add(group)
+                send_times[group] = now
+                request = {"op": "send", "group": group, "payload": encode_payload("message"), "timeout_ms": 3000}
+                stream.send_requests(request | {"id": [group, str(start_time)]})
+        for answer in stream.receive_items():
+            group, phase = answer["id"]
+            if phase == str(start_time):
+                pending_groups.discard(group)
+                if answer["type"] == "result":
+                    success_times.setdefault(group, round(time.monotonic() - start_time, 1))
+    return success_times
+
+
+def test_healthy_shards_resume_beside_silent_shards(start_cluster):
+    """The controllers lose their majority, and a sender is then cut off for 6 s."""
+    init_arguments = ["--shards=128", "--replicas=3", "--write-quorum=2"]
+    cluster = start_cluster(8, 1, init_arguments=init_arguments, is_in_memory=True)
+    (member,) = cluster.member_nodes
+    stream, groups = Stream(member, 0.02), [f"group-{index}" for index in range(200)]
+    stream.run_pipeline({"op": "create", "group": group, "members": []} for group in groups)
+    voter_ids = [row["peer_id"] for row in cluster.get_status()["controllers"] if row["is_voter"]]
+    cluster.kill_nodes([node for node in cluster.nodes if node.peer_id in voter_ids][len(voter_ids) // 2 :])
+    healthy_groups = list(send_repeatedly(stream, groups, 4))
+    require(10 < len(healthy_groups) < 150, f"{len(healthy_groups)} of 200 groups are available")
+    partition_nodes([member], cluster.storage_nodes)
+    send_repeatedly(stream, groups, 6)
+    heal_network()
+    success_times = send_repeatedly(stream, groups, 15)
+    blocked_groups = [group for group in healthy_groups if group not in success_times]
+    assert not blocked_groups, f"{len(blocked_groups)} of {len(healthy_groups)} healthy groups take no send for 15 s"
