@@ -3,6 +3,7 @@
 //! Each such message takes a slot, which an answer of its primary frees at once. A redirect or silence frees it only after
 //! [`SLOT_LIFETIME`], and shrinks the window. So while nothing serves, the rate depends on no number of shards or groups.
 //! Retries get their slots in the order of their first requests, so that no silent primary starves another.
+//! Calls and fetches share those slots evenly, so that no send waits for the verification of all idle groups.
 
 use listcast_wire::{Endpoint, Time};
 use rustc_hash::FxHashMap;
@@ -73,8 +74,13 @@ impl ContactWindow {
         let free_count = slot_count.saturating_sub(self.slots.len()).min((slot_count / 2).saturating_sub(retry_count));
         for _ in 0..free_count {
             self.retry_requests.retain(|_, request| now < request.expiry_time);
+            let count_slots = |contact| self.slots.iter().filter(|slot| slot.contact == contact).count();
+            let has_more_calls = count_slots(Contact::CallRetry) > count_slots(Contact::FetchRetry);
+            let deferred_contact = if has_more_calls { Contact::CallRetry } else { Contact::FetchRetry };
             let requests = self.retry_requests.iter_mut().filter(|(_, request)| !request.has_slot);
-            let Some((&(primary, contact), request)) = requests.min_by_key(|(_, request)| request.number) else {
+            let Some((&(primary, contact), request)) =
+                requests.min_by_key(|((_, contact), request)| (*contact == deferred_contact, request.number))
+            else {
                 return;
             };
             request.has_slot = true;
@@ -152,6 +158,13 @@ mod tests {
         let mut window = ContactWindow::default();
         assert_eq!(fill_window(&mut window, Time(0), 0, Contact::CallRetry).len(), 2);
         assert_eq!(fill_window(&mut window, Time(0), 10, Contact::First).len(), 2);
+    }
+
+    #[test]
+    fn call_does_not_wait_for_all_earlier_fetches() {
+        let mut window = ContactWindow::default();
+        (0..20).for_each(|index| _ = window.try_record_contact(Time(0), create_endpoint(index), Contact::FetchRetry));
+        assert!(window.has_room(Time(0) + SLOT_LIFETIME, create_endpoint(20), Contact::CallRetry));
     }
 
     #[test]
