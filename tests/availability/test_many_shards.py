@@ -9,11 +9,11 @@ from harness import Stream, encode_payload, heal_network, partition_nodes, poll_
 
 @pytest.mark.known_issue(1009, is_intermittent=True)
 def test_empty_cluster_with_many_shards_becomes_available(start_cluster):
-    """A quarter of these shards take 3 to 8 s."""
-    cluster = start_cluster(init_arguments=["--shards=16384"], is_in_memory=True)
+    """An eighth of these shards take 3 to 8 s."""
+    cluster = start_cluster(init_arguments=["--shards=32768"], is_in_memory=True)
     for _ in range(5):
         cluster.create_node().start_process()
-    assert poll_until(lambda: cluster.get_status().get("unavailable_shard_count") == 0, 32, 3)
+    assert poll_until(lambda: cluster.get_status().get("unavailable_shard_count") == 0, 64, 3)
 
 
 def send_repeatedly(stream, groups, duration_s):
