@@ -16,6 +16,8 @@ use minicbor::{Decode, Encode};
 pub(crate) const CLOCK_PRECISION_MILLIS: u64 = 100;
 /// A group with more former members archives them without waiting for their messages to expire.
 const MAX_FORMER_MEMBER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 256, 1);
+/// A review takes about as long for this many held buckets as for one recipient in memory.
+const BUCKETS_PER_RECIPIENT: usize = 16;
 
 /// Returns the largest step of the clock while something waits for `period_millis`.
 pub(crate) fn get_tick_millis(period_millis: u64) -> u64 {
@@ -344,10 +346,11 @@ impl Group {
     }
 
     /// Returns whether a former member has just made their number a multiple of [`MAX_FORMER_MEMBER_COUNT`] or, in a
-    /// large group, of a sixteenth of its size. A scan of the recipients then takes constant time per leave.
+    /// large group, of a sixteenth of its recipients and held buckets. A scan of those then takes constant time per leave.
     pub fn is_archiving_due(&self) -> bool {
-        let step =
-            (self.get_sizes().recipient_count as usize / 16).next_power_of_two().max(MAX_FORMER_MEMBER_COUNT.get());
+        let item_count =
+            self.get_sizes().recipient_count as usize + self.get_held_bucket_count() / BUCKETS_PER_RECIPIENT;
+        let step = (item_count / 16).next_power_of_two().max(MAX_FORMER_MEMBER_COUNT.get());
         self.get_former_member_count() > 0 && self.get_former_member_count().is_multiple_of(step)
     }
 

@@ -1,6 +1,7 @@
 //! The union of a multiset of ranges from which any can be removed again, in memory that grows only with its gaps.
 
 use super::backlog::SequenceRange;
+use super::messages::merge_ranges;
 use itertools::Itertools;
 use listcast_group::Sequence;
 use serde::{Deserialize, Serialize};
@@ -46,7 +47,7 @@ impl RangeCounts {
         if self.0.len() <= MAX_BUCKET_COUNT || (keeps_gaps && self.0.len() / CHECK_BUCKET_COUNT == old_step_count) {
             return;
         }
-        let extra_count = if keeps_gaps { 2 * self.iter_union().count() } else { 0 };
+        let extra_count = if keeps_gaps { 2 * merge_ranges(self.iter_union()).count() } else { 0 };
         let mut max_width = Some(0u64).filter(|_| self.0.len() > MAX_BUCKET_COUNT + extra_count);
         while let Some(width) = max_width.filter(|_| self.0.len() > MAX_BUCKET_COUNT / 4 * 3 + extra_count) {
             self.merge_buckets(|first, last, has_gap| {
@@ -68,7 +69,7 @@ impl RangeCounts {
         let buckets = buckets.coalesce(|(first, earlier, follows_gap), (later_first, later, has_gap)| {
             let last = later_first.saturating_add(later.width);
             let counts = [0, 1].map(|side| earlier.counts[side].saturating_add(later.counts[side]));
-            match can_merge(first, last, has_gap) {
+            match can_merge(first, last, has_gap && later_first - first > earlier.width.saturating_add(1)) {
                 true => Ok((first, Bucket { width: last - first, counts }, follows_gap)),
                 false => Err(((first, earlier, follows_gap), (later_first, later, has_gap))),
             }
@@ -115,6 +116,14 @@ impl RangeCounts {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+
+    #[test]
+    fn adjacent_ranges_have_no_gap_that_needs_buckets() {
+        let mut counts = RangeCounts::default();
+        (1..=1000).for_each(|sequence| counts.insert_range((sequence, sequence), 0, true));
+        assert!(counts.get_bucket_count() <= MAX_BUCKET_COUNT + CHECK_BUCKET_COUNT);
+        assert_eq!(merge_ranges(counts.iter_union()).collect_vec(), [(1, 1000)]);
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
