@@ -239,16 +239,17 @@ fn rows_are_erased_during_a_backup_which_still_gets_them() -> TestResult {
 #[test]
 fn new_replica_erases_a_dead_row_whose_deletion_its_snapshot_does_not_list() -> TestResult {
     const PURGED: &str = "feature/purged";
-    let mut cluster = Cluster::start(2, 100_000)?;
+    // The files are small, so the erasure of the listed deletions rewrites other ones.
+    let mut cluster = Cluster::start_with(2, 100_000, |configuration| configuration.storage_size_shift = 12)?;
     cluster.create_group(PURGED, (DAY_MILLIS, false))?;
     cluster.send_payload(PURGED, create_payload(0), None)?;
     cluster.save_messages(1000)?;
     // A deletion makes the replicas write their rows.
-    cluster.delete_message(1000)?;
+    cluster.delete_message(400)?;
     cluster.simulation.advance_time(SECOND * 10)?;
     cluster.call_group(PURGED, Operation::DeleteMessage { sequence: 1, requires_sender: true })?;
     cluster.call_group(PURGED, Operation::Purge)?;
-    for sequence in 1..=260 {
+    for sequence in 401..=660 {
         let deletion = Operation::DeleteMessage { sequence, requires_sender: true };
         cluster.simulation.start_feature_call(cluster.sender, NAME, deletion);
     }
