@@ -14,4 +14,4 @@ A replica of a shard with at least 256 deletions requests the erasure of the ran
 
 **Cost.** Such a replica writes the copied rows a second time. A node that never gets a replica again keeps `shards.damaged`, because it cannot tell a shard that has moved from one that has lost all copies.
 
-**Test.** `test_deleted_payload_leaves_a_storage_that_was_set_aside` in tests/retention/test_deleted_messages.py, and `new_replica_erases_a_dead_row_whose_deletion_its_snapshot_does_not_list` in testing/sim/tests/scripted/erasure.rs, with a mutant.
+**Test.** `test_deleted_payload_leaves_a_storage_that_was_set_aside` in tests/retention/test_deleted_messages.py, and `new_replica_erases_a_dead_row_whose_deletion_its_snapshot_does_not_list` in testing/sim/tests/scripted/erasure.rs, with a mutant. `test_deleted_payload_leaves_a_storage_that_was_set_aside_on_a_node_without_replicas` shows the rest, and is expected to fail. Its fix needs the controllers to tell the node that no shard waits for a log.

@@ -5,6 +5,8 @@ import contextlib
 import random
 import time
 
+import pytest
+
 from harness import get_messages, poll_until, require
 
 ERASURE_TIMEOUT_S = 60
@@ -142,14 +144,21 @@ def test_released_replica_erases_its_log_although_its_node_crashes(start_cluster
     assert poll_until(lambda: not find_payloads(cluster.nodes, [payload]), ERASURE_TIMEOUT_S)
 
 
-def test_deleted_payload_leaves_a_storage_that_was_set_aside(start_cluster):
-    cluster = start_cluster(3, 1, init_arguments=["--shards=1"])
+def check_erasure_after_lost_manifests(cluster, is_replaced):
     (sender,), payload = cluster.member_nodes, random.Random(1).randbytes(64).hex().encode()
     sender.create_group("room", [], history_ms=3_600_000)
     sequence = sender.save_message("room", payload)
-    node = next(node for node in cluster.storage_nodes if not node.get_field("primary_shards"))
+
+    def list_replicas():
+        return [node for node in cluster.storage_nodes if node.is_running() and node.get_metric("shard_groups")]
+
+    require(poll_until(lambda: len(list_replicas()) == 3, 30), "the shard lacks replicas")
+    node = next(node for node in list_replicas() if not node.get_field("primary_shards"))
     require(poll_until(lambda: find_payloads([node], [payload]), 30), f"{node} lacks the payload")
     cluster.kill_nodes([node])
+    if is_replaced:
+        require(poll_until(lambda: len(list_replicas()) == 3, 60), f"the replica of {node} is not replaced")
+        node.arguments += ["--no-storage"]
     for name in ["manifest-0", "manifest-1"]:
         (node.data_directory / "shards" / name).write_bytes(bytes(4096))
     cluster.start_nodes([node])
@@ -158,3 +167,13 @@ def test_deleted_payload_leaves_a_storage_that_was_set_aside(start_cluster):
     sender.call_route("DELETE", f"/v1/groups/room/messages/{sequence}")
     is_erased = poll_until(lambda: not find_payloads(cluster.nodes, [payload]), ERASURE_TIMEOUT_S)
     assert is_erased, find_payloads(cluster.nodes, [payload])
+
+
+def test_deleted_payload_leaves_a_storage_that_was_set_aside(start_cluster):
+    check_erasure_after_lost_manifests(start_cluster(3, 1, init_arguments=["--shards=1"]), is_replaced=False)
+
+
+@pytest.mark.known_issue(1309)
+def test_deleted_payload_leaves_a_storage_that_was_set_aside_on_a_node_without_replicas(start_cluster):
+    cluster = start_cluster(4, 1, init_arguments=["--shards=1", "--replicas=3", "--write-quorum=2"])
+    check_erasure_after_lost_manifests(cluster, is_replaced=True)
