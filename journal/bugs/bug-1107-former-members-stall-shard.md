@@ -6,7 +6,7 @@
 
 **Cause.** (a) An eviction dropped its slack only within one span, which had one message, so each send trimmed. (b) Merged ranges kept the purge from being deferred, see [1108](bug-1108-merged-ranges-retain-history.md). (c) Each batch of restored recipients trimmed the whole group. (d) A locator has no sequences, so receipts need all archived former members.
 
-**Fix.** (a) The slack continues in the later spans, and a group without members counts its held ranges when it decides whether a trim is due. (b) That of 1108. (c) A restore leaves the trim of a large group to its review. (d) is open: it needs an index of the archive by group and sequence, which is a new layout.
+**Fix.** (a) The slack continues in the later spans, and a group without members counts its held ranges when it decides whether a trim is due. (b) That of 1108. (c) is open. A restore now leaves the trim of a large group to its review, but the read still took 7 to 9 s on a loaded machine, and other groups' sends 40 ms meanwhile (measured once each, and not profiled). (d) is open too. Both need an index of the archive by group and sequence, which is a new layout.
 
 **Cost.** It needs protocol version 6. Receipts still restore every archived former member, and each review and each replicated ack of such a group visits all of its disjoint ranges.
 
