@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import heal_network, partition_nodes, wait_until
+from harness import drop_packets, heal_network, partition_nodes, wait_until
 from harness.mqtt import MQTT_PORT, WEBSOCKET_PORT, MqttClient, add_edge
 from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_packet, encode_publish, encode_string
 
@@ -120,6 +120,17 @@ def test_open_deliveries_of_two_lost_connections_end_no_session(edges):
     client = RawClient(edges[0], "device", receive_maximum=window)
     time.sleep(0.5)
     assert client.receive_payloads(len(payloads) - window) == payloads[window:]
+
+
+def test_packet_that_crosses_a_lost_connack_confirms_no_session(edges):
+    drop_packets(f"tcp sport {MQTT_PORT} tcp flags psh")
+    client = RawClient(edges[0], "phone", waits_for_connack=False)
+    time.sleep(0.5)
+    client.send_packets(encode_publish("log", "online"))
+    wait_until(lambda: list_payloads(edges[0]), "the publication")
+    client.close()
+    heal_network()
+    assert not RawClient(edges[0], "phone").is_session_present
 
 
 def encode_frame(opcode, payload=b""):

@@ -6,7 +6,7 @@ use crate::outbox::{Caller, Timer};
 use crate::publications::Publications;
 use crate::stream::{Change, Stream};
 use crate::subject::check_pattern;
-use crate::window::Window;
+use crate::window::{Window, is_long_wait};
 use crate::{ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
 use bytes::Bytes;
 use listcast_directory::Context;
@@ -97,6 +97,7 @@ enum ConnectionCall {
     Claim,
     SaveState(u64),
     ClearDueWill,
+    DiscardWill,
     Release,
 }
 
@@ -127,6 +128,8 @@ pub(crate) struct Connection {
     closing: Option<Closing>,
     /// Whether a later owner has the session, so that nothing is left to do.
     is_superseded: bool,
+    /// Whether the device has discarded its will, and the record has yet to follow.
+    needs_will_discard: bool,
     call: Option<ConnectionCall>,
     /// The attach to the session's name, and the log index of its last answer. A later one shows a takeover.
     attach_id: Option<u64>,
@@ -156,6 +159,7 @@ impl Connection {
             has_device: window.size > 0,
             closing: None,
             is_superseded: false,
+            needs_will_discard: false,
             call: None,
             attach_id: None,
             verified_index: 0,
@@ -212,7 +216,10 @@ impl Connection {
 
     /// Returns whether the device has acknowledged a delivery, or has waited for the cluster, within `period`.
     pub fn is_active(&self, now: Time, period: Duration) -> bool {
-        matches!(self.call, Some(ConnectionCall::SaveState(_))) || !self.window.is_stalled(now, period)
+        let change_times = self.streams.values().filter_map(|stream| stream.get_wait_start());
+        matches!(self.call, Some(ConnectionCall::SaveState(_)))
+            || !self.window.is_stalled(now, period)
+            || change_times.chain(self.publications.get_wait_start()).any(|time| is_long_wait(time, now))
     }
 
     pub fn is_open(&self) -> bool {
@@ -299,6 +306,7 @@ impl Connection {
                 self.publications.push_send(Some(token), group, send.map(|(_, send)| send), is_refusal_fatal);
             }
             _ if self.phase != Phase::Established => self.deferred_commands.push(command),
+            DeviceCommand::DiscardWill => self.needs_will_discard = context.directory.is_version_6_active(),
             DeviceCommand::SaveState(token, state) => self.unsaved_states.push_back((token, state)),
             DeviceCommand::Subscribe(token, request) => {
                 let result = check_pattern(&request.pattern).and(self.identity.check_group(&request.group));
@@ -350,10 +358,11 @@ impl Connection {
     }
 
     fn push_change(&mut self, context: &Context, shared: &mut Shared, group: GroupName, token: u64, change: Change) {
-        self.streams
-            .entry(group.clone())
-            .or_insert_with(|| Stream::new(group.clone()).into())
-            .push_change(token, change);
+        self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group.clone()).into()).push_change(
+            token,
+            context.now,
+            change,
+        );
         self.advance_stream(context, shared, &group);
     }
 
@@ -427,6 +436,9 @@ impl Connection {
         self.publications.start_round(context, &mut shared.outbox, self.id, &self.identity);
         if self.call.is_some() || self.is_superseded {
             return;
+        }
+        if std::mem::take(&mut self.needs_will_discard) {
+            return self.start_call(shared, ConnectionCall::DiscardWill, DeviceAction::DiscardWill);
         }
         match (self.unsaved_states.pop_front(), &self.closing) {
             (Some((token, state)), _) => {
@@ -532,6 +544,7 @@ impl Connection {
             _ => 0,
         });
         if let Caller::Publication(_, send_number) = caller {
+            self.publications.get_wait_start().into_iter().for_each(|time| self.window.finish_wait(time, context.now));
             shared.outbox.statistics.publication_count +=
                 u64::from(self.publications.handle_result(send_number, number));
             return;
@@ -551,7 +564,7 @@ impl Connection {
             }
             (ConnectionCall::Claim | ConnectionCall::SaveState(_), Err(error)) => self.fail(context, shared, error),
             (ConnectionCall::ClearDueWill, _) if self.closing.is_none() => self.establish(context, shared),
-            (ConnectionCall::ClearDueWill, _) => {}
+            (ConnectionCall::ClearDueWill | ConnectionCall::DiscardWill, _) => {}
             (ConnectionCall::Release, _) => self.closing.iter_mut().for_each(|closing| closing.is_released = true),
         }
     }

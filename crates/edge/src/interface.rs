@@ -177,6 +177,8 @@ pub enum DeviceCommand {
     Ack(DeliveryId),
     /// Ends [`ConnectOptions::is_paused`].
     StartDeliveries,
+    /// Drops the will at once. A disconnect does that only after the publications, which may outlast the connection.
+    DiscardWill,
     /// Ends the connection after its publications.
     Disconnect {
         /// False if the connection was lost, or the device asks for its will.
@@ -189,7 +191,7 @@ pub enum DeviceCommand {
 impl DeviceCommand {
     /// Returns whether it counts toward [`MAX_PENDING_COMMANDS`] until its answer.
     pub fn has_answer(&self) -> bool {
-        !matches!(self, Self::Ack(_) | Self::StartDeliveries | Self::Disconnect { .. })
+        !matches!(self, Self::Ack(_) | Self::StartDeliveries | Self::DiscardWill | Self::Disconnect { .. })
     }
 }
 

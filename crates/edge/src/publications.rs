@@ -9,6 +9,7 @@ use crate::outbox::{Caller, Outbox};
 use listcast_directory::Context;
 use listcast_group::device::{ChainLink, DeviceAction, DeviceSend, is_transient};
 use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
+use listcast_wire::Time;
 use std::collections::VecDeque;
 
 const MAX_ROUND_LENGTH: usize = 128;
@@ -46,6 +47,7 @@ pub(crate) struct Publications {
     first_number: u64,
     /// Each round has its own range of link IDs.
     round_count: u64,
+    round_time: Time,
     in_flight_count: usize,
     is_cancelled: bool,
 }
@@ -58,6 +60,11 @@ impl Publications {
     /// Returns whether no call is in flight, and none will start.
     pub fn is_idle(&self) -> bool {
         self.in_flight_count == 0 && (self.is_cancelled || self.sends.is_empty())
+    }
+
+    /// Returns when the round in flight has started.
+    pub fn get_wait_start(&self) -> Option<Time> {
+        (self.in_flight_count > 0).then_some(self.round_time)
     }
 
     /// An invalid publication waits for its turn too, so that the answers are in order.
@@ -85,7 +92,7 @@ impl Publications {
         let sends = self.sends.iter().take(MAX_ROUND_LENGTH).take_while(|send| !send.has_failed()).enumerate();
         let round = sends.filter(|(_, send)| !matches!(send.progress, Progress::Decided(_)));
         let round = smallvec::SmallVec::<[_; 4]>::from_iter(round);
-        self.round_count += 1;
+        (self.round_count, self.round_time) = (self.round_count + 1, context.now);
         let get_link_id = |index: usize| self.round_count * MAX_ROUND_LENGTH as u64 + index as u64;
         let mut absent_groups = Vec::new();
         for (position, &(index, QueuedSend { token, group, progress, is_refusal_fatal })) in round.iter().enumerate() {

@@ -6,6 +6,14 @@ use listcast_wire::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// A front end may stop reading a device's acks behind a request that takes this long.
+const MIN_WAIT_TIME: Duration = Duration::from_millis(500);
+
+/// Returns whether a request from `start_time` keeps its device waiting for the cluster.
+pub(crate) fn is_long_wait(start_time: Time, now: Time) -> bool {
+    now - start_time >= MIN_WAIT_TIME
+}
+
 pub(crate) struct Window {
     /// It is 0 for an adoption.
     pub size: u32,
@@ -32,6 +40,13 @@ impl Window {
     /// Returns whether the edge has waited for the device during the whole last `period`.
     pub fn is_stalled(&self, now: Time, period: Duration) -> bool {
         (self.is_paused || !self.deliveries.is_empty()) && now - self.activity_time >= period
+    }
+
+    /// Must follow the answer to a request from `start_time`.
+    pub fn finish_wait(&mut self, start_time: Time, now: Time) {
+        if is_long_wait(start_time, now) {
+            self.activity_time = now;
+        }
     }
 
     pub fn push_delivery(&mut self, now: Time, group: &GroupName, sequence: Sequence) -> DeliveryId {

@@ -129,7 +129,7 @@ pub struct SessionTerms {
     pub will: Option<StoredWill>,
 }
 
-/// What a [`DeviceCall`] does. The first five and the last three are calls to the session's name, and the others to a group. A send is
+/// What a [`DeviceCall`] does. The first five and the last four are calls to the session's name, and the others to a group. A send is
 /// answered by [`crate::Response::Sent`], and any other by [`crate::Response::Acked`] with the number named here, or 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceAction {
@@ -179,6 +179,8 @@ pub enum DeviceAction {
     /// Like [`Self::Release`], for a connection that was never established. Its will is dropped, and the delayed will that
     /// its claim has displaced is pending again. Needs protocol version 6.
     Withdraw(Owner),
+    /// Drops the owner's will. Needs protocol version 6.
+    DiscardWill,
 }
 
 /// An operation of an edge for one device. The edge has authorized it.

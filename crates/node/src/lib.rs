@@ -108,8 +108,8 @@ pub use secret::{create_successor_secret, load_api_token, load_tokens, read_api_
 pub use seed_check::find_seed_in_cluster;
 pub use settings::SettingsUpdate;
 pub use stream::{
-    ConnectionHooks, QueryFuture, UpgradedConnection, count_unacknowledged_bytes, had_slow_handshake,
-    measure_input_ages,
+    ConnectionHooks, QueryFuture, UpgradedConnection, count_unacknowledged_bytes, find_unacknowledged_range,
+    had_slow_handshake, measure_input_ages,
 };
 pub use subscription::Subscription;
 pub use tenancy::read_unix_time_ms;

@@ -212,14 +212,26 @@ fn poll_socket_state(socket: impl AsFd) -> StreamState {
 
 /// Returns how many written bytes the other end's machine has yet to acknowledge, or `None` if the input cannot be a closed
 /// socket's retransmission. That holds for a Unix socket, and for a full receive window: a closed socket has no unread bytes.
-#[allow(unsafe_code, reason = "rustix has no wrapper for this ioctl")]
 pub fn count_unacknowledged_bytes(socket: &OwnedFd) -> Option<u64> {
-    let (info, send_window) = read_tcp_info(socket)?;
+    let ((info, words), byte_count) = (read_tcp_info(socket)?, count_queued_bytes(socket)?);
+    let is_window_full = info.tcpi_unacked == 0 && words[SEND_WINDOW_INDEX] < info.tcpi_snd_mss.min(byte_count);
+    (!is_window_full).then_some(byte_count.into())
+}
+
+#[allow(unsafe_code, reason = "neither the standard library nor rustix has TIOCOUTQ")]
+fn count_queued_bytes(socket: &impl AsRawFd) -> Option<u32> {
     let mut byte_count: libc::c_int = 0;
     // SAFETY: The ioctl writes one `int`, to a variable that outlives the call.
     let status = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
-    let is_window_full = info.tcpi_unacked == 0 && send_window < info.tcpi_snd_mss.min(byte_count.unsigned_abs());
-    (status == 0 && !is_window_full).then_some(byte_count.unsigned_abs().into())
+    (status == 0).then_some(byte_count.unsigned_abs())
+}
+
+/// Returns the offsets of the bytes that a TCP socket has taken, and that the other end has yet to acknowledge.
+pub fn find_unacknowledged_range(socket: &impl AsRawFd) -> Option<std::ops::Range<u64>> {
+    let (_, words) = read_tcp_info(socket)?;
+    let bytes = [words[ACKED_BYTES_INDEX], words[ACKED_BYTES_INDEX + 1]].map(u32::to_ne_bytes);
+    let start = u64::from_ne_bytes(bytes.as_flattened().try_into().ok()?);
+    Some(start..start + u64::from(count_queued_bytes(socket)?))
 }
 
 /// Returns whether the client of a socket that has just been accepted may have connected more than [`MAX_INPUT_GAP`] ago.
@@ -245,11 +257,12 @@ union TcpInfoBuffer {
     words: [u32; SEND_WINDOW_INDEX + 1],
 }
 
+const ACKED_BYTES_INDEX: usize = 30;
 const SEND_WINDOW_INDEX: usize = 57;
 
-/// Returns the state and the other end's receive window, or `None` for a Unix socket.
+/// Returns the state, also as the words that have its later fields, or `None` for a Unix socket.
 #[allow(unsafe_code, reason = "neither the standard library nor rustix reads TCP_INFO")]
-fn read_tcp_info(socket: &impl AsRawFd) -> Option<(libc::tcp_info, u32)> {
+fn read_tcp_info(socket: &impl AsRawFd) -> Option<(libc::tcp_info, [u32; SEND_WINDOW_INDEX + 1])> {
     let mut length = size_of::<TcpInfoBuffer>() as libc::socklen_t;
     // SAFETY: The buffer has only integer fields, and the kernel writes at most `length` bytes to it.
     unsafe {
@@ -261,7 +274,7 @@ fn read_tcp_info(socket: &impl AsRawFd) -> Option<(libc::tcp_info, u32)> {
             (&raw mut info).cast(),
             &mut length,
         );
-        (status == 0).then_some((info.base, info.words[SEND_WINDOW_INDEX]))
+        (status == 0).then_some((info.base, info.words))
     }
 }
 

@@ -7,6 +7,7 @@ use crate::connection::Link;
 use crate::{DeviceEvent, Subscribe};
 use listcast_group::device::{DeviceAction, Filter, FilterEnd};
 use listcast_group::{OperationError, Sequence};
+use listcast_wire::Time;
 use std::collections::BTreeSet;
 
 pub(crate) enum Change {
@@ -19,6 +20,7 @@ pub(crate) enum Change {
 
 pub(super) struct PendingChange {
     token: u64,
+    start_time: Time,
     change: Change,
     boundary: Option<Sequence>,
     /// Whether it has added a filter that the session did not have.
@@ -37,8 +39,13 @@ fn is_current_filter(filter: &Filter, pattern: &str) -> bool {
 }
 
 impl Stream {
-    pub fn push_change(&mut self, token: u64, change: Change) {
-        self.changes.push_back(PendingChange { token, change, boundary: None, is_new_filter: false });
+    pub fn push_change(&mut self, token: u64, start_time: Time, change: Change) {
+        self.changes.push_back(PendingChange { token, start_time, change, boundary: None, is_new_filter: false });
+    }
+
+    /// Returns when the oldest unanswered change was requested.
+    pub fn get_wait_start(&self) -> Option<Time> {
+        self.changes.front().map(|pending| pending.start_time)
     }
 
     /// Returns the patterns of the filters without an end, once every pending change has succeeded.
@@ -76,14 +83,16 @@ impl Stream {
 
     /// Handles a refusal, which only a step of a subscribe can get.
     pub(super) fn fail_change(&mut self, link: &mut Link, error: OperationError) {
-        if let Some(PendingChange { token, .. }) = self.changes.pop_front() {
-            link.push_event(DeviceEvent::Subscribed(token, Err(error)));
+        if let Some(&PendingChange { token, .. }) = self.changes.front() {
+            self.finish_change(link, DeviceEvent::Subscribed(token, Err(error)));
         }
     }
 
     fn finish_change(&mut self, link: &mut Link, answer: DeviceEvent) -> bool {
         link.push_event(answer);
-        self.changes.pop_front();
+        if let Some(pending) = self.changes.pop_front() {
+            link.window.finish_wait(pending.start_time, link.context.now);
+        }
         self.changes.shrink_to_fit();
         true
     }

@@ -99,6 +99,8 @@ pub struct Connection {
     confirmation: Confirmation,
     /// Whether the next packet may have been sent before the CONNACK.
     has_early_input: bool,
+    /// Whether the client's machine has yet to acknowledge the CONNACK, as the caller knows from the socket.
+    pub is_connack_in_flight: bool,
     /// Present once another connection waits for the session.
     takeover_deadline: Option<Instant>,
     needs_metadata: bool,
@@ -114,6 +116,9 @@ pub struct Connection {
     is_gap_subscribed: bool,
     /// Whether [`DeviceCommand::StartDeliveries`] is due.
     needs_start: bool,
+    has_will: bool,
+    /// Whether [`DeviceCommand::DiscardWill`] is due.
+    needs_will_discard: bool,
     unanswered_command_count: usize,
     requests: RequestQueue,
     window: Window,
@@ -148,6 +153,7 @@ impl Connection {
             held_bytes: 0,
             confirmation: if options.is_clean { Confirmation::Implied } else { Confirmation::Absent },
             has_early_input: true,
+            is_connack_in_flight: false,
             takeover_deadline: None,
             needs_metadata,
             aliased_topics: Vec::new(),
@@ -158,6 +164,8 @@ impl Connection {
             token_deadline: lifetime_ms.and_then(|millis| now.checked_add(Duration::from_millis(millis))),
             is_gap_subscribed: false,
             needs_start: false,
+            has_will: options.will.is_some(),
+            needs_will_discard: false,
             unanswered_command_count: 0,
             requests: RequestQueue::default(),
             window: Window::new(options.window),
@@ -198,6 +206,11 @@ impl Connection {
     /// Makes the connection end after the packets that have arrived, of which the last may be a DISCONNECT.
     pub fn request_takeover(&mut self, now: Instant) {
         self.takeover_deadline.get_or_insert(now + CLOSE_TIMEOUT);
+    }
+
+    /// Returns whether all packets from before the CONNACK was written have been handled.
+    pub fn is_input_drained(&self) -> bool {
+        !self.has_early_input
     }
 
     /// Returns whether the connection waits for [`Self::handle_drained_input`].
@@ -274,6 +287,7 @@ impl Connection {
                 )?;
                 let expiry = seconds.map(|seconds| handshake::convert_expiry(seconds).unwrap_or(self.policy.retention));
                 let discards_will = reason_code == DisconnectReasonCode::NormalDisconnection;
+                self.needs_will_discard = discards_will && self.has_will && !self.requests.is_empty();
                 self.begin_closing(now, DeviceCommand::Disconnect { discards_will, expiry }, None, true);
             }
             _ => return Err(Reason::ProtocolError.with_message("a connected client must not send this kind of packet")),
@@ -359,6 +373,7 @@ impl Connection {
         let ack = self.window.poll_ack(self.codec.output.is_empty() && self.held_bytes == 0).map(DeviceCommand::Ack);
         let command = ack
             .or_else(|| std::mem::take(&mut self.needs_start).then_some(DeviceCommand::StartDeliveries))
+            .or_else(|| std::mem::take(&mut self.needs_will_discard).then_some(DeviceCommand::DiscardWill))
             .or_else(|| (self.unanswered_command_count < MAX_PENDING_COMMANDS).then(|| self.poll_request()).flatten())
             .or_else(
                 || if let Phase::Finished(disconnect) = &mut self.phase { Some(*disconnect.take()?) } else { None },

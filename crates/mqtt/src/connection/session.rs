@@ -86,10 +86,11 @@ impl Connection {
 
     /// Must precede the handling of each packet after CONNECT.
     pub(super) fn confirm_session(&mut self) {
+        let is_early = self.has_early_input || self.is_connack_in_flight;
         self.confirmation = match self.confirmation {
             Confirmation::Stored => return,
-            Confirmation::Pending if self.has_early_input => return,
-            Confirmation::Absent if self.has_early_input => Confirmation::Pending,
+            Confirmation::Pending if is_early => return,
+            Confirmation::Absent if is_early => Confirmation::Pending,
             Confirmation::Implied | Confirmation::Absent | Confirmation::Pending => Confirmation::Stored,
         };
         self.exchanges.set_unconfirmed(self.confirmation == Confirmation::Pending);

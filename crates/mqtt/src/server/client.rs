@@ -34,6 +34,8 @@ struct Client {
     state: Arc<ServerState>,
     /// When each unanswered publication has started. The answers are in order.
     publication_times: VecDeque<Instant>,
+    /// The offset of the CONNACK in the socket's output, until the client's machine has acknowledged it.
+    connack_offset: Option<u64>,
     transport: Transport,
     connection: Connection,
     device: Device,
@@ -94,8 +96,18 @@ async fn start_client(state: &Arc<ServerState>, socket: Socket, permit: OwnedSem
                     let time = (Instant::now(), read_unix_time_ms());
                     let connection = Connection::new(codec, handshake, user, current_policy, time);
                     let (state, publication_times, successor) = (state.clone(), VecDeque::new(), None);
-                    let client =
-                        Client { state, publication_times, transport, connection, device, policy, takeover, successor };
+                    let connack_offset = transport.find_output_offset();
+                    let client = Client {
+                        state,
+                        connack_offset,
+                        publication_times,
+                        transport,
+                        connection,
+                        device,
+                        policy,
+                        takeover,
+                        successor,
+                    };
                     return Some(client.into());
                 }
                 Err(error) => error.into(),
@@ -225,6 +237,10 @@ impl Client {
         }
         match transport.poll_receive(context, &mut connection.codec.input) {
             Poll::Ready(Ok(())) => {
+                if let Some(offset) = self.connack_offset.filter(|_| connection.is_input_drained()) {
+                    connection.is_connack_in_flight = transport.is_in_flight(offset);
+                    self.connack_offset.take_if(|_| !connection.is_connack_in_flight);
+                }
                 connection.decode_input(now);
                 return true;
             }

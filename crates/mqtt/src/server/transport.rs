@@ -2,7 +2,7 @@
 
 use super::websocket::Framer;
 use bytes::{Buf, BytesMut};
-use listcast_node::measure_input_ages;
+use listcast_node::{find_unacknowledged_range, measure_input_ages};
 use listcast_tls::{ServerStream, TlsAcceptor};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{SockRef, TcpKeepalive};
@@ -124,6 +124,16 @@ impl Transport {
     /// Returns until when the packets of a client count that has closed without waiting for its CONNACK.
     pub fn get_claim_deadline(&self) -> Instant {
         self.earliest_input_time + MAX_INPUT_AGE
+    }
+
+    /// Returns the offset of the next byte that is written to the socket.
+    pub fn find_output_offset(&self) -> Option<u64> {
+        find_unacknowledged_range(self.stream.get_socket()).map(|range| range.end)
+    }
+
+    /// Returns whether the byte at `offset` is written, and the client's machine has not acknowledged it.
+    pub fn is_in_flight(&self, offset: u64) -> bool {
+        find_unacknowledged_range(self.stream.get_socket()).is_some_and(|range| range.contains(&offset))
     }
 
     /// Waits for the first bytes of the first packet, and narrows down when they have arrived.

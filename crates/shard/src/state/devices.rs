@@ -56,6 +56,8 @@ pub(crate) enum DeviceEntry {
     MarkRestored(DeviceKey),
     /// Releases the session from a connection that was never established. Needs protocol version 6.
     Withdraw(DeviceKey),
+    /// Needs protocol version 6.
+    DiscardWill(DeviceKey),
 }
 
 /// What the end of a session's last connection has made due.

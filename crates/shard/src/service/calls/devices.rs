@@ -94,6 +94,11 @@ impl Server<'_> {
                 self.append_device_entry(DeviceEntry::SetFilters(key, group.clone(), filters.clone()));
                 0
             }
+            DeviceAction::DiscardWill => {
+                self.require_session(key, epoch)?;
+                self.append_device_entry(DeviceEntry::DiscardWill(key));
+                0
+            }
             DeviceAction::ClearDueWill => {
                 self.require_session(key, epoch)?;
                 self.append_device_entry(DeviceEntry::ClearDueWill(key));

@@ -26,6 +26,7 @@ impl ShardState {
                 session.expiry_millis = expiry_millis.unwrap_or(session.expiry_millis);
             }),
             DeviceEntry::Withdraw(key) => devices.update_session(key, |session| session.withdraw_claim(clock)),
+            DeviceEntry::DiscardWill(key) => devices.update_session(key, |session| session.will = None),
             DeviceEntry::Evict(key) if self.shard.contains_hash(key.0) => {
                 devices.raise_fence(key, index, clock);
                 devices.update_session(key, |session| session.release(clock));

@@ -73,6 +73,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         21 => DeviceEntry::SetState(key, send.payload),
         22 => DeviceEntry::MarkRestored(key),
         23 => DeviceEntry::Withdraw(key),
+        24 => DeviceEntry::DiscardWill(key),
         _ => return None,
     })))
 }
