@@ -131,7 +131,7 @@ impl<'a> Session<'a> {
         let through = through.min(last_sequence);
         let mut owed = self
             .log
-            .iter_saved(group, *complete + 1, through)
+            .iter_saved(group, complete.saturating_add(1), through)
             .filter(|(_, send)| matches_subject(pattern, send.subject));
         if let Some((_, send)) = owed.find(|(sequence, _)| !self.received.contains(&(group, *sequence))) {
             return Promise::SavedIsDelivered
