@@ -129,8 +129,8 @@ pub struct SessionTerms {
     pub will: Option<StoredWill>,
 }
 
-/// What a [`DeviceCall`] does. The first five and the last four are calls to the session's name, and the others to a group. A send is
-/// answered by [`crate::Response::Sent`], and any other by [`crate::Response::Acked`] with the number named here, or 0.
+/// What a [`DeviceCall`] does. Those that concern the record are calls to the session's name, and the others to a group. A
+/// send is answered by [`crate::Response::Sent`], and any other by [`crate::Response::Acked`] with the number named here, or 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceAction {
     /// Takes the session over, whatever the call's epoch. Yields the new epoch.
@@ -181,6 +181,14 @@ pub enum DeviceAction {
     Withdraw(Owner),
     /// Drops the owner's will. Needs protocol version 6.
     DiscardWill,
+    /// Ends the membership, which stays owed its messages until [`Self::Leave`]. Needs protocol version 6.
+    Suspend,
+    /// Like [`Self::Join`], but keeps what earlier memberships are owed, and a current one. Yields the sequence after the
+    /// group's newest message. Needs protocol version 6.
+    Rejoin {
+        /// Whether [`Self::Create`] comes first.
+        creates_group: bool,
+    },
 }
 
 /// An operation of an edge for one device. The edge has authorized it.

@@ -64,16 +64,22 @@ impl Stream {
         (!options.is_empty()).then(|| Delivery::Message(message.clone(), options))
     }
 
-    /// Returns the membership that the filters were added to. One that starts after a filter is another.
-    fn find_interval(&self) -> Option<&Interval> {
-        let filters = self.get_filters().iter().filter(|filter| filter.get_last_sequence().is_some());
-        let first_sequence = filters.map(|filter| filter.first_sequence).min()?;
-        self.status.as_ref()?.intervals.first().filter(|interval| interval.first_sequence <= first_sequence)
+    /// Returns the first and the last sequence of each filter that has yet to be passed.
+    fn iter_open_ranges(&self) -> impl Iterator<Item = (Sequence, Sequence)> {
+        let ranges =
+            self.get_filters().iter().filter_map(|next| Some((next.first_sequence, next.get_last_sequence()?)));
+        ranges.filter(|&(_, last_sequence)| last_sequence > self.delivered)
     }
 
-    /// Returns false if the membership has ended, or the stream has no status.
+    /// Returns the membership that a filter from `first_sequence` was added to. One that starts after it is another.
+    fn find_interval(&self, first_sequence: Sequence) -> Option<&Interval> {
+        self.status.as_ref()?.intervals.iter().rfind(|interval| interval.first_sequence <= first_sequence)
+    }
+
+    /// Returns false if a membership has ended before its filter, or the stream has no status.
     pub(super) fn is_membership_open(&self) -> bool {
-        self.find_interval().is_some_and(|interval| interval.is_open())
+        let is_covered = |(first, last)| self.find_interval(first).is_some_and(|next| last <= next.get_last_sequence());
+        self.status.is_some() && self.iter_open_ranges().all(is_covered)
     }
 
     pub(super) fn has_current_status(&self, link: &Link) -> bool {
@@ -128,9 +134,14 @@ impl Stream {
         let create_removal = |last_sequence| {
             (self.unacknowledged_count == 0).then_some((after, Some(Delivery::Removed { last_sequence })))
         };
-        let Some(interval) = self.find_interval() else { return create_removal(None) };
+        let (first_sequence, _) = self.iter_open_ranges().min()?;
+        let Some(interval) = self.find_interval(first_sequence) else { return create_removal(None) };
         if after >= limit {
             return None;
+        }
+        // The device was suspended until this membership.
+        if after + 1 < interval.first_sequence {
+            return Some((limit.min(interval.first_sequence - 1), None));
         }
         // The device has got messages that a restore has undone.
         if let Some(&(_, last)) = status.skipped_ranges.iter().find(|&&(first, last)| (first..last).contains(&after)) {

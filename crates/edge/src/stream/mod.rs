@@ -27,6 +27,8 @@ enum StreamCall {
     /// Writes the group's entry in the record.
     SetFilters(Option<Vec<Filter>>),
     Join,
+    Rejoin,
+    Suspend,
     Mark,
     ReadValues,
     Leave,
@@ -51,6 +53,8 @@ pub(crate) struct Stream {
     prefixes: SmallVec<[PrefixHash; 2]>,
     /// Whether the device is known to be no member.
     has_left: bool,
+    /// Whether its membership is known to have ended after its last filter, while it is still owed messages.
+    is_suspended: bool,
     changes: VecDeque<PendingChange>,
     value_reads: VecDeque<ValueRead>,
     call: Option<StreamCall>,
@@ -76,6 +80,7 @@ impl Stream {
             filters: None,
             prefixes: SmallVec::new(),
             has_left: false,
+            is_suspended: false,
             changes: VecDeque::new(),
             value_reads: VecDeque::new(),
             call: None,
@@ -103,6 +108,12 @@ impl Stream {
     /// Returns the last sequence that a filter can match. It is `None` if no filter needs the membership.
     fn find_last_sequence(&self) -> Option<Sequence> {
         self.get_filters().iter().filter_map(Filter::get_last_sequence).max()
+    }
+
+    /// Returns whether the filters need only the messages that exist already, and the group can know that.
+    fn can_suspend(&self, link: &Link) -> bool {
+        self.find_last_sequence().is_some_and(|last| last < Sequence::MAX)
+            && link.context.directory.is_version_6_active()
     }
 
     /// Returns the last sequence of the notice that the record has in place of the filters of an earlier membership.
@@ -212,6 +223,8 @@ impl Stream {
         }
         if self.has_complete_filter() {
             self.replace_filters(link, |_| true, None);
+        } else if !self.is_suspended && self.can_suspend(link) && !self.is_subscribing() {
+            self.call_group(link, StreamCall::Suspend, DeviceAction::Suspend);
         } else if self.is_removal_unstored() && link.is_serving {
             // The filters are still those of the ended membership, so no change can start.
         } else if !self.changes.is_empty() {
@@ -266,6 +279,7 @@ impl Stream {
         match (self.call.take().expect("only a stream with a call gets a result"), result) {
             (StreamCall::ReadValues, result) => self.handle_values(result.ok()),
             (StreamCall::Ack(sequence), _) => self.mark_saved(sequence),
+            (StreamCall::Suspend, _) => self.is_suspended = true,
             (_, Err(error)) => self.fail_change(link, error),
             (StreamCall::SetFilters(filters), _) => {
                 self.filters = filters;
@@ -275,11 +289,16 @@ impl Stream {
                 self.update_listeners(link);
             }
             (StreamCall::Leave, _) => self.has_left = true,
-            (call @ (StreamCall::Join | StreamCall::Mark), Ok(response)) => {
+            (call @ (StreamCall::Join | StreamCall::Rejoin | StreamCall::Mark), Ok(response)) => {
                 let Response::Acked { sequence: first_sequence } = response else { return };
                 if matches!(call, StreamCall::Join) {
                     self.delivered = first_sequence.saturating_sub(1);
                     (self.acknowledged, self.saved) = (self.delivered, self.delivered);
+                }
+                if !matches!(call, StreamCall::Mark) {
+                    // An earlier status lacks the new membership.
+                    self.is_suspended = false;
+                    self.detach(link);
                 }
                 self.set_boundary(first_sequence);
             }

@@ -73,6 +73,10 @@ impl Stream {
         self.get_filters().iter().cloned().chain(requested)
     }
 
+    pub(super) fn is_subscribing(&self) -> bool {
+        self.changes.front().is_some_and(|pending| matches!(pending.change, Change::Subscribe(_)))
+    }
+
     fn find_filter(&self, pattern: &str) -> Option<&Filter> {
         self.get_filters().iter().find(|filter| is_current_filter(filter, pattern))
     }
@@ -129,7 +133,10 @@ impl Stream {
                         return has_step;
                     }
                 }
-                self.call_group(link, StreamCall::Mark, DeviceAction::Mark);
+                match self.can_suspend(link) {
+                    true => self.call_group(link, StreamCall::Rejoin, DeviceAction::Rejoin { creates_group }),
+                    false => self.call_group(link, StreamCall::Mark, DeviceAction::Mark),
+                }
             }
             (Some(boundary), Some(&Filter { options: stored_options, first_sequence, .. }))
                 if stored_options == options =>

@@ -58,6 +58,9 @@ pub(crate) enum DeviceEntry {
     Withdraw(DeviceKey),
     /// Needs protocol version 6.
     DiscardWill(DeviceKey),
+    /// Like a peer's leave and join, these keep what the device is owed. They need protocol version 6.
+    Suspend(GroupName, PeerId),
+    Rejoin(GroupName, PeerId),
 }
 
 /// What the end of a session's last connection has made due.

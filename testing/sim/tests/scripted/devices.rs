@@ -777,3 +777,52 @@ fn failover_does_not_restart_the_delay_of_a_will() -> TestResult {
     expect_deliveries(&mut simulation, observer, SECOND * 12, "lost")?;
     simulation.check_convergence()
 }
+
+#[test]
+fn unsubscribed_device_is_owed_no_later_message_and_can_subscribe_again() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let options = || ConnectOptions { window: 1, ..create_options("phone") };
+    for round_index in 0..3 {
+        let (connection, _) = connect(&mut simulation, EDGES[round_index % 2], options())?;
+        simulation.set_device_acknowledging(connection, false);
+        subscribe(&mut simulation, connection, Subscribe::new(get_group(), "#"))?.unwrap();
+        send_from_peer(&mut simulation, 2)?;
+        let token = create_token(&simulation);
+        simulation.send_device_command(connection, DeviceCommand::Unsubscribe(token, get_group(), "#".into()));
+        wait_for_event(&mut simulation, connection, |event| {
+            matches!(event, DeviceEvent::Unsubscribed(..)).then_some(())
+        })?;
+        disconnect(&mut simulation, connection, true)?;
+        send_from_peer(&mut simulation, 3)?;
+    }
+    let info = call_group(&mut simulation, get_group(), Operation::Describe)?;
+    assert!(matches!(&info, Ok(Response::Group(info)) if info.retained_message_count == 6), "{info:?}");
+    let connection = connect_subscriber(&mut simulation, EDGES[1], options())?;
+    send_from_peer(&mut simulation, 1)?;
+    expect_deliveries(&mut simulation, connection, SECOND * 2, "1 2 6 7 11 12 16")?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn backlog_of_an_ended_filter_outlives_its_automatic_group() -> TestResult {
+    let (mut simulation, group) = (start_with_group(|_| {})?, parse_name("automatic"));
+    let (first, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    let (other, _) = connect(&mut simulation, EDGES[1], create_options("other"))?;
+    simulation.set_device_acknowledging(first, false);
+    for connection in [first, other] {
+        subscribe(&mut simulation, connection, Subscribe::new(group.clone(), "#"))?.unwrap();
+    }
+    publish(&mut simulation, other, Publication::new(group.clone(), "before", "before"))?.unwrap();
+    for connection in [first, other] {
+        let token = create_token(&simulation);
+        simulation.send_device_command(connection, DeviceCommand::Unsubscribe(token, group.clone(), "#".into()));
+        simulation.advance_time(SECOND)?;
+    }
+    assert_eq!(call_group(&mut simulation, group.clone(), Operation::Describe)?, Err(ErrorCode::GroupNotFound));
+    subscribe(&mut simulation, first, Subscribe::new(group.clone(), "#"))?.unwrap();
+    disconnect(&mut simulation, first, true)?;
+    publish(&mut simulation, other, Publication::new(group, "after", "after"))?.unwrap();
+    let (second, _) = connect(&mut simulation, EDGES[1], create_options("phone"))?;
+    expect_deliveries(&mut simulation, second, SECOND, "before after")?;
+    simulation.check_convergence()
+}

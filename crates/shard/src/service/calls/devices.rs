@@ -26,14 +26,25 @@ const MAX_LINK_COUNT: usize = 1 << 16;
 /// Returns whether a device's `operation` needs the last sequence of its name, which a deleted name has in a row.
 pub(super) fn needs_last_sequence(operation: &Operation) -> bool {
     let Operation::Device(call) = operation else { return false };
-    matches!(call.action, DeviceAction::Create | DeviceAction::Mark | DeviceAction::Join { creates_group: true })
+    matches!(
+        call.action,
+        DeviceAction::Create
+            | DeviceAction::Mark
+            | DeviceAction::Join { creates_group: true }
+            | DeviceAction::Rejoin { creates_group: true }
+    )
 }
 
 /// Returns the archived recipients that the devices' `operation` on `name` concerns.
 pub(super) fn list_device_locators(state: &ShardState, name: &GroupName, operation: &Operation) -> Vec<Locator> {
     match operation {
         Operation::DeviceAcks(acks) => acks.iter().filter_map(|ack| state.find_archived(name, ack.device)).collect(),
-        Operation::Device(call) if matches!(call.action, DeviceAction::Join { .. } | DeviceAction::Leave) => {
+        Operation::Device(call)
+            if matches!(
+                call.action,
+                DeviceAction::Join { .. } | DeviceAction::Rejoin { .. } | DeviceAction::Suspend | DeviceAction::Leave
+            ) =>
+        {
             state.find_archived(name, call.device).into_iter().collect()
         }
         _ => Vec::new(),
@@ -113,12 +124,20 @@ impl Server<'_> {
             DeviceAction::Create => {
                 self.pass_fence(key, epoch).and_then(|()| self.create_group(name, &row)).map(|()| 0)?
             }
-            DeviceAction::Join { creates_group } => {
+            DeviceAction::Join { creates_group } | DeviceAction::Rejoin { creates_group } => {
                 self.pass_fence(key, epoch)?;
                 if creates_group {
                     self.create_group(name, &row)?;
                 }
-                self.join_group(name, device)?
+                let is_rejoin = matches!(action, DeviceAction::Rejoin { .. });
+                self.join_group(name, device, if is_rejoin { DeviceEntry::Rejoin } else { DeviceEntry::Join })?
+            }
+            DeviceAction::Suspend => {
+                self.pass_fence(key, epoch)?;
+                self.service.restores.forget_absent_clock(name, device);
+                self.append_device_entry(DeviceEntry::Suspend(name.clone(), device));
+                self.review_changed_group(name, &Operation::Leave { peer: Some(device) });
+                0
             }
             DeviceAction::Mark => self.pass_fence(key, epoch).map(|()| self.get_last_sequence(name, &row) + 1)?,
             DeviceAction::Leave => {
@@ -163,9 +182,11 @@ impl Server<'_> {
 
     /// A revoked device can only leave its groups, and end its session.
     fn check_revocation(&self, call: &DeviceCall) -> Result<(), Refusal> {
-        use DeviceAction::{Claim, ConditionalClaim, Create, Join, Send};
-        let is_restricted =
-            matches!(call.action, Claim(..) | ConditionalClaim { .. } | Create | Join { .. } | Send(..));
+        use DeviceAction::{Claim, ConditionalClaim, Create, Join, Rejoin, Send};
+        let is_restricted = matches!(
+            call.action,
+            Claim(..) | ConditionalClaim { .. } | Create | Join { .. } | Rejoin { .. } | Send(..)
+        );
         let reason = if self.context.directory.is_version_6_active() { DeviceRevoked } else { NotMember };
         require(!(is_restricted && self.context.directory.is_revoked(&call.device)), reason)
     }
@@ -248,13 +269,18 @@ impl Server<'_> {
     }
 
     /// Returns the first sequence of the new membership.
-    fn join_group(&mut self, name: &GroupName, device: PeerId) -> Result<u64, Refusal> {
+    fn join_group(
+        &mut self,
+        name: &GroupName,
+        device: PeerId,
+        create_entry: fn(GroupName, PeerId) -> DeviceEntry,
+    ) -> Result<u64, Refusal> {
         let group = self.state.find_live_group(name).ok_or(GroupNotFound)?;
         let first_sequence = group.last_sequence + 1;
         require(group.get_member_count() < MAX_GROUP_MEMBERS, TooManyMembers)?;
         self.require_member_space(name, 1)?;
         self.service.restores.forget_absent_clock(name, device);
-        self.append_device_entry(DeviceEntry::Join(name.clone(), device));
+        self.append_device_entry(create_entry(name.clone(), device));
         self.log.record_new_data();
         self.review_after_device_change(name);
         Ok(first_sequence)

@@ -54,6 +54,12 @@ impl ShardState {
             DeviceEntry::Join(name, device) => {
                 self.update_group((storage, index), &name, |group, header| group.add_device(device, index, header));
             }
+            DeviceEntry::Suspend(name, device) => {
+                self.update_group((storage, index), &name, |group, header| group.suspend_device(device, index, header));
+            }
+            DeviceEntry::Rejoin(name, device) => {
+                self.update_group((storage, index), &name, |group, header| group.resume_device(device, index, header));
+            }
             DeviceEntry::Leave(name, device) => {
                 self.update_group((storage, index), &name, |group, header| group.remove_device(device, header));
                 self.delete_unused_group((storage, index), &name);

@@ -74,6 +74,8 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         22 => DeviceEntry::MarkRestored(key),
         23 => DeviceEntry::Withdraw(key),
         24 => DeviceEntry::DiscardWill(key),
+        25 => DeviceEntry::Suspend(group, device),
+        26 => DeviceEntry::Rejoin(group, device),
         _ => return None,
     })))
 }

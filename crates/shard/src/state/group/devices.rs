@@ -17,6 +17,26 @@ impl Group {
         }
     }
 
+    /// Ends the membership of `device`, and keeps what it is owed. It stays a member if no further interval would fit.
+    pub(in crate::state) fn suspend_device(&mut self, device: PeerId, index: u64, header: &Header) {
+        if self.find_recipient(device).is_some_and(|recipient| recipient.can_rejoin()) {
+            self.remove_member(device, index);
+            self.end_span(header);
+        }
+    }
+
+    /// Makes `device` a member, and keeps what it is owed.
+    pub(in crate::state) fn resume_device(&mut self, device: PeerId, index: u64, header: &Header) {
+        match self.find_recipient(device).filter(|recipient| !recipient.intervals.is_empty()) {
+            None => self.add_device(device, index, header),
+            Some(recipient) if recipient.get_open_interval().is_none() && self.lifecycle == Lifecycle::Live => {
+                self.add_member(device, index, header.clock);
+                self.end_span(header);
+            }
+            Some(_) => {}
+        }
+    }
+
     /// Drops the membership of `device` with all that it is owed.
     pub(in crate::state) fn remove_device(&mut self, device: PeerId, header: &Header) {
         if self.drop_recipient(device, header) {
