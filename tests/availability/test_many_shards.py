@@ -1,10 +1,10 @@
-"""A cluster with many shards starts and fails over as quickly as their number allows."""
+"""A cluster with many shards starts in time, and its silent shards delay no others."""
 
 import time
 
 import pytest
 
-from harness import Stream, encode_payload, heal_network, partition_nodes, poll_until, require
+from harness import Stream, Subscription, encode_payload, heal_network, partition_nodes, poll_until, require, wait_until
 
 
 @pytest.mark.known_issue(1009, is_intermittent=True)
@@ -52,3 +52,30 @@ def test_healthy_shards_resume_beside_silent_shards(start_cluster):
     success_times = send_repeatedly(stream, groups, 15)
     blocked_groups = [group for group in healthy_groups if group not in success_times]
     assert not blocked_groups, f"{len(blocked_groups)} of {len(healthy_groups)} healthy groups take no send for 15 s"
+
+
+def test_durable_ack_ignores_silent_shards(start_cluster):
+    """The controllers lose their majority, and other acks wait for the shards of dead primaries."""
+    init_arguments = ["--shards=128", "--replicas=3", "--write-quorum=2"]
+    cluster = start_cluster(8, 1, init_arguments=init_arguments, is_in_memory=True)
+    (member,) = cluster.member_nodes
+    stream, groups = Stream(member, 0.02), [f"group-{index}" for index in range(300)]
+    send = {"op": "send", "payload": encode_payload("message"), "timeout_ms": 3000}
+    stream.run_pipeline({"op": "create", "group": group, "members": [member.peer_id]} for group in groups)
+    stream.run_pipeline(send | {"group": group} for group in groups)
+    subscription = Subscription(member, is_acknowledging=False)
+    wait_until(lambda: len(subscription.list_events("message")) == len(groups), "the messages")
+    voter_ids = [row["peer_id"] for row in cluster.get_status()["controllers"] if row["is_voter"]]
+    cluster.kill_nodes([node for node in cluster.nodes if node.peer_id in voter_ids][len(voter_ids) // 2 :])
+    answers = stream.run_batch(send | {"group": group, "id": group} for group in groups)
+    healthy_groups = sorted(answer["id"] for answer in answers if answer["type"] == "result")
+    require(10 <= len(healthy_groups) < 250, f"{len(healthy_groups)} of 300 groups are available")
+    for group in set(groups) - set(healthy_groups):
+        subscription.start_call("ack", group=group, sequence=1, timeout_ms=60_000)
+    durations_s = []
+    for group in healthy_groups[:8]:
+        time.sleep(1)
+        start_time = time.monotonic()
+        subscription.call_operation("ack", group=group, sequence=1, timeout_ms=5000)
+        durations_s.append(round(time.monotonic() - start_time, 2))
+    assert max(durations_s) < 1.5, f"the durable acks of healthy shards took {durations_s} s"
