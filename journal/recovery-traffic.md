@@ -24,13 +24,24 @@ The builds had no LTO. Six clusters ran side by side on separate cores of an oth
 
 | Build | Seconds to 90% | Leaders | Cold starts that were too slow to measure |
 |---|---|---|---|
-| 0.5.0 | Over 39 | 4 | 2 of 3 |
-| The design, without turns | 10.5, 13.1, 13.7, 35.4 | 1 in each | 2 of 6 |
+| 0.5.0 | Never, in the 30 s of load | 4 | 2 of 3 |
+| The design, without turns | 10.5, 13.1, 13.7, about 31 | 1 in each | 2 of 6 |
 | With a backoff of the client's `hello`, up to 2 s | 10.4, 11.3 | 1 in each | 1 of 3 |
 | With one recipient from the first admission request on | 15.5 | 1 | 2 of 3 |
 | With that, and idle groups verified up to 23 s later | 12.2, 17.2 | 1 in each | 1 of 3 |
 
-The leader now lasts, and was elected after 2.6 to 5.3 s. **The target is missed.**
+Two later series had the other fixes of this release too. They gave up on a cold start after 40 and 25 s, and the last series measured only the first 24 s.
+Its drain of 2 s was too short for most audits to pass. All audits of the runs above, and of the second series, passed.
+
+| Series | Build | Seconds to 90% | Cold starts that were too slow |
+|---|---|---|---|
+| 2 | With turns in one queue | 13.5, 17, 17, 20, 23, and three never, in 30 s. The host was busy in five of these | 1 of 9 |
+| 2 | With that and the backoff of `hello` | About 17, about 24, and three never | 4 of 9 |
+| 3 | Without turns | 9.4, 16.4, 20.4, and six of 22 or more | 0 of 9 |
+| 3 | As released: turns, even shares for calls and fetches, and [first fetches](bugs/bug-1020-silent-shards-delay-durable-acks.md) | 13.4, 17.4, and four of 22 or more | 3 of 9 |
+
+The turns change nothing beyond the spread. Why these series were slower than the first is not known.
+One leader lasted in 36 of the 37 restarts with the design, and was elected after 2.6 to 5.9 s. The first sends succeeded after 5 to 18 s. **The target is missed.**
 
 ## What was not kept
 
@@ -39,6 +50,6 @@ The leader now lasts, and was elected after 2.6 to 5.3 s. **The target is missed
 
 ## What is left
 
-- In the run of 35 s, 10 to 60% of the sends succeeded for most of that time. It was not traced.
-- The cold start settled after about 20 s, or needed 60 to over 150 s, in every build.
+- In the slow runs, only 15 to 60% of the sends succeed for 15 s or more, although the leader stays. That was not traced.
+- The cold start settled after about 20 s, or needed 60 to over 150 s, in every build. Where that was printed, 1 to 32 shards were still moving, and all were available.
 - No run had 2,400 nodes, a busy disk or a fleet.

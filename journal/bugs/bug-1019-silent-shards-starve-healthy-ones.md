@@ -6,7 +6,7 @@
 
 **Cause.** The fix of 1001 gave all silent shards two retries a second, and whichever asked first got them.
 
-**Fix.** Retries get their slots in the order of their first requests, per primary. One slot probes all silent shards of that primary together.
+**Fix.** Retries get their slots in the order of their first requests, per primary, and calls and fetches share them evenly. One slot probes all silent shards of that primary together.
 
 **Cost.** With P silent primaries and no directory update, a healthy one waits up to P/2 s for its turn, or P s if fetches wait too. A constant rate of retries allows no less.
 
