@@ -8,6 +8,6 @@
 
 **Fix.** A purge without room leaves the members in the archive, and takes effect on each at its restore. Other calls that need a whole group get `storage_full`. Returning peers and single leaves share a bounded overdraft. [The design](../space-for-records.md) has the alternatives, and what is left.
 
-**Cost.** The deferred purge needs protocol version 6. On a full disk, a group with archived members cannot be deleted or listed before it is purged. Beyond the overdraft, a returning peer waits for space.
+**Cost.** The deferred purge needs protocol version 6. On a full disk, a group with archived members cannot be listed, and one with more than fit into the overdraft cannot be deleted. Beyond the overdraft, a returning peer waits for space.
 
 **Test.** The last three tests in crates/shard/tests/host/full_disks.rs. A shard that 0.5.0 has stopped does not always recover with the upgrade alone, which tests/upgrades/test_stopped_by_full_disks.py shows.

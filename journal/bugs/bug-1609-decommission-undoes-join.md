@@ -8,6 +8,6 @@
 
 **Fix.** While a peer's removal is pending, the primary has each call repeated that would make it a member or an admin.
 
-**Cost.** Such a call waits for the scan. The primary can apply the rule only once its directory has the decommission. By reading, a primary whose directory lags could therefore accept a join and undo it later. Two partitions of a primary did not show that on real processes. Closing the window would make the command wait for every shard, also for those whose recovery needs the decommission.
+**Cost.** Such a call waits for the scan. The primary can apply the rule only once its directory has the decommission. [1615](bug-1615-join-overtakes-decommission.md) showed that a join can be faster, without any fault.
 
 **Test.** `decommission_undoes_no_later_call` in crates/shard/tests/host/memberships.rs.

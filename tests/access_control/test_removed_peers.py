@@ -2,7 +2,7 @@
 
 import time
 
-from harness import get_messages, wait_until
+from harness import Stream, generate_peer_id, get_messages, wait_until
 
 
 def test_forced_recovery_of_shard_returns_no_removed_peer(start_cluster):
@@ -35,3 +35,18 @@ def test_forced_recovery_of_shard_returns_no_removed_peer(start_cluster):
     group = admin.get_json("/v1/groups/room")
     assert (group["member_count"], group["admins"]) == (1, [admin.peer_id])
     assert decommissioned.send_http("DELETE", "/v1/groups/room")[0] == 403
+
+
+def test_join_that_directly_follows_a_decommission_is_kept(start_cluster):
+    """The controllers' leader has the answer before the primaries have the decommission."""
+    admin = start_cluster(3, init_arguments=["--replicas=3", "--shards=8"]).find_leader()
+    groups, peer_ids = [f"room-{index}" for index in range(16)], [generate_peer_id() for _ in range(60)]
+    stream, joins = Stream(admin), set()
+    for group in groups:
+        admin.create_group(group, [])
+    for peer_id in peer_ids:
+        admin.call_route("POST", f"/v1/peers/{peer_id}/decommission", role="operator")
+        answers = stream.run_batch({"op": "join", "id": group, "group": group, "peer": peer_id} for group in groups)
+        joins |= {(answer["id"], peer_id) for answer in answers if answer["type"] == "result"}
+    time.sleep(2)
+    assert joins and joins <= {(group, peer_id) for group in groups for peer_id in admin.get_cursors(group)}

@@ -281,6 +281,11 @@ impl Directory {
         self.contents.decommissions.iter().any(|(_, other_id)| other_id == peer_id) && !self.is_revoked(peer_id)
     }
 
+    /// Returns the version of the last decommission or revocation that some shard may have yet to apply, or 0.
+    pub fn get_last_removal_version(&self) -> DirectoryVersion {
+        self.contents.decommissions.last().map_or(0, |&(version, _)| version)
+    }
+
     /// Iterates in ascending order over the peers decommissioned or revoked after `version` that some shard may still hold.
     pub fn iter_decommissioned_after(
         &self,

@@ -210,6 +210,12 @@ impl Operation {
         matches!(self, Self::Create { .. } | Self::CreateWithOptions { .. } | Self::JoinOrCreate { .. })
     }
 
+    /// Returns whether the operation can make a peer a member or an admin.
+    pub fn may_add_peer(&self) -> bool {
+        self.may_create_group()
+            || matches!(self, Self::Join { .. } | Self::SetAdmin { .. } | Self::ReplaceAdmins { .. })
+    }
+
     /// Returns whether the operation changes nothing.
     pub fn is_read(&self) -> bool {
         matches!(

@@ -24,13 +24,16 @@ pub struct Call {
     pub is_operator: bool,
     /// The team's token that has authorized the call. It is `None` before protocol version 6.
     pub token_id: Option<std::num::NonZeroU64>,
+    /// If the operation can add a member or an admin, the version of the last removal of a peer that the caller's directory
+    /// lists. Otherwise, and before protocol version 6, it is 0.
+    pub removal_version: DirectoryVersion,
     /// The group.
     pub group: GroupName,
     /// What to do.
     pub operation: Operation,
 }
 
-listcast_wire::implement_extended_serde!(Call { counter, previous, floor, session, [is_operator + token_id], group, operation });
+listcast_wire::implement_extended_serde!(Call { counter, previous, floor, session, [is_operator + token_id, removal_version], group, operation });
 
 /// A message to a group's primary.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

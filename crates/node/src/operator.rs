@@ -2,6 +2,7 @@
 
 use crate::Node;
 use crate::inbox::Command;
+use crate::tenancy::DIRECTORY_LAG_TIMEOUT;
 use listcast_directory::control::{ClusterStatus, OperatorCommand, UnavailableShard};
 use listcast_directory::{AbsentPeerPage, Directory, Epoch, ProtocolVersion, ShardId};
 use listcast_group::{ErrorCode, OperationError};
@@ -71,7 +72,17 @@ impl Node {
     /// Declares that `peer_id` is gone for good. It no longer counts toward the replica target, and the shards remove
     /// it from its groups in the background. For a live peer, it is refused if that would lose a quorum.
     pub async fn decommission_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
-        self.submit_command(OperatorCommand::Decommission { peer_id }).await
+        let old_version = self.get_directory().await.map(|directory| directory.version());
+        self.submit_command(OperatorCommand::Decommission { peer_id }).await?;
+        // This node's later joins name the last removal in its directory, and their primaries wait for that.
+        if let Ok(old_version) = old_version {
+            let has_removal = |directory: &Directory| {
+                directory.forgotten_removal_version() > old_version
+                    || directory.iter_decommissioned_after(old_version).any(|(_, listed_id)| listed_id == peer_id)
+            };
+            drop(self.wait_for_directory(Instant::now() + DIRECTORY_LAG_TIMEOUT, has_removal).await);
+        }
+        Ok(())
     }
 
     /// Asks the controllers for one page of the peers that are down or were removed, and are not decommissioned.

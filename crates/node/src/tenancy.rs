@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The time for which the local directory is expected to lag behind the controllers'.
-const DIRECTORY_LAG_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const DIRECTORY_LAG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for which a creation waits for the shards to reach their home site. They also move afterwards.
 const HOME_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -31,7 +31,7 @@ fn convert_error(error: TenancyError) -> OperationError {
 
 impl Node {
     /// Returns the first local directory that satisfies `condition`, or `None` after `deadline`.
-    async fn wait_for_directory(
+    pub(crate) async fn wait_for_directory(
         &self,
         deadline: Instant,
         condition: impl Fn(&Directory) -> bool,

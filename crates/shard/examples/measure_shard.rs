@@ -98,6 +98,7 @@ impl Measurement {
             session,
             is_operator: true,
             token_id: None,
+            removal_version: 0,
             group: group.clone(),
             operation,
         };

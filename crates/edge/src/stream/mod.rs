@@ -231,16 +231,23 @@ impl Stream {
             return self.continue_change(link);
         } else if self.filters.as_ref().is_some_and(Vec::is_empty) {
             match self.has_left {
+                // The receipts of the group would otherwise count the device's last messages as missed.
+                false if self.acknowledged > self.saved => self.save_cursor(link),
                 false => self.call_group(link, StreamCall::Leave, DeviceAction::Leave),
                 true => self.save_filters(link, None),
             }
         } else if link.is_serving {
             return self.deliver_through(link, Sequence::MAX);
-        } else if let Some(sequence) = self.find_unsaved_cursor() {
-            let ack = DeviceAck { device: link.identity.device, epoch: link.identity.epoch, sequence };
-            self.start_call(link, StreamCall::Ack(sequence), &self.group.clone(), Operation::DeviceAcks(vec![ack]));
+        } else if self.find_unsaved_cursor().is_some() {
+            self.save_cursor(link);
         }
         false
+    }
+
+    fn save_cursor(&mut self, link: &mut Link) {
+        let sequence = self.acknowledged;
+        let ack = DeviceAck { device: link.identity.device, epoch: link.identity.epoch, sequence };
+        self.start_call(link, StreamCall::Ack(sequence), &self.group.clone(), Operation::DeviceAcks(vec![ack]));
     }
 
     fn is_removal_unstored(&self) -> bool {

@@ -639,8 +639,20 @@ fn send_call(
     let floor = pending.get_lowest_counter().unwrap_or(counter);
     let Request { mut group, operation, session, is_operator, token_id, .. } = call.request.clone();
     let token_id = token_id.filter(|_| context.directory.is_version_6_active());
+    let has_removal_version = operation.may_add_peer() && context.directory.is_version_6_active();
+    let removal_version = if has_removal_version { context.directory.get_last_removal_version() } else { 0 };
     group.set_home(call.first_home);
-    let message = ToShard::Call(Call { counter, previous, floor, session, is_operator, token_id, group, operation });
+    let message = ToShard::Call(Call {
+        counter,
+        previous,
+        floor,
+        session,
+        is_operator,
+        token_id,
+        removal_version,
+        group,
+        operation,
+    });
     outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);
 }
 

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(super) const MIN_FRAME_COUNT: usize = 3;
 
 /// The fields of a [`listcast_group::protocol::Call`] up to its group.
-type CallHead<'a> = (u64, Option<u64>, u64, Option<SessionTag>, Extended<(), Option<u64>>, &'a [u8]);
+type CallHead<'a> = (u64, Option<u64>, u64, Option<SessionTag>, Extended<(), (Option<u64>, u64)>, &'a [u8]);
 
 /// Returns the hash of the group, if `frame` is a call.
 fn find_call_hash(frame: &[u8]) -> Option<u64> {
@@ -54,6 +54,7 @@ mod tests {
             session,
             is_operator: false,
             token_id: 600.try_into().ok(),
+            removal_version: 0,
             group,
             operation,
         };

@@ -36,6 +36,7 @@ fn create_call(counter: u64, operation: Operation) -> ToShard {
         session: None,
         is_operator: false,
         token_id: None,
+        removal_version: 0,
         group: get_group_name(),
         operation,
     })

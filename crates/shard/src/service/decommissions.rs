@@ -10,6 +10,7 @@ use crate::state::hash_ordered_map::{END_PREFIX, HashPrefix};
 use itertools::Itertools;
 use listcast_directory::{ShardReport, UndoneRemovals};
 use listcast_group::Operation;
+use listcast_group::protocol::Call;
 use listcast_wire::{DirectoryVersion, PeerId, Time};
 use rustc_hash::FxHashSet;
 use std::ops::Range;
@@ -29,7 +30,8 @@ pub(super) struct Decommissions {
     undone_removals: Option<Box<UndoneRemovals>>,
 }
 
-/// The peers that one scan removes, which are those decommissioned up to `version`.
+/// The peers whose recipients in memory one scan removes. Those decommissioned up to `version` have no others. On a full disk,
+/// the removal of the remaining peers' first recipients makes room for the restore of their next.
 pub(super) struct Removal {
     peers: FxHashSet<PeerId>,
     version: DirectoryVersion,
@@ -50,12 +52,15 @@ impl Server<'_> {
         self.context.directory.iter_decommissioned_after(self.state.header.decommission_version)
     }
 
-    /// Returns whether `operation` gives a membership or an admin's role to a peer whose pending removal would undo that.
-    pub(super) fn adds_decommissioned_peer(&self, caller: PeerId, operation: &Operation) -> bool {
-        if self.iter_pending_decommissions().len() == 0 {
+    /// Returns whether `call` gives a membership or an admin's role to a peer whose pending removal would undo that,
+    /// or may do so because its caller knows of a later removal than this primary.
+    pub(super) fn adds_decommissioned_peer(&self, caller: PeerId, call: &Call) -> bool {
+        if call.removal_version > self.context.directory.version() {
+            return true;
+        } else if self.iter_pending_decommissions().len() == 0 {
             return false;
         }
-        let peers: FxHashSet<PeerId> = match operation {
+        let peers: FxHashSet<PeerId> = match &call.operation {
             Operation::Create { members, .. } => members.iter().copied().chain([caller]).collect(),
             Operation::CreateWithOptions { members, options } => {
                 members.iter().chain(&options.admins).copied().chain([caller]).collect()
@@ -94,9 +99,10 @@ impl Server<'_> {
             return self.hold_output(ShardOutput::ToController(ShardReport::Decommissioned { shard, version }), None);
         };
         let peers = removals.peers.iter().copied().chain(self.context.directory.iter_revoked_peers());
-        let removal = Removal { peers: peers.collect(), version: removals.end_version };
+        let mut removal = Removal { peers: peers.collect(), version: removals.end_version };
         let archived_count = removal.peers.iter().sorted_unstable().filter(|&&peer| !self.restore_peer(peer)).count();
-        if archived_count == 0 && !self.is_backlogged() {
+        removal.version = if archived_count == 0 { removal.version } else { 0 };
+        if !self.is_backlogged() {
             self.request_scan(Scan::RemovePeers(removal));
         }
     }
@@ -131,8 +137,8 @@ impl Server<'_> {
         let restored_flags = peers.iter().map(|&peer| self.restore_peer(peer)).collect_vec();
         let blocked_version = restored_flags.iter().position(|is_restored| !is_restored).map(|index| versions[index]);
         let ready_count = versions.partition_point(|&version| blocked_version.is_none_or(|blocked| version < blocked));
-        if ready_count > 0 && !self.is_backlogged() {
-            let (peers, version) = (peers[..ready_count].iter().copied().collect(), versions[ready_count - 1]);
+        if !peers.is_empty() && !self.is_backlogged() {
+            let (peers, version) = (peers.into_iter().collect(), versions[..ready_count].last().copied().unwrap_or(0));
             self.request_scan(Scan::RemovePeers(Removal { peers, version }));
         }
         let (shard, version) = (self.state.shard, self.state.header.decommission_version);

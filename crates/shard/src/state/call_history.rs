@@ -399,7 +399,17 @@ mod tests {
             is_retry,
         });
         let (group, operation) = ("room".parse().unwrap(), Operation::Delete);
-        Call { counter, previous, floor: 1, session, is_operator: false, token_id: None, group, operation }
+        Call {
+            counter,
+            previous,
+            floor: 1,
+            session,
+            is_operator: false,
+            token_id: None,
+            removal_version: 0,
+            group,
+            operation,
+        }
     }
 
     fn record_call(history: &mut CallHistory, incarnation: Incarnation, call: Call, verdict: Verdict) {

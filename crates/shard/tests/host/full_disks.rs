@@ -1,8 +1,9 @@
 //! On a full disk, the records grow only by a bounded amount, and a purge needs no space.
 
-use crate::harness::{DAY, Harness, OFFLINE_PEER, create_send};
-use crate::operations::{PERIOD, SECOND, create_absent_peer, create_ack};
+use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_send};
+use crate::operations::{CALLER_ID, PERIOD, SECOND, create_absent_peer, create_ack};
 use crate::quotas::QUOTA_BYTES;
+use listcast_directory::Change;
 use listcast_group::{ErrorCode, GroupSettings, Operation};
 
 const OFFLINE: u8 = OFFLINE_PEER.0[0];
@@ -93,4 +94,38 @@ fn removals_of_archived_members_take_a_bounded_part_of_a_full_disk() {
     harness.disk.set_quota(Some(QUOTA_BYTES));
     harness.advance_time(SECOND);
     remove_member(&mut harness, first_refused).unwrap();
+}
+
+/// Returns a harness with a full disk, and the names of its `group_count` groups whose only member is archived.
+fn create_small_groups(group_count: u64) -> (Harness, Vec<String>) {
+    let (mut harness, names) =
+        (Harness::new(PERIOD), Vec::from_iter((0..group_count).map(|next| format!("chat-{next}"))));
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    for name in &names {
+        harness.create_group(name, &[OFFLINE_PEER], GroupSettings::default());
+        harness.send_text(name, "x");
+    }
+    harness.advance_time(2 * PERIOD);
+    assert_eq!(harness.host.statistics().archived_recipients, group_count);
+    take_free_space(&mut harness);
+    (harness, names)
+}
+
+#[test]
+fn decommission_on_a_full_disk_removes_more_archived_memberships_than_fit_into_the_overdraft() {
+    let (mut harness, _) = create_small_groups(2000);
+    for peer_id in [OFFLINE_PEER, CALLER_ID] {
+        harness.announce_change(Change::Decommission { peer_id });
+    }
+    harness.advance_time(10 * SECOND);
+    assert_eq!(harness.host.statistics().archived_recipients, 0);
+    harness.announce_arrival(CALLER);
+    assert_eq!(["room", "chat-0", "chat-1999"].map(|name| harness.describe_group(name).member_count), [0; 3]);
+}
+
+#[test]
+fn group_with_few_archived_members_is_deleted_on_a_full_disk() {
+    let (mut harness, names) = create_small_groups(2000);
+    assert_eq!(harness.call_group(&names[0], create_send()), Err(ErrorCode::StorageFull));
+    names[..100].iter().for_each(|name| _ = harness.call_group(name, Operation::Delete).unwrap());
 }

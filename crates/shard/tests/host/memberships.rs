@@ -81,3 +81,15 @@ fn last_admin_can_join_its_closed_group_after_a_decommission() {
     harness.announce_arrival(CREATOR);
     harness.call_as_peer(CREATOR, "chat", Operation::Join { peer: None }).unwrap();
 }
+
+#[test]
+fn join_waits_for_the_decommission_that_its_caller_knows_of() {
+    let mut harness = Harness::new(DAY);
+    let mut call = harness.create_call("room", Operation::Join { peer: Some(OFFLINE_PEER) });
+    call.removal_version = harness.directory.version() + 1;
+    assert_eq!(harness.complete_call(CALLER_ID.0[0], call.clone()), Err(ErrorCode::Unavailable));
+    harness.announce_change(Change::Decommission { peer_id: OFFLINE_PEER });
+    harness.advance_time(SECOND);
+    harness.complete_call(CALLER_ID.0[0], call).unwrap();
+    assert_eq!(harness.describe_group("room").member_count, 2);
+}

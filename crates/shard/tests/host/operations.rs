@@ -59,6 +59,7 @@ impl Harness {
             session: None,
             is_operator: false,
             token_id: None,
+            removal_version: 0,
             group,
             operation,
         }

@@ -152,7 +152,7 @@ impl Server<'_> {
             {
                 self.request_repetition(received.from, received.call.group.clone())
             }
-            CallStatus::New if self.adds_decommissioned_peer(received.caller, &received.call.operation) => {
+            CallStatus::New if self.adds_decommissioned_peer(received.caller, &received.call) => {
                 self.request_repetition(received.from, received.call.group.clone())
             }
             CallStatus::New if !self.poll_key_removals(received) => return false,

@@ -11,6 +11,7 @@ use crate::state::entry::MAX_COUNTER;
 use crate::state::group::{Group, KeyOrigin};
 use crate::state::rows::{self, IndexedSend};
 use bytes::Bytes;
+use listcast_group::protocol::Call;
 use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, decode};
@@ -135,7 +136,8 @@ impl Server<'_> {
         received.prerequisites.lacks_space = false;
         if self.state.archive.len() > 0 && (locators.is_empty() || self.update_restore_allowance() == 0) {
             let needed_locators =
-                self.list_needed_locators(received).filter(|all| all.is_empty() || self.update_restore_allowance() > 0);
+                self.list_needed_locators(received).or_else(|| self.list_deleted_members(&received.call));
+            let needed_locators = needed_locators.filter(|all| all.is_empty() || self.update_restore_allowance() > 0);
             received.prerequisites.lacks_space = needed_locators.is_none();
             locators = needed_locators.unwrap_or_default();
             locators.iter().for_each(|&locator| self.request_restore(locator, true));
@@ -183,6 +185,15 @@ impl Server<'_> {
         received.prerequisites.locators = state.list_archived(name, Sequence::MAX);
         received.prerequisites.locators.iter().for_each(|&locator| self.request_restore(locator, true));
         self.poll_recipients(received)
+    }
+
+    /// Returns the archived members of the group that `call` deletes, if they fit into a full disk's overdraft. Nothing else
+    /// frees the values of a compact group.
+    fn list_deleted_members(&mut self, call: &Call) -> Option<Vec<Locator>> {
+        let group = self.state.groups.get(&call.group).filter(|_| call.operation == Operation::Delete)?;
+        let needed_count = group.get_archived_member_count() + self.service.restores.get_queued_count();
+        (needed_count as u64 <= self.update_restore_allowance())
+            .then(|| self.state.list_archived(&call.group, Sequence::MAX))
     }
 
     /// Returns `None` if the call needs a whole group's or peer's recipients, and those do not fit into the free space.
