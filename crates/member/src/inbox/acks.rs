@@ -106,6 +106,7 @@ impl Inbox {
 
     pub(super) fn apply_ack(&mut self, context: &Context, key: Key, (sequence, event_id): (Sequence, EventId)) {
         let membership = &mut self.table.entries[key];
+        self.read_progress.record_ack(context.now, key, membership, sequence);
         if !membership.apply_ack(context.now, sequence, event_id) {
             return;
         }

@@ -10,6 +10,7 @@ mod fetches;
 mod idleness;
 mod lag;
 mod membership;
+mod read_progress;
 mod reports;
 mod skips;
 mod spool;
@@ -87,6 +88,7 @@ pub(crate) struct Inbox {
     activity_time: Option<Time>,
     holders: idleness::HolderActivity,
     backpressure: idleness::Backpressure,
+    read_progress: read_progress::ReadProgress,
     /// Since when the subscription has lacked the next message of each group that is incomplete.
     wait_start_times: FxHashMap<Key, Time>,
     pub absence: AbsenceState,
@@ -132,6 +134,7 @@ impl Inbox {
             activity_time: None,
             holders: Default::default(),
             backpressure: Default::default(),
+            read_progress: Default::default(),
             wait_start_times: FxHashMap::default(),
             absence: AbsenceState::default(),
             changed: VecDeque::new(),
@@ -198,7 +201,7 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.unchecked_cursors) = (subscriber, Default::default(), VecDeque::new());
-        (self.holders, self.backpressure.ack_time) = Default::default();
+        (self.holders, self.backpressure.ack_time, self.read_progress) = Default::default();
         self.buffers.discard_values();
         self.fetches.cancel_all();
         self.changed.clear();
@@ -438,8 +441,9 @@ impl Inbox {
     #[inline]
     pub fn flush(&mut self, context: &Context, outbox: &mut Outbox, sink: &mut dyn EventSink) {
         self.update_holder_activity(context.now, sink);
+        self.read_progress.update_positions(&self.table, sink);
         if self.reports.is_due(context.now) {
-            self.send_reports(context, outbox);
+            self.send_reports(context, outbox, sink);
         }
         self.absence.send_acks(context, outbox);
         self.confirm_late_acks(context.now);
@@ -459,7 +463,7 @@ impl Inbox {
             self.advance_spool(context.now);
         }
         if !self.fetches.is_empty() {
-            self.send_fetches(context, outbox);
+            self.send_fetches(context, outbox, sink);
         }
     }
 

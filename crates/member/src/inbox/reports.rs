@@ -5,6 +5,7 @@ use super::table::Key;
 use super::{Inbox, get_reliable_stride};
 use crate::outbox::{MemberOutput, Outbox};
 use listcast_directory::{Context, DirectoryUpdate};
+use listcast_group::EventSink;
 use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, Report, ReportMode, get_report_period};
 use listcast_group::protocol::ToShard;
 use listcast_wire::{
@@ -122,11 +123,11 @@ fn find_relay(context: &Context) -> Option<Endpoint> {
 }
 
 impl Inbox {
-    pub(super) fn create_report(&self, context: &Context, key: Key) -> Report {
+    pub(super) fn create_report(&self, context: &Context, sink: &dyn EventSink, key: Key) -> Report {
         let membership = &self.table.entries[key];
         let get_millis = |time: Time| (context.now - time).as_millis() as u64;
         let (acknowledged, received) = (membership.acknowledged, membership.get_received());
-        let (idle_duration, is_ignored) = self.find_idleness(context.now, key);
+        let (idle_duration, is_ignored) = self.find_idleness(context.now, sink, key);
         let is_status_confirmed = membership.has_removed_payloads() && context.directory.is_version_6_active();
         Report {
             group: membership.name.clone(),
@@ -142,7 +143,12 @@ impl Inbox {
 
     /// Returns the reports that leave now, each with its primary and whether it must not be relayed. A report that has
     /// no primary is dropped: the next primary asks for it.
-    fn take_due_reports(&mut self, context: &Context, outbox: &Outbox) -> Vec<((Endpoint, bool), Report)> {
+    fn take_due_reports(
+        &mut self,
+        context: &Context,
+        outbox: &Outbox,
+        sink: &dyn EventSink,
+    ) -> Vec<((Endpoint, bool), Report)> {
         let keys = self.reports.take_slice(context);
         let period_count =
             (self.reports.previous_deadline.0 + u64::from(self.reports.phase)) / get_period_micros(context);
@@ -163,7 +169,7 @@ impl Inbox {
                 self.mark_changed(key);
             } else if let Some(primary) = outbox.find_primary(context, &membership.name) {
                 self.acks.record_report(context.now, key, membership);
-                reports.push(((primary, mode == ReportMode::Direct), self.create_report(context, key)));
+                reports.push(((primary, mode == ReportMode::Direct), self.create_report(context, sink, key)));
             }
         }
         reports
@@ -193,9 +199,9 @@ impl Inbox {
         }
     }
 
-    pub(super) fn send_reports(&mut self, context: &Context, outbox: &mut Outbox) {
+    pub(super) fn send_reports(&mut self, context: &Context, outbox: &mut Outbox, sink: &dyn EventSink) {
         self.review_ended_memberships(context);
-        let mut reports = self.take_due_reports(context, outbox);
+        let mut reports = self.take_due_reports(context, outbox, sink);
         self.lag.remove_acknowledged(context.now, &self.table);
         outbox.statistics.cursor_report_count += reports.len() as u64;
         reports.sort_by_cached_key(|(route, _)| *route);

@@ -191,6 +191,27 @@ fn paused_group_makes_progress_with_the_acks_of_its_own_holder_only() {
 }
 
 #[test]
+fn delivered_message_is_ignored_only_once_its_holder_has_acknowledged_a_later_delivery() {
+    // The groups 0 and 2 have the same holder.
+    for (acked_number, is_delivered_later, expected_is_stalled) in
+        [(2, false, false), (2, true, true), (1, false, true)]
+    {
+        let mut harness = Harness::new();
+        let numbers = if is_delivered_later { [0, acked_number] } else { [acked_number, 0] };
+        for number in numbers {
+            harness.set_status(number, 3, &[Interval::open(1, 1)]);
+            harness.push_statuses();
+            harness.read_events();
+            harness.advance_time(2 * RETENTION);
+        }
+        harness.ack(acked_number, 1, 0);
+        assert_eq!(request_report(&mut harness, SECOND).is_stalled(RETENTION_MILLIS), expected_is_stalled);
+        harness.advance_time(RETENTION);
+        assert!(request_report(&mut harness, SECOND).is_stalled(RETENTION_MILLIS));
+    }
+}
+
+#[test]
 fn late_ack_is_confirmed_if_no_report_follows_and_a_prompt_one_is_not() {
     for kind in ["prompt", "polled", "gap"] {
         let mut harness = Harness::new();

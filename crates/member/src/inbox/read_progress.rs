@@ -1,0 +1,65 @@
+//! Estimates how far each subscriber has read. A delivered message may still wait in a socket, a library's window or a
+//! queue, behind the messages of other groups. Only the ack of a later delivery shows that its holder has passed it.
+
+use super::membership::Membership;
+use super::table::{Key, MembershipTable};
+use listcast_group::{EventSink, Sequence, SubscriberId};
+use listcast_wire::Time;
+use rustc_hash::FxHashMap;
+
+#[derive(Clone, Copy, Default)]
+struct ReadPosition {
+    /// The last ack of a delivered message.
+    ack_time: Time,
+    /// An acknowledged message was delivered at this time or later.
+    delivery_time: Time,
+}
+
+#[derive(Default)]
+pub(super) struct ReadProgress {
+    /// By the result of [`EventSink::find_holder`].
+    positions: FxHashMap<Option<SubscriberId>, ReadPosition>,
+    /// The acks since the last flush, whose holders only the sink knows.
+    new_positions: Vec<(Key, ReadPosition)>,
+    /// For each partly acknowledged group, a sequence, and a time before which no later message was delivered.
+    checkpoints: FxHashMap<Key, (Sequence, Time)>,
+}
+
+impl ReadProgress {
+    /// Must precede the change of `membership` by the ack of `sequence`.
+    #[inline]
+    pub fn record_ack(&mut self, now: Time, key: Key, membership: &Membership, sequence: Sequence) {
+        let (acknowledged, delivered) = (membership.acknowledged.sequence, membership.delivered.sequence);
+        if !membership.is_awaiting_ack || sequence.min(delivered) <= acknowledged {
+            return;
+        }
+        let (checkpoint, time) = self.checkpoints.remove(&key).unwrap_or((acknowledged, membership.progress_time));
+        let has_passed = checkpoint < sequence;
+        if sequence < delivered {
+            self.checkpoints.insert(key, if has_passed { (delivered, now) } else { (checkpoint, time) });
+        }
+        let delivery_time = if has_passed { time } else { Time::default() };
+        self.new_positions.push((key, ReadPosition { ack_time: now, delivery_time }));
+    }
+
+    /// Attributes the acks since the last call to the holders of their groups.
+    #[inline]
+    pub fn update_positions(&mut self, table: &MembershipTable, sink: &dyn EventSink) {
+        for (key, ReadPosition { ack_time, delivery_time }) in self.new_positions.drain(..) {
+            let Some(membership) = table.entries.get(key) else { continue };
+            let holder = sink.find_holder(&membership.name);
+            if !self.positions.contains_key(&holder) {
+                self.positions.retain(|other, _| other.is_none_or(|other| sink.is_subscribed(other)));
+            }
+            let position = self.positions.entry(holder).or_default();
+            *position = ReadPosition { ack_time, delivery_time: position.delivery_time.max(delivery_time) };
+        }
+    }
+
+    /// Returns when its holder has reached the first unacknowledged message of `membership`, or else that holder's last ack.
+    pub fn estimate_read_time(&self, sink: &dyn EventSink, membership: &Membership) -> Time {
+        let ReadPosition { ack_time, delivery_time } =
+            self.positions.get(&sink.find_holder(&membership.name)).copied().unwrap_or_default();
+        ack_time.min(membership.progress_time + (ack_time - delivery_time))
+    }
+}
