@@ -4,7 +4,7 @@ use crate::directory::Contents;
 use crate::{Delta, Directory};
 use listcast_wire::DirectoryVersion;
 use std::collections::BTreeMap;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, PoisonError, RwLock, Weak};
 
 /// The recent directory versions of one cluster. Of the directories attached to a cache, the first to apply a delta
 /// computes the result and the others share it, so many peers in one process need the memory and time of one.
@@ -16,6 +16,7 @@ pub struct DirectoryCache(Arc<RwLock<CacheState>>);
 struct CacheState {
     capacity: usize,
     entries: BTreeMap<DirectoryVersion, CacheEntry>,
+    partitions: BTreeMap<[u8; 4], Weak<RwLock<CacheState>>>,
 }
 
 struct CacheEntry {
@@ -28,7 +29,17 @@ impl DirectoryCache {
     /// Creates a cache that retains the newest `capacity` versions. A peer further behind computes its own copies
     /// until it reaches a retained version.
     pub fn new(capacity: usize) -> Self {
-        Self(Arc::new(RwLock::new(CacheState { capacity, entries: BTreeMap::new() })))
+        Self(Arc::new(RwLock::new(CacheState { capacity, entries: BTreeMap::new(), partitions: BTreeMap::new() })))
+    }
+
+    /// Returns the separate cache of the peers whose secret has `secret_fingerprint`. It lasts while one of them uses it.
+    pub fn open_partition(&self, secret_fingerprint: [u8; 4]) -> Self {
+        let mut state = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        state.partitions.retain(|_, partition| partition.strong_count() > 0);
+        let existing = state.partitions.get(&secret_fingerprint).and_then(Weak::upgrade);
+        let partition = existing.map_or_else(|| Self::new(state.capacity), Self);
+        state.partitions.insert(secret_fingerprint, Arc::downgrade(&partition.0));
+        partition
     }
 
     /// Returns the newest retained version.

@@ -59,7 +59,7 @@ pub struct NodeOptions {
     /// When a node from [`crate::Node::start_on_thread`] uses further threads. Only tests and benchmarks change it.
     #[doc(hidden)]
     pub thread_mode: ThreadMode,
-    /// Give the same cache to all nodes of one cluster in one process, and they hold one directory between them.
+    /// Give the same cache to all nodes of one process, and those with the same secret hold one directory between them.
     pub directory_cache: Option<DirectoryCache>,
     /// What the node announces about its executable. Only a test of upgrades changes it.
     #[doc(hidden)]

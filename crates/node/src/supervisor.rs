@@ -162,6 +162,9 @@ impl Supervisor {
         instance.peer.set_multicast_source(self.multicast_source);
         self.lease.inspect(|&lease| instance.peer.set_lease(lease));
         if let Some(cache) = &self.directory_cache {
+            // A new node does not know the ID of its cluster, so only its secret excludes the directory of another one.
+            let secret = listcast_peer::ClusterSecret::from_bytes(&self.secrets.current);
+            let cache = cache.open_partition(secret.compute_fingerprint());
             instance.peer.set_directory_cache(cache.clone());
             let is_own =
                 |cluster_id| self.peer_options.expected_cluster_id.is_none_or(|expected| expected == cluster_id);

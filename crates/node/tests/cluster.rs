@@ -4,7 +4,7 @@ mod common;
 
 use common::{TestCluster, expect_messages, receive_message, run_with_timeout, send_messages, wait_for_counter};
 use listcast_directory::control::Refusal;
-use listcast_node::{ErrorCode, Event, Node, NodeOptions, Outcome, SubscribeOptions};
+use listcast_node::{DirectoryCache, ErrorCode, Event, Node, NodeOptions, Outcome, SubscribeOptions};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -274,6 +274,23 @@ async fn whole_cluster_restarts_from_its_disks() {
 }
 
 /// A crashed peer can refuse restored controllers only with a version that it has stored.
+#[tokio::test]
+async fn nodes_of_two_clusters_share_a_directory_cache() {
+    let (cache, mut clusters) = (DirectoryCache::new(64), [TestCluster::create(3, 2), TestCluster::create(3, 2)]);
+    for cluster in &mut clusters {
+        for index in 0..3 {
+            let options = NodeOptions { directory_cache: Some(cache.clone()), ..cluster.create_node_options(index) };
+            cluster.nodes.push(Node::start(options).await.unwrap());
+            run_with_timeout(cluster.nodes[index].wait_until_ready()).await.unwrap();
+        }
+        cluster.wait_until_replicated().await;
+    }
+    for cluster in &clusters {
+        send_messages(&cluster.nodes[2], &cluster.create_group("room").await, 1..=1).await;
+        cluster.abort_nodes().await;
+    }
+}
+
 #[tokio::test]
 async fn small_cluster_stores_every_version_of_its_directory() {
     let cluster = TestCluster::start(3).await;
