@@ -51,7 +51,7 @@ impl Seeds {
     where
         F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static,
     {
-        let mut lookups = JoinSet::from_iter(self.names.into_iter().map(|name| async move {
+        let mut lookups = JoinSet::from_iter(self.names.iter().cloned().map(|name| async move {
             resolve_name(name.clone(), self.local_address)
                 .await
                 .inspect_err(|error| tracing::warn!(seed = ?name, %error, "cannot resolve a seed"))
@@ -65,8 +65,13 @@ impl Seeds {
                 () = &mut timer, if !given.is_empty() || !self.remembered.is_empty() => break,
             }
         }
+        self.append_remembered(&given)
+    }
+
+    /// Returns the `given` addresses and then the remembered ones, without duplicates.
+    pub(crate) fn append_remembered(&self, given: &[SocketAddr]) -> ResolvedSeeds {
         let mut addresses = Vec::new();
-        for address in given.iter().copied().chain(self.remembered) {
+        for &address in given.iter().chain(&self.remembered) {
             if !addresses.contains(&address) {
                 addresses.push(address);
             }

@@ -107,8 +107,9 @@ impl EventLoop<'_> {
                 let current_address = self.supervisor.peer_options.advertised_address;
                 self.new_address = new_address
                     .filter(|&address| address != current_address && (has_lost_readiness || peer.may_be_unreachable()));
-                peer.set_seeds(resolved_seeds.addresses);
+                peer.set_seeds(resolved_seeds.addresses.clone());
                 peer.set_given_seed_count(resolved_seeds.given_count);
+                self.supervisor.set_seeds(resolved_seeds);
                 self.stop_core_thread();
                 self.supervisor.update_source_ip();
             }

@@ -125,7 +125,6 @@ pub(crate) struct Inbox {
     queue: Mutex<Queue>,
     /// Present while the peer's core has a thread of its own.
     core_waker: Mutex<Option<Waker>>,
-    stop_request: tokio::sync::Notify,
 }
 
 pub(crate) struct InboxState {
@@ -218,12 +217,6 @@ impl Inbox {
         let mut queue = self.queue.lock();
         queue.stop_mode = queue.stop_mode.max(Some(mode));
         self.wake_locked(&queue);
-        self.stop_request.notify_one();
-    }
-
-    /// Returns once a stop has been requested, for the time in which no event loop runs.
-    pub(crate) async fn wait_for_stop_request(&self) {
-        self.stop_request.notified().await;
     }
 
     pub(crate) fn is_stop_requested(&self) -> bool {

@@ -141,6 +141,11 @@ impl Supervisor {
         })
     }
 
+    /// Replaces the seeds of later peers.
+    pub(crate) fn set_seeds(&mut self, seeds: ResolvedSeeds) {
+        ResolvedSeeds { addresses: self.peer_options.seeds, given_count: self.given_seed_count } = seeds;
+    }
+
     /// Chooses the source address again, because the machine's addresses or the advertised one may have changed.
     pub(crate) fn update_source_ip(&mut self) {
         let advertised_address = self.peer_options.advertised_address;
@@ -268,10 +273,8 @@ impl Supervisor {
             }
             self.restart_count += 1;
             self.seeds.remembered = self.data_directory.read_peer_addresses();
-            ResolvedSeeds { addresses: self.peer_options.seeds, given_count: self.given_seed_count } = tokio::select! {
-                seeds = self.seeds.clone().resolve_for_start() => seeds,
-                () = self.inbox.wait_for_stop_request() => return Ok(()),
-            };
+            // No client is served between two peers, so only the next one resolves the names, in the background.
+            self.set_seeds(self.seeds.append_remembered(&self.peer_options.seeds[..self.given_seed_count]));
             self.peer_options.expected_cluster_id = self.peer_options.expected_cluster_id.or(cluster_id);
             self.peer_options.random_seed = generate_random_bytes()?;
             instance = self.open_peer().await?;
