@@ -33,3 +33,5 @@ A refusal needs the first request's group, which after a crash only the first sh
 
 Each makes correct clients pay with a sync or with their availability, for a client that breaks the protocol. The guarantees therefore promise the refusal only within a shard or a run of the node.
 tests/exactly_once/test_session_counters.py demands that refusal, and across two restarts that the second request takes effect at most once and gets its own answer.
+
+A tester (a model) showed it again on 0.5.0. In the test, 20 of 24 reused counters were executed. It is a known issue again, and `test_reused_counter_is_refused_for_another_shard_after_restart_of_its_node` is its expected failure. No new option was found.

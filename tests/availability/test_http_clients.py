@@ -6,13 +6,14 @@ import http.client
 import json
 import os
 import resource
+import select
 import socket
 import time
 from collections.abc import Callable
 
 import pytest
 
-from harness import TIMEOUT, Cluster, Node, Stream, require, wait_until
+from harness import TIMEOUT, Cluster, Node, Stream, drop_packets, heal_network, require, wait_until
 
 
 @pytest.fixture
@@ -80,6 +81,18 @@ def test_pipelined_requests_before_a_half_close_are_answered(node: Node) -> None
     assert get_last_sequence(node) == 5
 
 
+@pytest.mark.parametrize("wait_ms", [150, 600])
+def test_send_behind_a_slow_read_before_a_half_close_takes_effect(node: Node, wait_ms: int) -> None:
+    """The client's machine acknowledges the first response, which must not make the half-close look late."""
+    node.save_message("room")
+    slow_read = format_request(node, f"GET /v1/groups/room/receipts/1?wait_ms={wait_ms}", "")
+    with node.connect_socket(TIMEOUT) as connection:
+        connection.sendall(slow_read + format_request(node))
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.makefile("rb").read().count(b"HTTP/1.1 200 OK\r\n") == 2
+    assert get_last_sequence(node) == 2
+
+
 def test_wait_for_receipts_outlasts_a_half_close_but_not_a_close(node: Node) -> None:
     def count_descriptors() -> int:
         return len(os.listdir(f"/proc/{node.process.pid}/fd"))
@@ -117,6 +130,30 @@ def test_send_whose_client_has_given_up_does_not_follow_a_later_one(node: Node, 
                 sequence = stream.wait_for_answer(request_id)["sequence"]
                 time.sleep(0.2)
                 assert get_last_sequence(node) == sequence
+
+
+@pytest.mark.known_issue(1716, is_intermittent=True)
+def test_send_whose_client_gives_up_after_the_probe_does_not_follow_a_later_one(node: Node) -> None:
+    """The node's probes are lost, and its kernel repeats them while the node is paused."""
+    for _ in range(5):
+        with contextlib.closing(Stream(node)) as stream:
+            with node.connect_socket(TIMEOUT) as connection:
+                drop_packets(f"tcp dport {connection.getsockname()[1]} tcp flags & psh == psh")
+                connection.sendall(format_request(node), socket.MSG_MORE)
+                connection.shutdown(socket.SHUT_WR)
+                time.sleep(0.4)
+                node.pause_process()
+                heal_network()
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 3)
+                if not select.select([connection], [], [], 2)[0]:
+                    node.resume_process()
+                connection.recv(3)
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+            request_id = stream.start_call("send", group="room", payload="")
+            node.resume_process()
+            sequence = stream.wait_for_answer(request_id)["sequence"]
+        time.sleep(0.2)
+        assert get_last_sequence(node) == sequence
 
 
 @pytest.mark.parametrize("path", ["/healthz", "/livez", "/", "/v1/status", "/missing"])

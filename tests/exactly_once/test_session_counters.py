@@ -1,5 +1,7 @@
 """Another request under a used session counter never gets the first one's answer, and takes effect at most once."""
 
+import pytest
+
 from harness import Stream, encode_payload
 
 SESSION_COUNT = 24
@@ -30,3 +32,22 @@ def test_reused_counter_is_refused_or_takes_effect_once_after_restart_of_its_nod
             last_sequence = node.get_json(f"/v1/groups/{group}")["last_sequence"]
             assert (answer.get("code", answer.get("sequence")), last_sequence) in [("invalid_request", 0), (1, 1)]
     assert node.get_json("/v1/groups/room")["last_sequence"] == SESSION_COUNT
+
+
+@pytest.mark.known_issue(522)
+def test_reused_counter_is_refused_for_another_shard_after_restart_of_its_node(start_cluster):
+    (node,) = start_cluster(3, 1).member_nodes
+    stream, tags = Stream(node), {}
+    stream.require_result("create", group="room")
+    for group in (f"other-{index}" for index in range(SESSION_COUNT)):
+        stream.require_result("create", group=group)
+        tags[group] = {"id": stream.require_result("session")["session"], "counter": 1, "floor": 1, "retry": False}
+        stream.save_message("room", "first", session=tags[group])
+    node.stop_process()
+    node.start()
+    stream = Stream(node)
+    answers = [
+        stream.call_operation("send", group=group, payload=encode_payload("second"), session=tag | {"retry": True})
+        for group, tag in tags.items()
+    ]
+    assert [answer for answer in answers if answer["type"] == "result"] == []

@@ -86,18 +86,25 @@ impl ClientPresence {
         if flags.intersects(PollFlags::HUP | PollFlags::ERR) {
             return Presence::Gone;
         }
-        // A Unix socket reports a full close by itself.
-        let ages = flags.contains(PollFlags::RDHUP).then(|| measure_input_ages(&self.socket)).flatten();
-        let Some([data_age, ack_age, _]) = ages else { return Presence::Present };
-        // A TLS client announces its close with data, so the ages cannot show that it has waited.
-        let is_tls = matches!(self.lock_output().transport, Some(Transport::Tls(_)));
-        let input_end = if is_tls || data_age >= ack_age + MAX_INPUT_GAP { InputEnd::Late } else { InputEnd::Unprobed };
-        match (*self.lock_output().input_end.get_or_insert(input_end), count_unacknowledged_bytes(&self.socket)) {
+        let Some((input_end, ack_age)) = self.record_input_end(flags) else { return Presence::Present };
+        match (input_end, count_unacknowledged_bytes(&self.socket)) {
             (InputEnd::Late, _) => Presence::Gone,
             (_, None) => Presence::Present,
             (InputEnd::Probed, Some(0)) if ack_age < MAX_INPUT_GAP => Presence::Present,
             (InputEnd::Probed | InputEnd::Unprobed, Some(_)) => Presence::Unknown,
         }
+    }
+
+    /// Returns how the input has ended, and the age of the client's last segment. It must precede each write, because the
+    /// acknowledgment of that write replaces the kernel's timestamp of the end.
+    fn record_input_end(&self, flags: PollFlags) -> Option<(InputEnd, Duration)> {
+        // A Unix socket has no ages, and reports a full close by itself.
+        let [data_age, ack_age, _] = flags.contains(PollFlags::RDHUP).then(|| measure_input_ages(&self.socket))??;
+        let mut output = self.lock_output();
+        // A TLS client announces its close with data, so the ages cannot show that it has waited.
+        let is_tls = matches!(output.transport, Some(Transport::Tls(_)));
+        let input_end = if is_tls || data_age >= ack_age + MAX_INPUT_GAP { InputEnd::Late } else { InputEnd::Unprobed };
+        Some((*output.input_end.get_or_insert(input_end), ack_age))
     }
 
     /// Returns once [`Self::check_presence`] shows a close that has preceded this call.
@@ -118,6 +125,7 @@ impl ClientPresence {
                 return;
             }
             if flags.contains(PollFlags::RDHUP) && !has_written {
+                self.record_input_end(flags);
                 let byte_count = self.lock_output().early_byte_count + 1;
                 has_written = self.write_prefix(byte_count);
             }
@@ -206,6 +214,7 @@ impl AsyncWrite for ProbedSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.presence.record_input_end(self.presence.poll_flags());
         let mut output = self.presence.lock_output();
         (output.write_time, output.is_unflushed) = (output.is_recent().then(Instant::now), true);
         let omitted_count = output.early_byte_count.min(slices.iter().map(|slice| slice.len()).sum());
