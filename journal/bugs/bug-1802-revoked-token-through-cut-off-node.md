@@ -5,4 +5,4 @@
 - **Fix:** A call names its token, and the primary refuses it if its directory has removed that token. A primary whose directory precedes the token trusts the node. Cancelling the node's waiting calls was no option, because they reach a primary before the directory reaches the node.
 - **Test:** tests/access_control/test_team_tokens.py.
 - **Cost:** Protocol version 6, and 2 to 10 bytes in each call of a team token.
-- **Not covered:** An ack without an answer, which travels in the peer's reports, and a transient send, which the node refuses once it is cut off.
+- **Not covered:** Acks and transient sends, which are no calls (1813), and a node that was cut off since before the activation.

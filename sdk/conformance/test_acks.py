@@ -223,16 +223,17 @@ def test_ack_passes_no_message_that_only_an_earlier_cursor_has_skipped(environme
     assert environment.get_cursor() == sequence
 
 
-def test_rewind_holds_back_an_ack_before_its_first_message_is_read(environment):
+@pytest.mark.parametrize(("prefix", "expected_cursor"), [("", 0), ("other-", 9)])
+def test_rewind_holds_back_an_ack_before_its_first_message_is_read(environment, prefix, expected_cursor):
     client, group = environment.connect_member(), environment.group
     send_messages(client, group, 10)
     client.call("subscribe", cursors={group: 8})
     assert receive_sequences(client, 1) == [9]
     client.call("unsubscribe")
-    client.call("subscribe", cursors={group: 0})
+    client.call("subscribe", **{"prefix": prefix} if prefix else {"cursors": {group: 0}})
     ack_messages(client, 0)
     client.call("close")
-    assert environment.get_cursor() == 0
+    assert environment.get_cursor() == expected_cursor
 
 
 def test_cursor_counts_only_once_the_next_message_is_acknowledged(environment):
@@ -384,11 +385,14 @@ def test_shared_group_moves_after_the_ack_of_its_joined_or_of_a_later_message(en
     second.call("subscribe", shared=True)
     first.call("unsubscribe")
     send_messages(first, environment.group, 1)
+    received = second.start_call("receive", count=1)
+    time.sleep(0.5)
+    assert not received.done(), "the group has moved while its `joined` was unprocessed"
     if message_count:
         first.call("ack", group=environment.group, sequence=message_count)
     else:
         ack_messages(first, 0)
-    assert second.start_call("receive", count=1).result(45)["result"][0].get("sequence") == message_count + 1
+    assert received.result(45)["result"][0].get("sequence") == message_count + 1
 
 
 def test_orderly_stop_of_the_node_saves_the_acks_of_shared_workers(environment):

@@ -1,10 +1,13 @@
 """A command that ends early says what has taken effect, and a blocked output does not keep it running."""
 
+import fcntl
+import os
 import re
 import signal
 import subprocess
+import time
 
-from harness import wait_until
+from harness import poll_until, require, wait_until
 
 GROUP = "room"
 
@@ -52,3 +55,25 @@ def test_tail_stops_while_its_output_is_blocked(start_cluster):
     process.stdout.read(1)
     process.terminate()
     assert process.wait(30) == 0
+
+
+def test_send_stops_while_its_output_is_blocked(start_cluster):
+    """The signal arrives while the lines in flight wait for the node."""
+    cluster = start_cluster(3, 1)
+    (member,) = cluster.member_nodes
+    member.create_group(GROUP, [member])
+    read_descriptor, write_descriptor = os.pipe()
+    fcntl.fcntl(write_descriptor, fcntl.F_SETPIPE_SZ, 4096)
+    command = member.build_command("send", GROUP, "--lines")
+    process = cluster.start_process(command, stdin=subprocess.PIPE, stdout=write_descriptor, bufsize=0)
+    process.stdin.write(b"line\n")
+    require(os.read(read_descriptor, 100), "the first line is not saved")
+
+    member.pause_process()
+    process.stdin.write(b"line\n" * 400)
+    time.sleep(0.5)
+    process.terminate()
+    time.sleep(0.5)
+    member.resume_process()
+
+    assert poll_until(lambda: process.poll() is not None, 20), "the command still runs 20 s after SIGTERM"

@@ -9,7 +9,7 @@ pub fn isolate_panics<F: Future>(future: F) -> impl Future<Output = F::Output> {
     CONNECTION.scope((), future)
 }
 
-/// Returns whether the calling code runs within [`isolate_panics`].
+/// Returns whether the calling code runs within [`isolate_panics`], or handles its panics as errors.
 pub fn is_panic_isolated() -> bool {
-    CONNECTION.try_with(|()| ()).is_ok()
+    CONNECTION.try_with(|()| ()).is_ok() || listcast_storage::is_panic_caught()
 }

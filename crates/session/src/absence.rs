@@ -224,10 +224,14 @@ impl Sessions {
     #[cold]
     pub(crate) fn ack_absence_notice(&mut self, peer: &mut Peer, id: CallerId) {
         let AbsenceDeliveries { notice_number, unacknowledged, early_acks } = &mut self.absence_deliveries;
-        match unacknowledged.iter().position(|next| next.caller == id).and_then(|index| unacknowledged.remove(index)) {
-            Some(delivery) if delivery.notice_number == *notice_number => self.confirm_prefix(peer, delivery.prefix),
-            Some(_) => {}
-            None => push_bounded(early_acks, id),
+        let index = unacknowledged.iter().position(|next| next.caller == id);
+        let Some(delivery) = index.and_then(|index| unacknowledged.remove(index)) else {
+            return push_bounded(early_acks, id);
+        };
+        // The client may have discarded this event unread, and acknowledge that of its later subscription.
+        let is_ambiguous = unacknowledged.iter().any(|next| next.caller == id && next.prefix != delivery.prefix);
+        if delivery.notice_number == *notice_number && !is_ambiguous {
+            self.confirm_prefix(peer, delivery.prefix);
         }
     }
 

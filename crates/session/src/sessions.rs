@@ -9,7 +9,7 @@ use listcast_frames::{Command, MAX_FLUSH_GROUP_COUNT, Reply, refuse_invalid};
 use listcast_group::{ABSENCE_ACK_GROUP, ErrorCode, EventId, GroupName, Operation, OperationError, Request, Sequence};
 use listcast_peer::{Notice, Peer};
 use listcast_wire::Time;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -74,6 +74,8 @@ pub struct Sessions {
     last_token: u64,
     /// The pending flushes that cover more groups than their callers may know of, so their errors must name none.
     restricted_flushes: FxHashSet<u64>,
+    /// The pending acks that exceed the head which the member knows. They count once they have succeeded.
+    unverified_acks: FxHashMap<u64, (GroupName, Sequence, EventId)>,
     flush_results: VecDeque<(u64, Result<Reply, OperationError>)>,
     queries: VecDeque<(u64, Command)>,
 }
@@ -163,6 +165,9 @@ impl Sessions {
         let (token, acknowledged_group) = (self.allocate_token(), ack.map(|_| request.group.clone()));
         peer.submit_request(now, token, request);
         if let Some((group, (sequence, event_id))) = acknowledged_group.zip(ack) {
+            if peer.is_beyond_head(&group, sequence) {
+                self.unverified_acks.insert(token, (group.clone(), sequence, event_id));
+            }
             self.observe_ack(peer, &group, sequence, event_id);
         }
         Ok(Progress::Pending(token))
@@ -291,6 +296,11 @@ impl Sessions {
     #[inline]
     pub fn poll_completion(&mut self, peer: &mut Peer) -> Option<(u64, Result<Reply, OperationError>)> {
         let completion = peer.poll_completion().map(|(token, result)| (token, result.map(Reply::Response)));
+        if let Some((token, result)) = completion.as_ref().filter(|_| !self.unverified_acks.is_empty())
+            && let Some((group, sequence, event_id)) = self.unverified_acks.remove(token).filter(|_| result.is_ok())
+        {
+            self.observe_ack(peer, &group, sequence, event_id);
+        }
         completion.or_else(|| self.flush_results.pop_front())
     }
 

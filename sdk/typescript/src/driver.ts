@@ -131,7 +131,7 @@ export class Driver {
 
   async startSubscription(
     cursors: Iterable<[string, number]>,
-    fields: { takeover?: boolean; shared?: boolean },
+    fields: { prefix?: string; takeover?: boolean; shared?: boolean },
   ): Promise<Inbox> {
     if (this.#refusal) throw this.#refusal;
     if (this.#inbox !== undefined && this.#inbox.error === undefined) {
@@ -143,7 +143,8 @@ export class Driver {
     }
     this.#acks.forgetCursors(false);
     for (const [group, cursor] of cursors) this.#acks.getProgress(group).cursor = cursor;
-    for (const progress of this.#acks.groups.values()) progress.applyRewind();
+    for (const [group, progress] of this.#acks.groups)
+      if (group.startsWith(fields.prefix ?? "")) progress.applyRewind();
     const inbox = new Inbox(++this.#lastId, fields, this.limits, this.#acks);
     this.#inbox = inbox;
     this.scheduleFlush();

@@ -102,7 +102,12 @@ async fn send_lines(
     let (mut saved_prefix_count, mut is_input_open, mut stop_signal) = (0, true, StopSignal::install()?);
     loop {
         let is_idle = lines.is_empty() || (failure.is_some() && sends.is_empty());
-        if is_output_open && !text.is_empty() && (is_idle || text.len() >= OUTPUT_BUFFER_BYTES) {
+        // After a signal, only the error names the saved lines, because the output may block.
+        if is_output_open
+            && !stop_signal.is_received()
+            && !text.is_empty()
+            && (is_idle || text.len() >= OUTPUT_BUFFER_BYTES)
+        {
             // A blocking write would stop the client's task, which runs on this thread.
             let write = async { stdout.write_all(&std::mem::take(&mut text)).await.and(stdout.flush().await) };
             let result = tokio::select! {
@@ -123,6 +128,8 @@ async fn send_lines(
             biased;
             () = stop_signal.wait(), if is_input_open && failure.is_none() => failure = Some(anyhow!(STOP_MESSAGE)),
             line = lines.recv(), if is_input_open && has_room => match line.transpose().context("cannot read the input") {
+                // The signal may also have ended the producer, in the middle of a line.
+                _ if stop_signal.is_received() => failure = Some(anyhow!(STOP_MESSAGE)),
                 Ok(None) => is_input_open = false,
                 Ok(Some(line)) => {
                     line_count += 1;
@@ -155,7 +162,10 @@ async fn send_lines(
             else => break,
         }
     }
-    let Some(mut error) = failure else { return Ok(()) };
+    let has_unprinted_results = !text.is_empty() && stop_signal.is_received();
+    let Some(mut error) = failure.or_else(|| has_unprinted_results.then(|| anyhow!(STOP_MESSAGE))) else {
+        return Ok(());
+    };
     let verb = if arguments.durable { "saved" } else { "multicast" };
     if saved_prefix_count > 0 {
         error = mark_partial_effect(error, format!("lines 1 to {saved_prefix_count} are {verb}"));

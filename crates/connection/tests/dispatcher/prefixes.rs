@@ -139,6 +139,17 @@ fn ack_of_long_absence_without_a_subscription_covers_only_its_own_prefix() {
 }
 
 #[test]
+fn one_ack_of_long_absence_after_subscriptions_of_two_prefixes_confirms_neither() {
+    let mut node = start_node();
+    node.peer.get_absence_state().raise_notice(node.now);
+    let client = node.subscribe(json!({"prefix": "a/"}));
+    client.write_command(json!({"op": "unsubscribe"}));
+    node.call(&client, json!({"op": "subscribe", "prefix": "b/"}));
+    client.write_command(create_ack("long_absence", 0));
+    assert_eq!(["a/", "b/"].map(|prefix| gets_long_absence(&mut node, prefix)), [true, true]);
+}
+
+#[test]
 fn each_long_absence_needs_its_own_ack() {
     for ack_count in [1, 2] {
         let mut node = start_node();

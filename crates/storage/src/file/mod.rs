@@ -18,7 +18,7 @@ mod version_1;
 
 pub use open::OpenError;
 pub use shared::StorageMonitor;
-pub use version_1::import_version_1;
+pub use version_1::{import_version_1, is_panic_caught};
 
 use crate::engine::{Command, Event};
 use crate::store::{Backend, Progress, Store, StoredRecord};

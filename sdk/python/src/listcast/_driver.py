@@ -146,8 +146,10 @@ class Driver:
         self._acks.forget_cursors(is_shared=False)
         for group, cursor in cursors.items():
             self._acks.groups[group].cursor = cursor
-        for progress in self._acks.groups.values():
-            progress.apply_rewind()
+        prefix = str(options.get("prefix", ""))
+        for group, progress in self._acks.groups.items():
+            if group.startswith(prefix):
+                progress.apply_rewind()
         self._inbox = inbox = Inbox(next(self._ids), options, self.limits, self._acks)
         self.schedule_flush()
         try:

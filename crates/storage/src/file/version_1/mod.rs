@@ -2,6 +2,8 @@
 
 mod reader;
 
+pub use reader::is_panic_caught;
+
 use super::directory::FileDirectory;
 use super::disk::{SystemDisk, follow_links, get_parent, remove_directory_if_present, sync_directory};
 use super::open::{move_aside, read_version};

@@ -6,6 +6,7 @@ use crate::directory::Directory;
 use crate::{RowVisitor, StorageError, Version1Storage};
 use bytes::{Buf, Bytes};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use std::cell::Cell;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -39,9 +40,21 @@ fn ensure(condition: bool, cause: &str) -> Result<(), ReadError> {
     if condition { Ok(()) } else { Err(ReadError::Damaged(cause.into())) }
 }
 
+thread_local! {
+    static IS_PANIC_CAUGHT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether a panic of the calling code would only mean that a storage of version 1 is damaged.
+pub fn is_panic_caught() -> bool {
+    IS_PANIC_CAUGHT.get()
+}
+
 /// redb may panic on a damaged page.
 fn catch_panic<T>(function: impl FnOnce() -> Result<T, ReadError>) -> Result<T, ReadError> {
-    catch_unwind(AssertUnwindSafe(function)).unwrap_or_else(|_| Err(ReadError::Damaged("redb panicked".into())))
+    let was_caught = IS_PANIC_CAUGHT.replace(true);
+    let result = catch_unwind(AssertUnwindSafe(function));
+    IS_PANIC_CAUGHT.set(was_caught);
+    result.unwrap_or_else(|_| Err(ReadError::Damaged("redb panicked".into())))
 }
 
 struct LogFile {
