@@ -103,7 +103,7 @@ async fn send_lines_names_the_saved_lines_if_its_output_is_closed() {
     drop(process.stdout.take());
     let output = await_in_time(process.wait_with_output()).await.unwrap();
     let last_sequence = &run_json(&cluster, &["group", "show", "room"]).await[0]["last_sequence"];
-    assert_failure(&output, 1, &format!("lines 1 to {last_sequence} are saved"));
+    assert_failure(&output, 4, &format!("lines 1 to {last_sequence} are saved"));
 }
 
 #[tokio::test]
