@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use listcast_group::{ErrorCode, Receipts, Response, Sequence};
 
 use super::index::HistoryIndex;
-use super::membership::{find_owed_range, get_first_sequence};
+use super::membership::{find_owed_range, get_first_sequence, get_last_sequence, is_before};
 use super::messages::GroupLog;
 use super::retention::{get_declared_sequence, get_group_retention};
 use super::skips::SkipFloors;
@@ -53,6 +53,24 @@ fn find_problem(
         .then(|| format!("{min_count} to {max_count} peers were owed the message"))
 }
 
+/// Returns whether the peer can have been decommissioned by `end` while it was owed `sequence` or a later message.
+fn may_have_missed_at_decommission(receiver: &Receiver, log: &GroupLog, end: Stamp, sequence: Sequence) -> bool {
+    let Some(&removal) = receiver.history.decommissions.get(&receiver.own.peer).filter(|removal| **removal < end)
+    else {
+        return false;
+    };
+    let saved_acks = receiver.own.iter_confirmed_acks().filter(|&(_, end, _)| end < removal);
+    let first_missed = saved_acks.map(|(.., acked)| acked + 1).fold(sequence, Sequence::max);
+    let is_send = |call: &&&Call| call.get_message().is_some() && !call.is_refused() && call.get_start() < end;
+    receiver.own.additions.iter().filter(|join| join.get_start() < end).any(|join| {
+        let leaves = receiver.own.removals.iter().filter(|leave| is_before(join, leave));
+        let last = leaves.filter_map(|leave| get_last_sequence(leave)).filter(|&last| last > 0).min();
+        let missed = first_missed.max(get_first_sequence(join).unwrap_or(0))..=last.unwrap_or(Sequence::MAX);
+        let mut sends = receiver.group_calls.iter().filter(is_send);
+        !missed.is_empty() && sends.any(|send| log.find_sequence(send).is_none_or(|known| missed.contains(&known)))
+    })
+}
+
 /// Returns whether, between `start` and `end`, `sequence` can be unsent, skipped, of a deleted group, or of a dropped
 /// membership.
 fn may_lack_receipts(
@@ -67,17 +85,13 @@ fn may_lack_receipts(
             && call.get_start() < end
             && get_first_sequence(call).is_none_or(|first| first > sequence)
     };
-    let is_decommissioned_member = |receiver: &Receiver| {
-        receiver.history.decommissions.get(&receiver.own.peer).is_some_and(|removal| *removal < end)
-            && receiver.own.additions.iter().any(|join| join.get_start() < end)
-    };
     // A skipped sequence names no known message, and the next known one is above a floor that is not below it.
     let next_known = log.messages.range(sequence..).next().map(|(&next, _)| next);
     log.get_last_known_sequence(start) < sequence
         || next_known.is_some_and(|next| floors.iter().any(|floor| (sequence..next).contains(&floor)))
         || calls.iter().any(is_successor)
         || receivers.values().any(|receiver| receiver.find_last_dropped(end.time) >= Some(sequence))
-        || receivers.values().any(is_decommissioned_member)
+        || receivers.values().any(|receiver| may_have_missed_at_decommission(receiver, log, end, sequence))
 }
 
 pub(super) fn check_receipts(
