@@ -180,7 +180,7 @@ impl Inbox {
             (fields.is_paused, fields.awaited_holder, fields.is_resumed) = (false, None, true)
         });
         if should_rewind {
-            self.table.entries[key].rewind(None);
+            self.read_progress.rewind_membership(&mut self.table.entries[key], None);
         }
         self.mark_changed(key);
     }

@@ -120,7 +120,8 @@ impl Inbox {
     /// Returns a group's idle time, and whether it continues that of earlier processes.
     pub(super) fn find_idleness(&self, now: Time, sink: &dyn EventSink, key: Key) -> (Option<Duration>, bool) {
         let (membership, is_ignored) = (&self.table.entries[key], self.is_ignored(key));
-        let read_time = is_ignored.then(|| self.read_progress.estimate_read_time(sink, membership));
+        let read_time =
+            is_ignored.then(|| self.read_progress.estimate_read_time(sink.find_holder(&membership.name), membership));
         let idle_duration = self.find_progress_time(key).max(read_time).map(|time| now - time);
         let blocked_duration = self.backpressure.get_idle_duration(now);
         if is_ignored || blocked_duration.is_zero() || !self.is_blocked() || membership.get_rare_fields().is_paused {

@@ -174,7 +174,7 @@ impl Inbox {
         self.table.reserve_entries(cursors.len().saturating_sub(self.table.entries.len()));
         for (group, cursor) in cursors {
             let key = self.table.find_or_insert_key(&group);
-            self.table.entries[key].rewind(Some(cursor));
+            self.read_progress.rewind_membership(&mut self.table.entries[key], Some(cursor));
             if !self.table.entries[key].is_changed {
                 self.unchecked_cursors.push_back(key);
             }
@@ -188,7 +188,7 @@ impl Inbox {
             // A value of a compact group may have been replaced since it arrived.
             self.buffers.discard_through(key, u64::MAX);
             self.fetches.cancel_fetch(key);
-            self.table.entries[key].rewind(None);
+            self.read_progress.rewind_membership(&mut self.table.entries[key], None);
             self.mark_changed(key);
         }
     }
@@ -201,12 +201,13 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.unchecked_cursors) = (subscriber, Default::default(), VecDeque::new());
-        (self.holders, self.backpressure.ack_time, self.read_progress) = Default::default();
+        (self.holders, self.backpressure.ack_time) = Default::default();
+        let read_progress = std::mem::take(&mut self.read_progress);
         self.buffers.discard_values();
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
-            membership.rewind(None);
+            read_progress.rewind_membership(membership, None);
             (membership.is_streaming, membership.blocked_queue, membership.is_changed) = (false, None, true);
             self.changed.push_back(key);
         }

@@ -56,10 +56,21 @@ impl ReadProgress {
         }
     }
 
-    /// Returns when its holder has reached the first unacknowledged message of `membership`, or else that holder's last ack.
-    pub fn estimate_read_time(&self, sink: &dyn EventSink, membership: &Membership) -> Time {
-        let ReadPosition { ack_time, delivery_time } =
-            self.positions.get(&sink.find_holder(&membership.name)).copied().unwrap_or_default();
-        ack_time.min(membership.progress_time + (ack_time - delivery_time))
+    /// Returns when `holder` has reached the first unacknowledged message of `membership`, or else its last ack. Without
+    /// a `holder`, any subscriber may have had that message, so the latest estimate counts.
+    pub fn estimate_read_time(&self, holder: Option<SubscriberId>, membership: &Membership) -> Time {
+        let positions = self.positions.iter().filter(|(other, _)| holder.is_none() || **other == holder);
+        let read_times = positions.map(|(_, &ReadPosition { ack_time, delivery_time })| {
+            ack_time.min(membership.progress_time + (ack_time - delivery_time))
+        });
+        read_times.fold(membership.progress_time, Time::max)
+    }
+
+    /// Rewinds `membership`, which keeps the progress of its wait in the buffers of its former holder.
+    pub fn rewind_membership(&self, membership: &mut Membership, cursor: Option<Sequence>) {
+        if membership.acknowledged.sequence < membership.delivered.sequence {
+            membership.progress_time = self.estimate_read_time(None, membership);
+        }
+        membership.rewind(cursor);
     }
 }

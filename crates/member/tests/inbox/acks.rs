@@ -212,6 +212,24 @@ fn delivered_message_is_ignored_only_once_its_holder_has_acknowledged_a_later_de
 }
 
 #[test]
+fn new_subscription_keeps_the_progress_of_the_wait_in_the_buffers_of_the_old_one() {
+    let mut harness = Harness::new();
+    for number in [0, 2] {
+        harness.set_status(number, 3, &[Interval::open(1, 1)]);
+    }
+    harness.push_statuses();
+    harness.read_events();
+    harness.advance_time(2 * RETENTION);
+    harness.ack(2, 1, 0);
+    harness.read_events();
+    harness.call_member(|member, _, _| member.unsubscribe(SUBSCRIBER));
+    harness.subscribe(None);
+    harness.read_events();
+    assert!(!request_report(&mut harness, SECOND).is_stalled(RETENTION_MILLIS));
+    assert!(request_report(&mut harness, RETENTION).is_stalled(RETENTION_MILLIS));
+}
+
+#[test]
 fn late_ack_is_confirmed_if_no_report_follows_and_a_prompt_one_is_not() {
     for kind in ["prompt", "polled", "gap"] {
         let mut harness = Harness::new();
