@@ -36,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     for step in steps.map(Some).chain([None; 10]) {
         harness.run_for(Duration::from_millis(20));
         while let Some((event_id, event)) =
-            connection.accepts_events().then(|| harness.peer.poll_device_event()).flatten()
+            (!connection.is_finished()).then(|| harness.peer.poll_device_event()).flatten()
         {
             assert_eq!(event_id, id);
             connection.handle_event(now, event);

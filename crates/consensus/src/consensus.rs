@@ -47,7 +47,7 @@ pub struct LocalView {
     pub version: u64,
     /// The addresses of the members in that state.
     pub member_addresses: Vec<SocketAddr>,
-    /// The number of peers in that state, all of which may turn to the leader after a recovery.
+    /// The number of live peers in that state, all of which may turn to the leader after a recovery.
     pub peer_count: usize,
 }
 

@@ -136,7 +136,7 @@ impl Controller {
             cluster_id: self.options.expected_cluster_id.or(directory.map(Directory::cluster_id)),
             final_id: directory.and_then(Directory::final_id),
             version: directory.map_or(0, Directory::version),
-            peer_count: directory.map_or(0, Directory::peer_count),
+            peer_count: directory.map_or(0, Directory::live_peer_count),
             member_addresses: directory.map(list_addresses).unwrap_or_default(),
         });
     }

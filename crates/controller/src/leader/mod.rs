@@ -187,7 +187,7 @@ impl Leader {
         match endpoint {
             Some(endpoint) => self.roll_call.confirm_process(endpoint),
             None => (self.draft.directory.find_live_endpoint(&sender.peer_id).into_iter())
-                .for_each(|predecessor| self.roll_call.record_successor(now, predecessor)),
+                .for_each(|predecessor| self.roll_call.record_successor(now, predecessor, &self.shards)),
         }
         let answering_peer = endpoint.and_then(|endpoint| match request {
             ToController::Alive { .. } => Some(endpoint),
@@ -246,7 +246,9 @@ impl Leader {
                 }
             }
             (ToController::Suspect { endpoints, answer_delay }, Some(reporter)) => {
-                for suspect in endpoints.into_iter().filter(|&suspect| !self.roll_call.expects_successor(now, suspect))
+                for suspect in endpoints
+                    .into_iter()
+                    .filter(|&suspect| !self.roll_call.expects_successor(now, suspect, &self.shards))
                 {
                     self.detector.add_suspicion(now, &self.draft.directory, reporter, suspect, answer_delay);
                 }

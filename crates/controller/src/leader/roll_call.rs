@@ -34,6 +34,8 @@ pub(super) struct RollCall {
     next_round_time: Time,
     /// When a successor of an unconfirmed process last asked for admission.
     restart_time: Option<Time>,
+    /// The same, of a process with a role in a shard.
+    replica_restart_time: Option<Time>,
 }
 
 impl RollCall {
@@ -54,15 +56,21 @@ impl RollCall {
     }
 
     /// Records that a new process of the peer that `predecessor` belongs to has sent a request.
-    pub fn record_successor(&mut self, now: Time, predecessor: Endpoint) {
+    pub fn record_successor(&mut self, now: Time, predecessor: Endpoint, shards: &ShardTable) {
         if self.unconfirmed.contains(&predecessor) {
             self.restart_time = Some(now);
+            if shards.loads.is_named(predecessor.index) {
+                self.replica_restart_time = Some(now);
+            }
         }
     }
 
     /// Returns whether `suspect` is probably about to be replaced. Its investigation would only delay the admissions.
-    pub fn expects_successor(&self, now: Time, suspect: Endpoint) -> bool {
-        self.restart_time.is_some_and(|time| now - time < RESTART_TIMEOUT) && self.unconfirmed.contains(&suspect)
+    /// A shard waits for its replica, so that is expected only while other replicas return.
+    pub fn expects_successor(&self, now: Time, suspect: Endpoint, shards: &ShardTable) -> bool {
+        let restart_time =
+            if shards.loads.is_named(suspect.index) { self.replica_restart_time } else { self.restart_time };
+        restart_time.is_some_and(|time| now - time < RESTART_TIMEOUT) && self.unconfirmed.contains(&suspect)
     }
 
     pub fn send_pings(&mut self, now: Time, directory: &Directory, shards: &ShardTable, outputs: &mut OutputQueue) {
