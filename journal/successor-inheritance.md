@@ -18,6 +18,10 @@ All options were compared by reading, and only the chosen ones were built.
 | How a home returns | Repeat its proposal | Only one prefix is fenced at a time, a refused one shifts the ranges of the rest, and each needs all shards, which may wait for this admission |
 | | Replace the homes at any time | It would hide or drop groups that were created in the successor |
 | | **Replace them until the first shard has been activated** | A replica with such a group has had that directory, and its admission precedes its shard's activation |
+| Whose homes count | Those of any peer | Built first. A member's hid the groups of older disk copies ([1431](bugs/bug-1431-member-home-hides-groups.md)) |
+| | **Those of a storage peer** | Its logs are as late as its directory |
+| How a forgotten kick stays so | Store the merged revision | A peer with one more change would still repeat it |
+| | **Store the time of each forgotten kick** | Up to 16,384 users |
 | A revoked peer with roles | Revoke it at once | Its restored disk may have the only copy of a shard |
 | | **Store the revocation until the checks of `peer revoke` pass** | |
 
@@ -25,7 +29,8 @@ A restore of a backup takes no activation and no homes. Its shards are not later
 
 ## Limits
 
-- Homes return only with protocol version 6. They do not if a shard of only outdated nodes serves before any peer that knows them has joined. The leader then logs an error.
+- Homes return only with protocol version 6. They do not if a shard of only outdated nodes serves before any storage peer that knows them has joined. The leader then logs an error.
+- One storage peer with a later disk among older copies brings its homes, even if it has no replica. They hide the groups that its history had deleted.
 - Peers of another history pass on no token or kick, also those of an earlier successor of the same backup.
 - A revoked token works until the first peer that knows of its revocation has joined.
 - The members of a cluster that has never had two controllers store no directory, and pass nothing on.

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import drop_packets, get_messages, heal_network, require, wait_until
+from harness import drop_packets, get_messages, heal_network, partition_nodes, require, wait_until
 
 GROUPS = [f"room-{index}" for index in range(40)]
 
@@ -98,9 +98,15 @@ def replace_backup(cluster):
     return node
 
 
-def test_forced_recovery_waits_for_newest_replica_that_is_cut_off_meanwhile(start_cluster):
-    """Both replicas are lost, and two earlier ones return. The newer one is cut off for 12 s during the command."""
-    cluster = start_cluster(9, 1, init_arguments=["--shards=1", "--replicas=2", "--write-quorum=2"])
+def wait_until_recoverable(cluster):
+    def is_recoverable():
+        return any(shard.get("recoverable_epoch") for shard in cluster.get_status().get("unavailable_shards", []))
+
+    wait_until(is_recoverable, "a blocked shard")
+
+
+def lose_current_replicas(cluster):
+    """Starts the older of two replaced replicas. Returns the saved messages and the newer one, which is stopped."""
     (member,) = cluster.member_nodes
     member.create_group("room", [member])
     saved = member.save_messages(["room"], 10, label="first")
@@ -109,11 +115,14 @@ def test_forced_recovery_waits_for_newest_replica_that_is_cut_off_meanwhile(star
     newer_node = replace_backup(cluster)
     cluster.kill_nodes(list_replicas(cluster))
     older_node.start()
+    wait_until_recoverable(cluster)
+    return saved, newer_node
 
-    def is_recoverable():
-        return any(shard.get("recoverable_epoch") for shard in cluster.get_status().get("unavailable_shards", []))
 
-    wait_until(is_recoverable, "the report of the older replica")
+def test_forced_recovery_waits_for_newest_replica_that_is_cut_off_meanwhile(start_cluster):
+    """Both replicas are lost, and two earlier ones return. The newer one is cut off for 12 s during the command."""
+    cluster = start_cluster(9, 1, init_arguments=["--shards=1", "--replicas=2", "--write-quorum=2"])
+    (member,), (saved, newer_node) = cluster.member_nodes, lose_current_replicas(cluster)
     newer_node.start()
     command = cluster.start_process(member.build_command("cluster", "recover", "--accept-data-loss"))
     time.sleep(2)
@@ -122,3 +131,80 @@ def test_forced_recovery_waits_for_newest_replica_that_is_cut_off_meanwhile(star
     heal_network()
     assert command.wait(90) == 0
     assert get_messages(member.receive_through(saved, 15)) == saved
+
+
+def test_forced_recovery_waits_for_awaited_replica_that_starts_and_is_cut_off_meanwhile(start_cluster):
+    cluster = start_cluster(9, 1, init_arguments=["--shards=1", "--replicas=2", "--write-quorum=2"])
+    (member,), (saved, newer_node) = cluster.member_nodes, lose_current_replicas(cluster)
+    newer_node.start()
+    time.sleep(2)
+    newer_node.kill_process()
+    wait_until(lambda: newer_node.peer_id in str(cluster.get_status()["unavailable_shards"]), "the awaited replica")
+    wait_until_recoverable(cluster)
+    command = cluster.start_process(member.build_command("cluster", "recover", "--accept-data-loss"))
+    time.sleep(1)
+    newer_node.start()
+    time.sleep(2)
+    drop_packets(f"meta l4proto udp ip saddr {newer_node.ip}")
+    time.sleep(14)
+    heal_network()
+    assert command.wait(90) == 0
+    assert get_messages(member.receive_through(saved, 15)) == saved
+
+
+def create_located_group(cluster, group):
+    """Creates `group`, and returns its primary and its two backups."""
+    metrics = {node: node.get_metrics() for node in cluster.nodes}
+    cluster.nodes[0].create_group(group, [], public=True, history_ms=3_600_000)
+    cluster.nodes[0].save_message(group)
+
+    def list_nodes(metric):
+        return [node for node in cluster.nodes if node.get_metric(metric) > metrics[node][metric]]
+
+    wait_until(lambda: len(list_nodes("shard_groups")) == 3 and list_nodes("shard_send_total"), "the replicas")
+    (primary,) = list_nodes("shard_send_total")
+    return primary, [node for node in list_nodes("shard_groups") if node is not primary]
+
+
+def choose_faults(cluster):
+    """Returns two nodes to lose, and a group without them with two of its replicas. Each pair starts with a primary."""
+    voter_ids = {controller["peer_id"] for controller in cluster.get_status()["controllers"]}
+    pairs = []
+    for index in range(40):
+        primary, backups = create_located_group(cluster, f"room-{index}")
+        new_pairs = [[primary, backup] for backup in backups]
+        for cut_nodes, lost_nodes in itertools.product(new_pairs, pairs):
+            voter_count = sum(node.peer_id in voter_ids for node in (*cut_nodes, *lost_nodes))
+            if not set(lost_nodes) & {primary, *backups} and 2 * voter_count < len(voter_ids):
+                return lost_nodes, f"room-{index}", cut_nodes
+        pairs += new_pairs
+    return require(False, "no two groups have suitable replicas")
+
+
+def test_forced_recovery_forces_no_shard_that_served_at_its_start(start_cluster):
+    """Two hosts are lost. Two others are cut off for 20 s, from 2 s after the command's start."""
+    cluster = start_cluster(9, init_arguments=["--replicas=3", "--write-quorum=2", "--shards=12"])
+    lost_nodes, group, cut_nodes = choose_faults(cluster)
+    other_nodes = [node for node in cluster.nodes if node not in (*lost_nodes, *cut_nodes)]
+    node = other_nodes[0]
+    cluster.kill_nodes(lost_nodes)
+
+    def list_outages():
+        return node.get_field("unavailable_shards", "/v1/cluster") or []
+
+    wait_until(lambda: any(outage.get("recoverable_epoch") for outage in list_outages()), "a blocked shard", 20)
+    time.sleep(5)
+    first_sequence = node.save_message(group)
+    command = cluster.start_process(node.build_command("cluster", "recover", "--accept-data-loss"))
+    time.sleep(2)
+    partition_nodes(cut_nodes, other_nodes)
+    status, answer = cut_nodes[0].send_message(group, "cut off", timeout_ms=2000)
+    time.sleep(20)
+    heal_network()
+    exit_code = command.wait(90)
+    wait_until(lambda: all(other.is_ready() for other in cut_nodes), "the return of the cut-off nodes")
+    cluster.wait_until_settled()
+
+    payloads = list(node.read_retained_messages([group]).values())
+    assert status != 200 or b"cut off" in payloads, f"{answer} is lost, and the command exited with {exit_code}"
+    assert node.save_message(group) <= first_sequence + 2, f"{group} was forced, with the exit code {exit_code}"

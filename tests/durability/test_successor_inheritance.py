@@ -1,14 +1,25 @@
 """A successor that starts from an old controller log keeps what the peers that move to it know."""
 
+import os
 import shutil
 import time
 from urllib.parse import quote
 
 import pytest
 
-from harness import RELEASE_EXECUTABLE, poll_until, wait_until
+from harness import (
+    RELEASE_EXECUTABLE,
+    build_shim,
+    heal_network,
+    partition_nodes,
+    poll_until,
+    require,
+    set_disk_fault,
+    wait_until,
+)
 
 REVOKED_EXIT_CODE = 78
+OUTDATED_EXIT_CODE = 78
 
 
 def create_token(node):
@@ -120,3 +131,142 @@ def test_successor_repeats_the_revocation_of_a_replica(start_cluster):
     assert poll_until(lambda: not revoked_node.is_running(), 30), "the revoked peer runs in the successor"
     assert revoked_node.process.returncode == REVOKED_EXIT_CODE
     assert member.get_field("member_count", "/v1/groups/room") == 1
+
+
+def test_successor_from_images_keeps_groups_of_a_later_home_site(start_cluster):
+    """Only the member knows the home site, and it has the secret during the recovery."""
+    cluster = start_cluster(3, 1, init_arguments=["--shards=8"])
+    (member,), nodes = cluster.member_nodes, cluster.storage_nodes
+    groups = [f"team-{index}" for index in range(8)]
+    for group in groups:
+        nodes[0].create_group(group, [], history_ms=3_600_000)
+    saved = nodes[0].save_messages(groups, 3)
+    cluster.back_up_nodes(nodes)
+
+    for group in groups:
+        nodes[0].call_route("DELETE", f"/v1/groups/{group}")
+        nodes[0].send_http("POST", f"/v1/groups/{group}/purge", role="operator")
+    arguments = ["namespace", "create", "team-", "--site", nodes[0].get_field("site")]
+    nodes[0].run_command(*arguments)
+    wait_until(lambda: "team-" in member.run_command("namespace", "list"), "the namespace at the member")
+
+    cluster.stop_nodes(cluster.nodes)
+    for node in nodes:
+        node.restore_image()
+    nodes[0].create_successor_secret()
+    for node in cluster.nodes:
+        node.start_process()
+    time.sleep(2)
+    nodes[0].run_command("cluster", "recover", "--accept-data-loss")
+    for node in cluster.nodes:
+        node.wait_until_ready()
+    cluster.wait_until_settled()
+
+    statuses = [nodes[0].send_http("GET", f"/v1/groups/{group}")[0] for group in groups]
+    require(set(statuses) <= {200, 404}, f"a shard does not serve: {statuses}")
+    assert statuses == [200] * len(groups), nodes[0].run_command("namespace", "list")
+    assert nodes[0].read_retained_messages(groups) == saved
+
+
+def test_late_member_repeats_no_forgotten_kick(start_cluster):
+    """The controllers' leader restarts before the second member joins."""
+    cluster = start_cluster(3, 2, init_arguments=["--replicas=1"])
+    node, members, source = cluster.nodes[0], cluster.member_nodes, cluster.directory / "backups"
+    node.run_command("user", "kick", "alice")
+    node.run_command("cluster", "backup", source)
+    create_token(node)
+    wait_until(lambda: all("team-" in member.run_command("token", "list") for member in members), "the token")
+    cluster.stop_nodes(cluster.nodes)
+
+    cluster.secret_file.unlink()
+    restored_node = cluster.create_node()
+    restored_node.run_command("cluster", "restore", source, "--secret-file", cluster.secret_file)
+    restored_node.start()
+    for member in members:
+        member.seeds = [restored_node.address]
+    members[0].start()
+    restored_node.run_command("user", "forget", "alice")
+    require("alice" not in restored_node.run_command("user", "list"), "the kick is not forgotten")
+    cluster.restart_nodes([restored_node])
+    members[1].start()
+    assert "alice" not in restored_node.run_command("user", "list")
+
+
+def test_crash_right_after_a_deferred_revocation_needs_no_recovery(start_cluster):
+    """The revoked peer is one of three voters, and the others crash as soon as it knows."""
+    cluster = start_cluster(3, 1, init_arguments=["--shards=2"], environment=build_shim())
+    (member,), nodes = cluster.member_nodes, cluster.storage_nodes
+    *kept_nodes, revoked_node = nodes
+    cluster.back_up_nodes(nodes)
+    member.run_command("peer", "revoke", revoked_node.peer_id)
+    revoked_node.process.wait(30)
+    time.sleep(1)
+    cluster.stop_nodes(cluster.nodes)
+    for node in nodes:
+        node.restore_image()
+    nodes[0].create_successor_secret()
+    for node in nodes:
+        node.start_process()
+    time.sleep(2)
+    nodes[0].run_command("cluster", "recover", "--accept-data-loss")
+    for node in nodes:
+        node.wait_until_ready()
+    cluster.wait_until_settled()
+    wait_until(lambda: sum(item["is_voter"] for item in cluster.get_status()["controllers"]) == 3, "three voters")
+    time.sleep(2)
+
+    for node in kept_nodes:
+        set_disk_fault(node, "slow-write")
+    log_size = revoked_node.log_file.stat().st_size
+    member.start_process()
+    deadline = time.monotonic() + 30
+    with revoked_node.log_file.open("rb") as log:
+        while b"revoked" not in os.pread(log.fileno(), 1 << 16, log_size) and time.monotonic() < deadline:
+            time.sleep(0.0002)
+    cluster.kill_nodes(kept_nodes)
+    revoked_node.process.wait(10)
+    for node in kept_nodes:
+        set_disk_fault(node, "slow-write", False)
+    for node in kept_nodes:
+        node.start_process()
+    is_ready = poll_until(lambda: all(node.is_ready() for node in kept_nodes), 25)
+    assert is_ready, kept_nodes[0].try_command("status")[1]
+
+
+@pytest.mark.parametrize(
+    "kicked_users",
+    [("alice", "bob"), pytest.param(("alice",) * 3, marks=pytest.mark.known_issue(1436))],
+    ids=["distinct", "repeated"],
+)
+def test_member_that_missed_an_activation_revokes_no_token(start_cluster, find_release, kicked_users):
+    """The member of 0.4.0 is cut off during the activation of version 5, so its directory loses the token."""
+    cluster, previous = start_cluster(3, 1, executable=find_release("0.4.0")), find_release("0.5.0")
+    (member,), node, source = cluster.member_nodes, cluster.storage_nodes[0], cluster.directory / "backups"
+    partition_nodes([member], cluster.storage_nodes)
+    wait_until(lambda: node.get_field("live_peer_count") == 3, "the member to be marked down")
+    for storage_node in cluster.storage_nodes:
+        storage_node.stop_process()
+        storage_node.executable = previous
+        storage_node.start()
+        cluster.wait_until_settled()
+    node.run_command("cluster", "upgrade", "--activate")
+    token = create_token(node)
+    heal_network()
+    require(member.process.wait(90) == OUTDATED_EXIT_CODE, "the member has not exited as outdated")
+    member.executable = previous
+    member.start()
+    node.run_command("cluster", "backup", source)
+    for user in kicked_users:
+        node.run_command("user", "kick", user)
+    time.sleep(2)
+    cluster.stop_nodes(cluster.nodes)
+
+    cluster.secret_file.unlink()
+    cluster.set_executable(RELEASE_EXECUTABLE)
+    restored_node = cluster.create_node()
+    restored_node.run_command("cluster", "restore", source, "--secret-file", cluster.secret_file)
+    restored_node.start()
+    require(is_token_accepted(restored_node, token), "the backup lacks the token")
+    member.seeds = [restored_node.address]
+    member.start()
+    assert is_token_accepted(restored_node, token)

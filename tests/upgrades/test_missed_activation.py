@@ -87,4 +87,6 @@ def test_controller_that_missed_the_activation_starts_with_the_later_release(sta
     late_node.executable = RELEASE_EXECUTABLE
     late_node.start_process()
     poll_until(lambda: not late_node.is_running() or late_node.is_ready(), 60)
-    assert late_node.is_ready(), late_node.log_file.read_text().splitlines()[-1]
+    log = late_node.log_file.read_text()
+    assert late_node.is_ready(), log.splitlines()[-1]
+    assert "the controller's log is treated as empty" in log

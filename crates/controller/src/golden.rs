@@ -165,8 +165,13 @@ fn create_lines() -> Vec<Line> {
     let settings =
         ClusterSettings { initial_shard_count: 2, retention: Duration::from_secs(3600), ..ClusterSettings::default() };
     let mut state = State { directory: Directory::new([7; 16], settings), tables: Tables::default() };
-    state.tables.predecessor =
-        Some(crate::state::Predecessor { restored_version: 46, tenancy_revision: 47, is_backup: true });
+    state.tables.predecessor = Some(crate::state::Predecessor {
+        restored_version: 46,
+        tenancy_revision: 47,
+        is_backup: true,
+        last_kick_time_ms: 48,
+    });
+    state.tables.forgotten_kicks.insert("alice".parse().unwrap(), 49);
     let mut lines = vec![encode_snapshot(&state)];
     let mut apply_batch = |state: &mut State, batch: Batch| {
         lines.push(Line::new("command", &[&batch.encode_command()]));

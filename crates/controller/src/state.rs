@@ -5,7 +5,10 @@ use crate::lifecycle::{LifecycleUpdate, Lifecycles};
 use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{CommandError, HostNames, MAX_HOST_QUERY_PEERS, OperatorCommand};
-use listcast_directory::{AcceptedLoss, Assignment, Change, Delta, Directory, HostId, PeerRecord, ShardId, SiteId};
+use listcast_directory::{
+    AcceptedLoss, Assignment, Change, Delta, Directory, HostId, PeerRecord, ShardId, SiteId, Tenancy, TenancyChange,
+    UserName,
+};
 use listcast_wire::{
     DirectoryVersion, PeerId, PeerIndex, as_positional, decode, decode_stored, decode_tagged, encode_into,
     encode_tagged_into, is_tagged, take_decoded, take_tagged,
@@ -118,6 +121,9 @@ pub(crate) struct Tables {
     /// The peers that a predecessor has revoked, and whose disks the successor may still need.
     #[cbor(n(12), with = "as_positional", default)]
     pub deferred_revocations: Vec<PeerId>,
+    /// The time of each kick that a successor has forgotten, which it must not inherit again.
+    #[cbor(n(13), with = "as_positional", default)]
+    pub forgotten_kicks: BTreeMap<UserName, u64>,
 }
 
 /// The state from which a successor has started.
@@ -131,6 +137,9 @@ pub(crate) struct Predecessor {
     /// Whether it is that of a backup. No shard then has data that depends on a later directory.
     #[n(2)]
     pub is_backup: bool,
+    /// The time of its latest kick, or 0.
+    #[cbor(n(3), default)]
+    pub last_kick_time_ms: u64,
 }
 
 fn drain_oldest<T>(items: &mut Vec<T>, max_count: usize) -> std::vec::Drain<'_, T> {
@@ -227,6 +236,20 @@ impl State {
         self.tables.assignments.values().try_for_each(|assignment| validate_assignment(assignment))
     }
 
+    /// Must precede the application of `delta`. It records the first [`Tenancy::MAX_KICK_COUNT`] users.
+    fn record_forgotten_kicks(&mut self, delta: &Delta) {
+        let Tables { predecessor: Some(_), forgotten_kicks, .. } = &mut self.tables else { return };
+        for change in &delta.changes {
+            if let Change::Tenancy(change) = change
+                && let TenancyChange::ForgetKick(user) = **change
+                && let Some(&time_ms) = self.directory.tenancy().kicks().get(&user)
+                && (forgotten_kicks.len() < Tenancy::MAX_KICK_COUNT || forgotten_kicks.contains_key(&user))
+            {
+                forgotten_kicks.insert(user, time_ms);
+            }
+        }
+    }
+
     pub fn apply_batch(&mut self, batch: &Batch) -> Result<(), ConsensusError> {
         if batch.creates_storage_peers == Some(true) {
             self.create_storage_peers();
@@ -235,6 +258,7 @@ impl State {
         self.tables.deferred_revocations.extend(&batch.deferred_revocations);
         for delta in &batch.deltas {
             let skipped_count = delta.version.saturating_sub(self.directory.version() + 1);
+            self.record_forgotten_kicks(delta);
             self.directory.apply_delta(delta).map_err(ConsensusError::from_cause)?;
             self.track_lifecycles(delta);
             let tables = &mut self.tables;
@@ -311,7 +335,9 @@ impl StateMachine for State {
                 restored_version: self.directory.restored_version(),
                 tenancy_revision: self.directory.tenancy().revision(),
                 is_backup: false,
+                last_kick_time_ms: self.directory.tenancy().kicks().values().copied().max().unwrap_or_default(),
             });
+            self.tables.forgotten_kicks.clear();
         }
         let delta = match loss {
             Some(loss) => self.create_restore_delta(loss, generation_id),

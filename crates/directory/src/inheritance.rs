@@ -85,6 +85,22 @@ impl InheritedTenancy {
         revoked_ids.map(TenancyChange::RevokeToken).chain(kicks)
     }
 
+    /// Returns whether it differs from the tenancy of `shared_revision` in more changes than its revision has counted since.
+    /// Release 0.4.0 has then dropped its earlier changes, so an absent token need not be revoked. `shared_kick_time_ms` is
+    /// the time of the latest kick in that revision.
+    pub fn has_lost_changes(&self, successor: &Tenancy, shared_revision: u64, shared_kick_time_ms: u64) -> bool {
+        let (tokens, kicks) = (self.tenancy.tokens(), self.tenancy.kicks());
+        // One creation can remove many expired tokens.
+        let last_creation_ms = tokens.values().map(|token| token.created_at_ms).max().unwrap_or_default();
+        let shared_tokens = successor.tokens().range(..=shared_revision);
+        let absent_tokens =
+            shared_tokens.filter(|(id, token)| !tokens.contains_key(id) && !token.is_expired(last_creation_ms));
+        let change_count = absent_tokens.count()
+            + tokens.keys().filter(|&&id| id > shared_revision).count()
+            + kicks.values().filter(|&&time_ms| time_ms > shared_kick_time_ms).count();
+        change_count as u64 > self.tenancy.revision().saturating_sub(shared_revision)
+    }
+
     /// Returns the homes if they have more moves than those of `successor`, and it has room for their sites.
     pub fn find_later_homes(&self, successor: &Directory) -> Option<InheritedHomes> {
         let homes = self.tenancy.homes();
@@ -136,6 +152,10 @@ mod tests {
         change_tenancy(&mut predecessor, changes.into_iter().chain([kick_user("a", 4)]));
         let inherited = transmit_tenancy(&predecessor);
         assert_eq!(Vec::from_iter(inherited.iter_missing_changes(successor.tenancy(), 2)), changes);
+        assert!(!inherited.has_lost_changes(successor.tenancy(), 2, 0));
+        let mut damaged = Directory::new([0; 16], ClusterSettings::default());
+        change_tenancy(&mut damaged, ["a", "b", "c"].map(|user| kick_user(user, 7)));
+        assert!(transmit_tenancy(&damaged).has_lost_changes(successor.tenancy(), 2, 0));
         change_tenancy(&mut successor, changes);
         assert_eq!(inherited.iter_missing_changes(successor.tenancy(), 2).next(), None);
     }

@@ -35,8 +35,9 @@ fn read_wall_time() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// What a command has first seen of a shard that it may force. It gives up no peer that has run since then.
+/// What a command has first seen of a shard that it may force. It gives up no peer that has run since `directory`.
 struct FirstOutage {
+    /// A peer is removed from these once it has run and is down, so that its return does not end the wait for its log.
     awaited_peers: Vec<PeerId>,
     directory: Directory,
 }
@@ -47,7 +48,7 @@ impl FirstOutage {
     }
 
     /// Returns a peer that the later `outage` awaits although it was running. `directory` is the current one.
-    fn find_interrupted_peer(&self, outage: &UnavailableShard, directory: &Directory) -> Option<PeerId> {
+    fn find_interrupted_peer(&mut self, outage: &UnavailableShard, directory: &Directory) -> Option<PeerId> {
         let was_running = |peer_id: &PeerId| {
             let record = directory.find_index(peer_id).and_then(|index| directory.get_peer(index));
             // A successor lists the processes of its predecessor as live until it has probed them.
@@ -55,6 +56,7 @@ impl FirstOutage {
                 record.incarnation > self.directory.version() || self.directory.find_live_endpoint(peer_id).is_some()
             })
         };
+        self.awaited_peers.retain(|peer_id| directory.find_live_endpoint(peer_id).is_some() || !was_running(peer_id));
         outage.awaited_peers.iter().copied().filter(|peer_id| !self.awaited_peers.contains(peer_id)).find(was_running)
     }
 }
@@ -113,7 +115,7 @@ impl Node {
     pub async fn force_recovery(&self, shard: ShardId) -> Result<(), OperationError> {
         let first_directory = self.get_directory().await?;
         let (first_outage, outage, epoch) = wait_for_replaced_replicas(shard, || self.get_cluster_status()).await?;
-        let first_outage = FirstOutage::new(&first_outage, &first_directory);
+        let mut first_outage = FirstOutage::new(&first_outage, &first_directory);
         if let Some(peer_id) = first_outage.find_interrupted_peer(&outage, &self.get_directory().await?) {
             return Err(refuse_invalid(format!(
                 "shard {shard} now also waits for {peer_id}, which was running; repeat the command to give it up"
@@ -130,7 +132,7 @@ impl Node {
         let (mut has_accepted_loss, mut seen_summaries) = (false, Vec::new());
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
         let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
-        let mut first_outages = BTreeMap::new();
+        let (mut first_outages, mut start_directory, mut has_seen_outage) = (BTreeMap::new(), None, false);
         let mut discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
         loop {
             let status = self.get_cluster_status().await;
@@ -184,13 +186,19 @@ impl Node {
                 }
                 // No node is admitted during an outage.
                 if status.outage.is_some() {
-                    discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
+                    (discovery_deadline, has_seen_outage) = (Instant::now() + REPLICA_DISCOVERY_TIME, true);
+                } else if start_directory.is_none()
+                    // After an outage, ended processes are listed as live until each shard serves or is blocked.
+                    && (!has_seen_outage || status.unavailable_shards.iter().all(|next| next.recoverable_epoch.is_some()))
+                {
+                    start_directory = self.get_directory().await.ok();
                 }
                 let mut interrupted_shards = Vec::new();
                 for outage in status.unavailable_shards.iter().filter(|outage| outage.recoverable_epoch.is_some()) {
                     let Ok(directory) = self.get_directory().await else { break };
-                    let first =
-                        first_outages.entry(outage.shard).or_insert_with(|| FirstOutage::new(outage, &directory));
+                    let first = first_outages
+                        .entry(outage.shard)
+                        .or_insert_with(|| FirstOutage::new(outage, start_directory.as_ref().unwrap_or(&directory)));
                     interrupted_shards.extend(first.find_interrupted_peer(outage, &directory).map(|_| outage.shard));
                 }
                 for command in status.plan_recovery(accepts_data_loss, is_stable, read_wall_time()) {

@@ -1,7 +1,7 @@
 //! `listcast cluster backup` and `cluster restore` on the simulated cluster, and the check of each backup.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
@@ -17,7 +17,7 @@ use listcast_group::{ErrorCode, OperationError, Response};
 use listcast_holder::SegmentId;
 use listcast_peer::{ClusterSecret, audit_restored_shards};
 use listcast_storage::{CrashOutcome, MemoryStorage};
-use listcast_wire::{PeerId, Time};
+use listcast_wire::{DirectoryVersion, PeerId, Time};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::oneshot;
@@ -41,15 +41,21 @@ struct SimulatedSource {
     now: Cell<Time>,
     requests: RefCell<Vec<(ExportRequest, Reply)>>,
     sleeps: RefCell<Vec<(Time, oneshot::Sender<()>)>>,
+    /// Shared with [`Backups::restored_versions`].
+    restored_versions: Rc<RefCell<BTreeSet<DirectoryVersion>>>,
 }
 
 impl Source for SimulatedSource {
     async fn read_export(&self, request: ExportRequest) -> Result<ExportResponse, OperationError> {
         let (reply, result) = oneshot::channel();
         self.requests.borrow_mut().push((request, reply));
-        result
+        let response = result
             .await
-            .unwrap_or_else(|_| Err(OperationError::refused(ErrorCode::Unavailable, "the node does not answer")))
+            .unwrap_or_else(|_| Err(OperationError::refused(ErrorCode::Unavailable, "the node does not answer")))?;
+        if let ExportResponse::Describe(cluster) = &response {
+            self.restored_versions.borrow_mut().insert(cluster.restored_version);
+        }
+        Ok(response)
     }
 
     fn get_elapsed_time(&self) -> Duration {
@@ -80,6 +86,8 @@ struct RunningBackup {
 pub(crate) struct Backups {
     random: Random,
     store: Rc<MemoryStore>,
+    /// Identifies each history that a peer has described to a backup since `store` was empty.
+    restored_versions: Rc<RefCell<BTreeSet<DirectoryVersion>>>,
     running: Option<RunningBackup>,
     last_result: Option<BackupResult>,
     /// Whether a further backup starts some time after each.
@@ -93,7 +101,17 @@ impl Backups {
     pub fn new(seed: u64) -> Self {
         let (store, running, last_result, is_repeating, last_token, next_step_time, checked_count) = Default::default();
         let random = Random::seed_from_u64(seed.rotate_left(17));
-        Self { random, store, running, last_result, is_repeating, last_token, next_step_time, checked_count }
+        Self {
+            random,
+            store,
+            restored_versions: Rc::default(),
+            running,
+            last_result,
+            is_repeating,
+            last_token,
+            next_step_time,
+            checked_count,
+        }
     }
 }
 
@@ -124,7 +142,8 @@ impl Simulation {
     /// destination.
     pub fn start_backup(&mut self, peer: PeerNumber, bytes_per_second: Option<u64>) {
         tracing::info!(peer, bytes_per_second, "starting a backup");
-        let (source, store) = (Rc::<SimulatedSource>::default(), self.backups.store.clone());
+        let (restored_versions, store) = (self.backups.restored_versions.clone(), self.backups.store.clone());
+        let source = Rc::new(SimulatedSource { restored_versions, ..SimulatedSource::default() });
         let options = BackupOptions {
             wall_time: self.get_wall_time(),
             bytes_per_second,
@@ -134,8 +153,11 @@ impl Simulation {
         let (command_source, may_have_forked) = (source.clone(), self.may_fork_history());
         let command = Box::pin(async move {
             match run_backup_command(&command_source, &store, options).await {
-                Err(BackupError::OtherHistory(_)) if may_have_forked => {
+                Err(BackupError::OtherHistory(_))
+                    if may_have_forked && command_source.restored_versions.borrow().len() > 1 =>
+                {
                     store.files.take();
+                    command_source.restored_versions.take();
                     run_backup_command(&command_source, &store, options).await
                 }
                 result => result,

@@ -126,7 +126,8 @@ pub async fn start_archive(archive: &Path, base_port: u16) -> (LocalCluster, imp
         ..create_options(PEER_COUNT as u8)
     };
     let cluster = LocalCluster::start(options).await.unwrap();
-    assert_no_storage_was_discarded(&cluster);
+    let release = archive.file_name().and_then(|name| name.to_str()?.get(.."0.0.0".len())).unwrap();
+    assert_no_storage_was_discarded(&cluster, release);
     (cluster, (directory, old_sockets))
 }
 
@@ -157,14 +158,20 @@ async fn every_conversion_of_a_backup_gives_the_same_cluster_id() {
 }
 
 /// The other replicas would hide that one node could not read its files.
-fn assert_no_storage_was_discarded(cluster: &LocalCluster) {
+fn assert_no_storage_was_discarded(cluster: &LocalCluster, release: &str) {
+    let expected_versions: &[u8] = match release {
+        "0.1.0" | "0.2.0" | "0.3.0" => &[4, 6],
+        "0.4.0" => &[4],
+        "0.5.0" => &[5],
+        _ => panic!("release {release} has no expected manifest version"),
+    };
     for index in 0..PEER_COUNT {
         let log = fs::read_to_string(cluster.get_log_file(index)).unwrap();
         assert!(!log.contains("damaged"), "{log}");
         // A manifest starts with its format version, by which the earlier release refuses the storage.
         // It is raised soon after the activation, which a cluster from before 0.4.0 makes by itself.
         let version = fs::read(cluster.get_data_directory(index).join("shards/manifest-0")).unwrap()[0];
-        assert!(matches!(version, 4..=6), "the manifest has version {version}");
+        assert!(expected_versions.contains(&version), "the manifest of release {release} has version {version}");
     }
 }
 

@@ -4,7 +4,9 @@
 use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::state::{Predecessor, State, find_peer};
 use listcast_directory::control::{FromController, Sender, ToController};
-use listcast_directory::{Change, DeltaError, InheritedDirectory, InheritedTenancy, ProtocolVersion, Release, Removal};
+use listcast_directory::{
+    Change, DeltaError, InheritedDirectory, InheritedTenancy, ProtocolVersion, Release, Removal, TenancyChange,
+};
 use listcast_wire::PeerId;
 
 /// The limit on the hashes of lists that a leader remembers. A forgotten list is only sent again.
@@ -25,7 +27,7 @@ impl Leader {
         {
             let is_own_cluster = request.expected_cluster_id.is_none_or(|id| id == self.draft.directory.cluster_id());
             if let Some(inherited) = request.inherited_directory.take().filter(|_| is_own_cluster) {
-                match self.merge_directory(state, &inherited)? {
+                match self.merge_directory(state, &inherited, request.is_storage)? {
                     MergeProgress::Complete => {}
                     MergeProgress::NeedsTenancy => {
                         self.request_removals(sender, request.nonce);
@@ -64,7 +66,12 @@ impl Leader {
     }
 
     /// Plans one batch of what `inherited` has and this cluster lacks. It ignores another history, such as a rehearsal's.
-    fn merge_directory(&mut self, state: &State, inherited: &InheritedDirectory) -> Result<MergeProgress, DeltaError> {
+    fn merge_directory(
+        &mut self,
+        state: &State,
+        inherited: &InheritedDirectory,
+        is_storage: bool,
+    ) -> Result<MergeProgress, DeltaError> {
         let is_same_history = |predecessor: &Predecessor| predecessor.restored_version == inherited.restored_version;
         let Some(predecessor) = state.tables.predecessor.filter(is_same_history) else {
             return Ok(MergeProgress::Complete);
@@ -73,16 +80,25 @@ impl Leader {
             self.draft.apply_changes()?;
             return Ok(MergeProgress::NeedsNextBatch);
         }
-        if inherited.tenancy_revision <= predecessor.tenancy_revision.max(self.inherited_tenancy_revision) {
+        // Only a storage peer's disk shows that the shards' logs are as late as its homes, which would hide older groups.
+        let includes_homes = is_storage && !predecessor.is_backup;
+        let merged_revision =
+            if includes_homes { self.inherited_homes_revision } else { self.inherited_tenancy_revision };
+        if inherited.tenancy_revision <= predecessor.tenancy_revision.max(merged_revision) {
             return Ok(MergeProgress::Complete);
         }
         let Some(tenancy) = &inherited.tenancy else { return Ok(MergeProgress::NeedsTenancy) };
-        self.plan_inherited_tenancy(predecessor, tenancy);
+        if !(includes_homes && self.plan_inherited_homes(tenancy)) {
+            self.plan_inherited_tenancy(state, predecessor, tenancy, inherited.active_version);
+        }
         if !self.draft.changes.is_empty() {
             self.draft.apply_changes()?;
             return Ok(MergeProgress::NeedsNextBatch);
         }
-        self.inherited_tenancy_revision = inherited.tenancy_revision;
+        self.inherited_tenancy_revision = self.inherited_tenancy_revision.max(inherited.tenancy_revision);
+        if includes_homes {
+            self.inherited_homes_revision = inherited.tenancy_revision;
+        }
         Ok(MergeProgress::Complete)
     }
 
@@ -108,21 +124,46 @@ impl Leader {
         !outdated.is_empty() || self.activate_version(version).is_ok()
     }
 
-    fn plan_inherited_tenancy(&mut self, predecessor: Predecessor, inherited: &InheritedTenancy) {
+    /// Returns whether it has added a change.
+    fn plan_inherited_homes(&mut self, inherited: &InheritedTenancy) -> bool {
         let directory = &self.draft.directory;
-        if !directory.is_version_5_active() {
-            return;
-        }
-        if let Some(homes) = inherited.find_later_homes(directory).filter(|_| !predecessor.is_backup) {
+        if let Some(homes) = inherited.find_later_homes(directory) {
             // A shard that has served may have new groups with those prefixes, which a move would hide.
             let mut members = self.shards.assignments.values().flat_map(|assignment| assignment.get_members());
             let has_served = members.any(|member| member.incarnation > directory.restored_version());
             if directory.is_version_6_active() && !has_served {
-                return self.draft.changes.push(Change::InheritHomes(homes.into()));
+                self.draft.changes.push(Change::InheritHomes(homes.into()));
+                return true;
             }
             tracing::error!("the predecessor has later namespaces with a site; repeat their `namespace create`");
         }
-        let changes = inherited.iter_missing_changes(directory.tenancy(), predecessor.tenancy_revision);
+        false
+    }
+
+    /// `active_version` is that of the directory that has `inherited`.
+    fn plan_inherited_tenancy(
+        &mut self,
+        state: &State,
+        predecessor: Predecessor,
+        inherited: &InheritedTenancy,
+        active_version: ProtocolVersion,
+    ) {
+        let directory = &self.draft.directory;
+        if !directory.is_version_5_active() {
+            return;
+        }
+        let Predecessor { tenancy_revision, last_kick_time_ms, .. } = predecessor;
+        // The activation of version 6 replaces each directory that has lost its tenancy.
+        let is_damaged =
+            active_version < 6 && inherited.has_lost_changes(directory.tenancy(), tenancy_revision, last_kick_time_ms);
+        let is_needed = |change: &TenancyChange| match change {
+            // The committed directory still has a kick that this batch forgets.
+            TenancyChange::KickUser(user, time_ms) => {
+                state.tables.forgotten_kicks.get(user).max(state.directory.tenancy().kicks().get(user)) < Some(time_ms)
+            }
+            _ => !is_damaged,
+        };
+        let changes = inherited.iter_missing_changes(directory.tenancy(), tenancy_revision).filter(is_needed);
         self.draft.changes.extend(changes.take(MAX_BATCH_ITEM_COUNT).map(|change| Change::Tenancy(change.into())));
     }
 
@@ -134,6 +175,10 @@ impl Leader {
                 && index.is_none_or(|index| self.check_quorums_without(index, voters).is_ok())
                 && self.check_expired_peer(state, peer_id)
             {
+                if self.dismiss_needed_voter(peer_id, voters).is_err() {
+                    self.deferred.clear_retry_time(&peer_id);
+                    break;
+                }
                 self.record_holder_removal(peer_id);
                 self.roster.remove_peer(&mut self.draft, peer_id, Change::Revoke { peer_id });
                 self.draft.apply_changes()?;

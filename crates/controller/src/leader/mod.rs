@@ -112,6 +112,8 @@ pub(crate) struct Leader {
     inherited_hashes: rustc_hash::FxHashSet<u64>,
     /// The highest revision of a predecessor's tenancy that this leader has merged.
     inherited_tenancy_revision: u64,
+    /// The highest one that it has merged together with its homes.
+    inherited_homes_revision: u64,
     /// The processes that are draining for good, as far as they have told this leader.
     draining_peers: BTreeSet<Endpoint>,
     /// The voters that cannot vote, as of this batch. The directory shows one whose disk has failed as up.
@@ -166,6 +168,7 @@ impl Leader {
             inheriting_admissions: VecDeque::new(),
             inherited_hashes: Default::default(),
             inherited_tenancy_revision: 0,
+            inherited_homes_revision: 0,
             draining_peers: BTreeSet::new(),
             failed_voters: Vec::new(),
             next_roster_time: now,

@@ -62,6 +62,11 @@ impl DeferredCommands {
         self.deadline.is_none()
     }
 
+    /// Lets the next question name `peer_id` again, so that it is answered before the dismissal of that voter ends.
+    pub fn clear_retry_time(&mut self, peer_id: &PeerId) {
+        self.expired_peers.retry_times.remove(peer_id);
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         (!self.is_empty()).then_some(self.next_ping_time)
     }
