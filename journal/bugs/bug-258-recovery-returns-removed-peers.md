@@ -26,3 +26,7 @@ A controller log that is replaced just before a crash passes nothing on.
 **Cost.** One comparison per call. At the upgrade, each shard of a cluster that has ever removed a peer scans its groups once before it serves.
 
 **Test.** `forced_shard_repeats_its_undone_removals_and_keeps_a_later_join` and `successor_repeats_the_removals_that_a_later_disk_knows_of` in testing/sim/tests/scripted/successors.rs, and tests/access_control/test_removed_peers.py.
+
+**A holder of sealed segments** without another role was revoked at once. A tester, a model, noticed by reading that `repeat_removal` skips `check_sealed_segments`. On real nodes, a successor that lacked one further disk then lost 256 of 4,000 messages.
+The revocation of each storage peer is now deferred if any shard has sealed segments, so such a peer can run in the successor until the primaries have answered. `test_successor_revokes_no_holder_of_a_last_copy_before_its_repair` in tests/durability/test_sealed_segments.py shows it.
+The same case with a decommission lost nothing in one run, because that peer may join again.

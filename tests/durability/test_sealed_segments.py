@@ -1,6 +1,7 @@
 """A shard's backlog is sealed into segments, which other hosts hold, repair, serve and delete."""
 
 import collections
+import itertools
 import shutil
 import subprocess
 import time
@@ -227,3 +228,38 @@ def test_copies_move_off_a_disk_that_fails_reads_and_accepts_writes(start_cluste
     require(poll_until(lambda: holder.get_metric("holder_damage_total"), 90), "no damage is found")
     is_repaired = poll_until(lambda: count_copies(healthy_nodes) == dict.fromkeys(segments, 5), 90, 1)
     assert is_repaired, count_copies(healthy_nodes)
+
+
+def test_successor_revokes_no_holder_of_a_last_copy_before_its_repair(start_cluster):
+    """The holder is revoked after the disks were copied. The other copy of one of its segments is lost."""
+    arguments = ["--shards=1", "--seal-size=4MiB", "--segment-copies=2", "--replicas=3", "--write-quorum=2"]
+    cluster = start_cluster(12, 2, init_arguments=arguments)
+    saved, member, nodes = seal_backlog(cluster), cluster.member_nodes[1], cluster.storage_nodes
+    cluster.back_up_nodes(nodes)
+    controller_ids = {controller["peer_id"] for controller in cluster.get_status()["controllers"]}
+    copy_counts = count_copies(nodes)
+    pairs = (
+        (first, second)
+        for first, second in itertools.permutations(find_holders(cluster), 2)
+        if first.peer_id not in controller_ids
+        and any(count == 2 == copy_counts[segment] for segment, count in count_copies([first, second]).items())
+    )
+    pair = next(pairs, None)
+    require(pair is not None, "no segment has suitable holders")
+    revoked_node, lost_node = pair
+    member.run_command("peer", "revoke", revoked_node.peer_id)
+    revoked_node.process.wait(30)
+    cluster.stop_nodes(cluster.nodes)
+    cluster.nodes.remove(lost_node)
+    for node in cluster.storage_nodes:
+        node.restore_image()
+    member.create_successor_secret()
+    for node in cluster.nodes:
+        node.start_process()
+    time.sleep(2)
+    next(node for node in cluster.storage_nodes if node is not revoked_node).run_command(
+        "cluster", "recover", "--accept-data-loss"
+    )
+    member.wait_until_ready()
+    assert len(get_messages(member.receive_through(saved, 30))) == len(saved)
+    assert poll_until(lambda: not revoked_node.is_running(), 60), "the revoked peer runs in the successor"

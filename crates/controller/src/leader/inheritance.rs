@@ -213,7 +213,11 @@ impl Leader {
         }
         // The restored disk of a peer that was removed after the backup may have the only copy of a shard.
         let has_role = |index| self.shards.loads.is_named(index) || directory.controllers().contains(&index);
-        if directory.find_index(&peer_id).is_some_and(has_role) {
+        // It may also have the only copy of a sealed segment. A decommissioned peer can return with that.
+        let may_hold_segments = matches!(removal, Removal::Revocation(_))
+            && find_peer(directory, &peer_id).is_some_and(|(_, record)| record.is_storage)
+            && self.shards.iter_sealed_shards().next().is_some();
+        if may_hold_segments || directory.find_index(&peer_id).is_some_and(has_role) {
             tracing::warn!(%peer_id, ?removal, "the predecessor has removed a peer that has roles here");
             let deferred = &mut self.draft.batch.deferred_revocations;
             let is_deferred = state.tables.deferred_revocations.contains(&peer_id) || deferred.contains(&peer_id);
