@@ -233,12 +233,7 @@ def test_crash_right_after_a_deferred_revocation_needs_no_recovery(start_cluster
     assert is_ready, kept_nodes[0].try_command("status")[1]
 
 
-@pytest.mark.parametrize(
-    "kicked_users",
-    [("alice", "bob"), pytest.param(("alice",) * 3, marks=pytest.mark.known_issue(1436))],
-    ids=["distinct", "repeated"],
-)
-def test_member_that_missed_an_activation_revokes_no_token(start_cluster, find_release, kicked_users):
+def assert_damaged_directory_revokes_no_token(start_cluster, find_release, kicked_users):
     """The member of 0.4.0 is cut off during the activation of version 5, so its directory loses the token."""
     cluster, previous = start_cluster(3, 1, executable=find_release("0.4.0")), find_release("0.5.0")
     (member,), node, source = cluster.member_nodes, cluster.storage_nodes[0], cluster.directory / "backups"
@@ -270,3 +265,12 @@ def test_member_that_missed_an_activation_revokes_no_token(start_cluster, find_r
     member.seeds = [restored_node.address]
     member.start()
     assert is_token_accepted(restored_node, token)
+
+
+def test_member_that_missed_an_activation_revokes_no_token(start_cluster, find_release):
+    assert_damaged_directory_revokes_no_token(start_cluster, find_release, ["alice", "bob"])
+
+
+@pytest.mark.known_issue(1436)
+def test_member_that_missed_an_activation_revokes_no_token_after_repeated_kicks(start_cluster, find_release):
+    assert_damaged_directory_revokes_no_token(start_cluster, find_release, ["alice"] * 3)
