@@ -98,17 +98,35 @@ def test_open_identifier_of_an_earlier_process_closes_only_one_connection(edges)
     assert list_payloads(edges[0]) == ["first", "second"]
 
 
+def publish_at_qos_2(publisher, topic, payloads):
+    for start in range(0, len(payloads), 100):
+        batch = list(enumerate(payloads[start : start + 100], 1))
+        publisher.send_packets(*(encode_publish(topic, payload, 2, packet_id) for packet_id, payload in batch))
+        publisher.receive_through(PacketType.PUBREC, len(batch))
+        publisher.send_packets(*(encode_ack(PacketType.PUBREL, packet_id) for packet_id, _ in batch))
+        publisher.receive_through(PacketType.PUBCOMP, len(batch))
+
+
+@pytest.mark.known_issue(1542, is_intermittent=True)
+def test_open_deliveries_of_other_groups_end_no_session(edges):
+    window, groups = 1024, [f"jobs-{index}" for index in range(8)]
+    client, publisher = RawClient(edges[0], "device"), RawClient(edges[0], "publisher")
+    client.subscribe_filters(*groups, qos=2)
+    client.disconnect()
+    for group in reversed(groups):
+        publish_at_qos_2(publisher, group, ["job"] * window)
+        client = RawClient(edges[0], "device", receive_maximum=window)
+        for _ in range(window):
+            assert client.receive_packet().type == PacketType.PUBLISH
+        client.close()
+
+
 def test_open_deliveries_of_two_lost_connections_end_no_session(edges):
     window, payloads = 1024, [str(number) for number in range(3000)]
     client, publisher = RawClient(edges[0], "device"), RawClient(edges[0], "publisher")
     client.subscribe_filters("jobs", qos=2)
     client.disconnect()
-    for start in range(0, len(payloads), 100):
-        batch = enumerate(payloads[start : start + 100], 1)
-        publisher.send_packets(*(encode_publish("jobs", payload, 2, packet_id) for packet_id, payload in batch))
-        publisher.receive_through(PacketType.PUBREC, 100)
-        publisher.send_packets(*(encode_ack(PacketType.PUBREL, packet_id) for packet_id in range(1, 101)))
-        publisher.receive_through(PacketType.PUBCOMP, 100)
+    publish_at_qos_2(publisher, "jobs", payloads)
     client = RawClient(edges[0], "device", receive_maximum=window)
     packets = client.receive_through(PacketType.PUBLISH, window, sends_acks=False)
     client.send_packets(*(encode_ack(PacketType.PUBREC, packet.packet_id) for packet in packets))
@@ -131,6 +149,30 @@ def test_packet_that_crosses_a_lost_connack_confirms_no_session(edges):
     client.close()
     heal_network()
     assert not RawClient(edges[0], "phone").is_session_present
+
+
+@pytest.mark.known_issue(1544)
+def test_connack_that_only_a_proxy_has_received_confirms_no_session(edges):
+    """The socket stands for a proxy: its TCP acknowledges the CONNACK, which no client reads."""
+    client = RawClient(edges[0], "phone", waits_for_connack=False)
+    client.socket.recv(1, socket.MSG_PEEK)
+    client.send_packets(encode_publish("log", "online"))
+    wait_until(lambda: list_payloads(edges[0]), "the publication")
+    client.close()
+    assert not RawClient(edges[0], "phone").is_session_present
+
+
+@pytest.mark.known_issue(1540, is_intermittent=True)
+def test_connection_that_closes_right_behind_its_packets_displaces_no_later_one(edges):
+    edges[1].pause_process()
+    with socket.create_connection((edges[1].ip, MQTT_PORT)) as abandoned:
+        abandoned.sendall(CLEAN_CONNECT + encode_publish("other", "reading") + DISCONNECT)
+    client = RawClient(edges[0], "sensor", is_clean=True)
+    client.subscribe_filters("log")
+    edges[1].resume_process()
+    time.sleep(1)
+    edges[0].save_message("log", "current")
+    assert client.receive_packet().type == PacketType.PUBLISH
 
 
 def encode_frame(opcode, payload=b""):

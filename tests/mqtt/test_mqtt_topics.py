@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import Stream, poll_until, require
+from harness import Stream, poll_until, require, wait_until
 from harness.mqtt import MqttClient, add_edge
 from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_publish, encode_subscribe, encode_unsubscribe
 
@@ -57,6 +57,29 @@ def test_retained_value_follows_the_backlog_of_an_ended_filter(edge):
     assert first_payloads + client.receive_payloads(len(payloads) - len(messages)) == payloads
 
 
+@pytest.mark.parametrize("is_repeated_subscribe", [False, True])
+def test_value_behind_a_backlog_survives_a_reconnect(edge, is_repeated_subscribe):
+    edge.create_group("home", [])
+    publish_values(edge, [("home/config", "value")])
+    client = RawClient(edge, "subscriber")
+    client.subscribe_filters("home")
+    if is_repeated_subscribe:
+        client.subscribe_filters("home/config")
+        assert client.receive_payloads(1) == ["value"]
+    edge.save_messages(["home"], 300)
+    client.send_packets(encode_subscribe(["home/config"]))
+    client.receive_through(PacketType.SUBACK, sends_acks=False)
+    client.disconnect()
+    edge.save_message("home", "last")
+    client = RawClient(edge, "subscriber")
+    assert client.receive_payloads(301)[-1] == "value"
+    assert client.receive_payloads(1) == ["last"]
+    wait_until(lambda: min(edge.get_cursors("home").values()) >= 301, "the ack of the backlog")
+    client.disconnect()
+    edge.save_message("home", "next")
+    assert RawClient(edge, "subscriber").receive_payloads(1) in (["last"], ["next"])
+
+
 def test_deleted_value_that_waits_for_the_window_is_not_delivered(edge):
     payloads = [f"{number:03}" for number in range(1, 201)]
     edge.create_group("room", [])
@@ -71,6 +94,35 @@ def test_deleted_value_that_waits_for_the_window_is_not_delivered(edge):
     time.sleep(1)
     client.send_packets(*(encode_ack(PacketType.PUBACK, message.packet_id) for message in others))
     assert client.receive_payloads(70) == payloads[129:149] + payloads[150:]
+
+
+@pytest.mark.known_issue(1312, is_intermittent=True)
+def test_deleted_value_within_the_window_is_not_delivered(edge):
+    edge.create_group("room", [])
+    # The earlier values exceed the buffers of both sockets.
+    values = [(f"room/{number:03}", "." * 200_000) for number in range(100)]
+    publish_values(edge, [*values, ("room/100", "deleted"), ("room/101", "kept")])
+    client = RawClient(edge, "subscriber")
+    client.subscribe_filters("room/#")
+    time.sleep(2)
+    Stream(edge).require_result("delete_message", group="room", sequence=101)
+    time.sleep(1)
+    assert client.receive_payloads(101)[-1] == "kept"
+
+
+@pytest.mark.known_issue(1547)
+def test_later_value_replaces_none_that_an_ended_filter_is_owed(edge):
+    edge.create_group("config", [edge], compact=True)
+    client = RawClient(edge, "subscriber")
+    client.subscribe_filters("config/mode", "config/end")
+    edge.call_route("POST", "/v1/groups/config/messages?key=mode", "owed")
+    client.send_packets(encode_unsubscribe("config/mode"))
+    client.receive_through(PacketType.UNSUBACK, sends_acks=False)
+    client.disconnect()
+    edge.call_route("POST", "/v1/groups/config/messages?key=mode", "later")
+    edge.call_route("POST", "/v1/groups/config/messages?key=end", "end")
+    # An edge that has not cached the first value.
+    assert RawClient(add_edge(edge.cluster, "--mqtt-anonymous"), "subscriber").receive_payloads(1) == ["owed"]
 
 
 @pytest.mark.known_issue(1529)

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness import SetupError
-from harness.mqtt import add_edge
+from harness.mqtt import Issuer, MqttClient, add_edge
 from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_packet, encode_publish, encode_subscribe
 
 RETENTION_S = 4
@@ -15,9 +15,9 @@ RETENTION_S = 4
 class DegradedCluster:
     """Has one copy of each shard, and a storage node that is down."""
 
-    def __init__(self, start_cluster, **settings):
+    def __init__(self, start_cluster, edge_arguments=("--mqtt-anonymous",), **settings):
         cluster, groups = start_cluster(3, init_arguments=["--replicas=1"]), [f"room-{index}" for index in range(30)]
-        self.edges = [add_edge(cluster, "--mqtt-anonymous", is_storage=False) for _ in range(2)]
+        self.edges = [add_edge(cluster, *edge_arguments, is_storage=False) for _ in range(2)]
         for group in groups:
             self.edges[0].create_group(group, [], **settings)
         self.stopped_node = next(node for node in cluster.storage_nodes if node is not cluster.find_leader())
@@ -48,6 +48,36 @@ def test_disconnect_behind_a_waiting_request_discards_the_will(start_cluster, is
     client.close()
     RawClient(cluster.edges[1], client_id).disconnect()
     assert cluster.edges[0].read_retained_messages([cluster.available_group]) == {}
+
+
+@pytest.mark.known_issue(1546)
+def test_disconnect_behind_a_full_request_queue_discards_the_will(start_cluster):
+    cluster = DegradedCluster(start_cluster, history_ms=3_600_000)
+    client_id, client = cluster.connect_client(will=(cluster.available_group, "offline"))
+    publications = [encode_publish(cluster.unavailable_group, "reading")] * 300
+    client.send_packets(*publications, encode_packet(PacketType.DISCONNECT))
+    client.close()
+    RawClient(cluster.edges[1], client_id).disconnect()
+    assert cluster.edges[0].read_retained_messages([cluster.available_group]) == {}
+
+
+def test_revocation_of_an_ended_filter_ignores_the_shard_of_its_group(start_cluster, tmp_path):
+    issuer = Issuer(tmp_path / "keys.json")
+    cluster = DegradedCluster(start_cluster, ("--mqtt-jwks", issuer.key_file))
+    edge, group = cluster.edges[0], cluster.unavailable_group
+    users = (f"user-{index}" for index in range(30))
+    user = next(user for user in users if MqttClient(edge, "phone", issuer.create_token(user)).code == 0)
+    cluster.stopped_node.start()
+    edge.save_message(group, "before the subscribe")
+    client = MqttClient(edge, "phone", issuer.create_token(user))
+    client.paho.manual_ack_set(True)
+    assert client.subscribe(group) == 1
+    edge.save_message(group, "unacknowledged")
+    client.receive_message()
+    client.unsubscribe(group)
+    client.disconnect()
+    cluster.stopped_node.kill_process()
+    assert MqttClient(edge, "phone", issuer.create_token(user, subscribe=[cluster.available_group])).code == 0
 
 
 def test_backlog_does_not_expire_while_acks_wait_behind_a_subscribe(start_cluster):

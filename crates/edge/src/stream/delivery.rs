@@ -23,6 +23,7 @@ impl Stream {
     /// Takes the answer to the stream's attach.
     pub fn handle_attachment(&mut self, status: GroupStatus) {
         (self.attach_id, self.status) = (None, None);
+        self.drop_passed_values(status.acknowledged.sequence);
         self.adopt_status(status);
     }
 
@@ -37,10 +38,23 @@ impl Stream {
         let outdated_sequence =
             status.deletions.find_outdated_sequence(self.status.as_ref().map(|known| &known.deletions));
         self.outdated_sequence = self.outdated_sequence.max(outdated_sequence);
-        for sequence in [&mut self.delivered, &mut self.acknowledged, &mut self.saved] {
-            *sequence = status.acknowledged.sequence.max(*sequence);
-        }
+        let cursor = status.acknowledged.sequence;
         self.status = Some(status.into());
+        // The group moves the cursor past a membership that it drops, but the device is owed the gap.
+        let cursor = self.find_dropped_range().map_or(cursor, |(first, _)| cursor.min(first.saturating_sub(1)));
+        for sequence in [&mut self.delivered, &mut self.acknowledged, &mut self.saved] {
+            *sequence = cursor.max(*sequence);
+        }
+    }
+
+    /// Returns the first and the last sequence of the incomplete filters whose memberships the status lacks, if all of them
+    /// have ended. A group drops a suspended membership several retention periods after its messages have expired.
+    fn find_dropped_range(&self) -> Option<(Sequence, Sequence)> {
+        let filters = self.get_filters().iter().filter(|filter| !self.is_complete(filter));
+        let ranges = filters.filter_map(|filter| Some((filter.first_sequence, filter.get_last_sequence()?)));
+        let dropped_ranges = ranges.filter(|&(first, _)| self.find_interval(first).is_none());
+        let range = dropped_ranges.reduce(|(first, last), next| (first.min(next.0), last.max(next.1)));
+        range.filter(|&(_, last)| last < Sequence::MAX)
     }
 
     pub(super) fn wait_for_window(&mut self, link: &mut Link) {
@@ -135,7 +149,14 @@ impl Stream {
             (self.unacknowledged_count == 0).then_some((after, Some(Delivery::Removed { last_sequence })))
         };
         let (first_sequence, _) = self.iter_open_ranges().min()?;
-        let Some(interval) = self.find_interval(first_sequence) else { return create_removal(None) };
+        let Some(interval) = self.find_interval(first_sequence) else {
+            return match self.find_dropped_range() {
+                None => create_removal(None),
+                Some(_) if after >= limit => None,
+                Some(_) if after + 1 < first_sequence => Some((limit.min(first_sequence - 1), None)),
+                Some((_, last_sequence)) => create_gap(limit.min(last_sequence), GapReason::Expired),
+            };
+        };
         if after >= limit {
             return None;
         }

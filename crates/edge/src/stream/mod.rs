@@ -98,6 +98,7 @@ impl Stream {
 
     /// Takes the group's entry from the claimed record.
     pub fn load_filters(&mut self, filters: Vec<Filter>) {
+        self.value_reads = ValueRead::list_inherited(&filters);
         self.filters = Some(filters);
     }
 
@@ -142,9 +143,11 @@ impl Stream {
         self.delivered
     }
 
-    /// Returns the cursor, unless the shard has confirmed it.
+    /// Returns the cursor, unless the shard has confirmed it. A complete filter leaves the record first, because an ack
+    /// can end its membership, which a later owner would take for a dropped one.
     pub fn find_unsaved_cursor(&self) -> Option<Sequence> {
-        (self.acknowledged > self.saved && self.find_last_sequence().is_some()).then_some(self.acknowledged)
+        (self.acknowledged > self.saved && self.find_last_sequence().is_some() && !self.has_complete_filter())
+            .then_some(self.acknowledged)
     }
 
     pub fn mark_saved(&mut self, sequence: Sequence) {
@@ -223,7 +226,7 @@ impl Stream {
         }
         if self.has_complete_filter() {
             self.replace_filters(link, |_| true, None);
-        } else if !self.is_suspended && self.can_suspend(link) && !self.is_subscribing() {
+        } else if !self.is_suspended && self.can_suspend(link) && self.is_suspension_next(link) {
             self.call_group(link, StreamCall::Suspend, DeviceAction::Suspend);
         } else if self.is_removal_unstored() && link.is_serving {
             // The filters are still those of the ended membership, so no change can start.
@@ -265,7 +268,8 @@ impl Stream {
                 if !self.changes.is_empty() && link.context.directory.is_version_6_active() =>
             {
                 let end = Some(FilterEnd::Removed(last_sequence));
-                let notice = Filter { pattern: String::new(), options: 0, first_sequence: 1, end };
+                let notice =
+                    Filter { pattern: String::new(), options: 0, first_sequence: 1, end, value_boundary: None };
                 self.replace_filters(link, |_| false, Some(notice));
             }
             (Removal::None, Some(last_sequence)) if link.is_serving => {
@@ -294,6 +298,9 @@ impl Stream {
                     self.detach(link);
                 }
                 self.update_listeners(link);
+                if self.find_unsaved_cursor().is_some() {
+                    self.schedule_ack(link);
+                }
             }
             (StreamCall::Leave, _) => self.has_left = true,
             (call @ (StreamCall::Join | StreamCall::Rejoin | StreamCall::Mark), Ok(response)) => {
@@ -329,9 +336,13 @@ impl Stream {
         let sequence = if self.unacknowledged_count == 0 { self.delivered } else { sequence };
         if sequence > self.acknowledged {
             self.acknowledged = sequence;
-            link.shared.unsaved_streams.insert((self.group.clone(), link.id));
-            link.shared.outbox.start_timer(Timer::SaveAcks, link.context.now + ACK_DELAY);
+            self.schedule_ack(link);
         }
+    }
+
+    fn schedule_ack(&self, link: &mut Link) {
+        link.shared.unsaved_streams.insert((self.group.clone(), link.id));
+        link.shared.outbox.start_timer(Timer::SaveAcks, link.context.now + ACK_DELAY);
     }
 
     /// Panics if the stream is inconsistent with its `unacknowledged_count` deliveries in the window.

@@ -65,16 +65,22 @@ impl Stream {
     /// Returns the stored filters, and those of the pending subscribes, which match nothing yet.
     pub fn iter_requested_filters(&self) -> impl Iterator<Item = Filter> {
         let requested = self.changes.iter().filter_map(|pending| match pending.change {
-            Change::Subscribe(Subscribe { ref pattern, options, .. }) => {
-                Some(Filter { pattern: pattern.clone(), options, first_sequence: Sequence::MAX, end: None })
-            }
+            Change::Subscribe(Subscribe { ref pattern, options, .. }) => Some(Filter {
+                pattern: pattern.clone(),
+                options,
+                first_sequence: Sequence::MAX,
+                end: None,
+                value_boundary: None,
+            }),
             _ => None,
         });
         self.get_filters().iter().cloned().chain(requested)
     }
 
-    pub(super) fn is_subscribing(&self) -> bool {
-        self.changes.front().is_some_and(|pending| matches!(pending.change, Change::Subscribe(_)))
+    /// Returns whether a suspension, which waits for the group's shard, precedes the next step. A subscribe would undo it.
+    /// A revocation needs only the session's shard, and can still arrive while the deliveries are paused.
+    pub(super) fn is_suspension_next(&self, link: &Link) -> bool {
+        self.changes.front().map_or(!link.window.is_paused, |pending| matches!(pending.change, Change::Unsubscribe(_)))
     }
 
     fn find_filter(&self, pattern: &str) -> Option<&Filter> {
@@ -138,21 +144,23 @@ impl Stream {
                     false => self.call_group(link, StreamCall::Mark, DeviceAction::Mark),
                 }
             }
-            (Some(boundary), Some(&Filter { options: stored_options, first_sequence, .. }))
-                if stored_options == options =>
-            {
-                // A read that is unfinished starts again, so that a device which sends no acks has one per filter.
-                let index = self.value_reads.iter().position(|read| read.pattern == *pattern);
-                let was_reading = index.and_then(|index| self.value_reads.remove(index)).is_some();
-                if was_reading || (needs_values && (repeats_values || self.changes[0].is_new_filter)) {
-                    self.value_reads.push_back(ValueRead::new(pattern.clone(), options, boundary));
-                }
-                return self.finish_change(link, DeviceEvent::Subscribed(token, Ok(first_sequence)));
-            }
             (Some(boundary), existing) => {
+                let is_new_filter = existing.is_none() || self.changes[0].is_new_filter;
+                // A read that is unfinished starts again, so that a device which sends no acks has one per filter.
+                let read_index = self.value_reads.iter().position(|read| read.pattern == *pattern);
+                let has_values = read_index.is_some() || (needs_values && (repeats_values || is_new_filter));
+                let has_backlog = self.saved + 1 < boundary && link.context.directory.is_version_6_active();
+                let value_boundary = (has_values && has_backlog)
+                    .then_some(boundary)
+                    .or(existing.and_then(|filter| filter.value_boundary));
                 let first_sequence = existing.map_or(boundary, |filter| filter.first_sequence);
-                self.changes[0].is_new_filter = existing.is_none();
-                let added = Filter { pattern: pattern.clone(), options, first_sequence, end: None };
+                let added = Filter { pattern: pattern.clone(), options, first_sequence, end: None, value_boundary };
+                if existing == Some(&added) {
+                    read_index.and_then(|index| self.value_reads.remove(index));
+                    self.value_reads.extend(has_values.then(|| ValueRead::new(pattern.clone(), options, boundary)));
+                    return self.finish_change(link, DeviceEvent::Subscribed(token, Ok(first_sequence)));
+                }
+                self.changes[0].is_new_filter = is_new_filter;
                 self.replace_filters(link, |filter| !is_current_filter(filter, pattern), Some(added));
             }
         }
@@ -169,6 +177,7 @@ impl Stream {
                 if self.deliver_through(link, last_sequence) {
                     return true;
                 }
+                let filter = Filter { value_boundary: None, ..filter };
                 let ended = Filter { end: Some(FilterEnd::Unsubscribed(last_sequence)), ..filter };
                 self.replace_filters(link, |filter| !is_current_filter(filter, pattern), Some(ended));
             }

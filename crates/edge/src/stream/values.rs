@@ -6,6 +6,7 @@ use crate::connection::Link;
 use crate::routes::Route;
 use crate::subject::get_key_prefix;
 use crate::{Delivery, DeviceMessage, matches_subject};
+use listcast_group::device::Filter;
 use listcast_group::{Operation, Response, Sequence};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ pub(super) struct ValueRead {
     page_after: Option<String>,
     after: Option<String>,
     is_last_page: bool,
+    /// Whether it comes from the record, and has yet to be compared with the device's cursor.
+    is_inherited: bool,
 }
 
 impl ValueRead {
@@ -35,8 +38,31 @@ impl ValueRead {
         // The page starts after the greatest key that is certainly below the prefix.
         let mut after = get_key_prefix(&pattern).to_owned();
         let after = after.pop().map(|_| after);
-        let (page, status_index, is_delayed, page_after) = Default::default();
-        Self { pattern, options, boundary, page, status_index, is_delayed, page_after, after, is_last_page: false }
+        let (page, status_index, is_delayed, page_after, is_last_page, is_inherited) = Default::default();
+        Self {
+            pattern,
+            options,
+            boundary,
+            page,
+            status_index,
+            is_delayed,
+            page_after,
+            after,
+            is_last_page,
+            is_inherited,
+        }
+    }
+
+    /// Returns the reads that an earlier connection may have left behind a backlog, in the order of their boundaries.
+    pub fn list_inherited(filters: &[Filter]) -> VecDeque<Self> {
+        let mut reads = Vec::from_iter(filters.iter().filter_map(|filter| {
+            Some(Self {
+                is_inherited: true,
+                ..Self::new(filter.pattern.clone(), filter.options, filter.value_boundary?)
+            })
+        }));
+        reads.sort_by_key(|read| read.boundary);
+        reads.into()
     }
 
     /// Returns the last message that precedes the values.
@@ -53,6 +79,13 @@ impl ValueRead {
 }
 
 impl Stream {
+    /// Drops the inherited reads whose backlog the device has acknowledged, according to its saved `cursor`.
+    pub(super) fn drop_passed_values(&mut self, cursor: Sequence) {
+        self.value_reads
+            .retain_mut(|read| !std::mem::take(&mut read.is_inherited) || cursor < read.get_last_sequence());
+        self.value_reads.shrink_to_fit();
+    }
+
     pub(super) fn has_due_values(&self) -> bool {
         self.value_reads.front().is_some_and(|read| read.get_last_sequence() <= self.delivered)
     }

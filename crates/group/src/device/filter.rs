@@ -4,7 +4,7 @@ use crate::Sequence;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// Replaces `first_sequence` in the encoding of a filter with an `end`, and both fields follow it. Sequences start at 1.
+/// Replaces `first_sequence` in the encoding of a filter with an [`Extension`], and both follow it. Sequences start at 1.
 const END_TAG: Sequence = 0;
 
 /// Selects messages of one group.
@@ -18,15 +18,26 @@ pub struct Filter {
     pub first_sequence: Sequence,
     /// Present if the filter stays only until the device has acknowledged what it is owed. Needs protocol version 6.
     pub end: Option<FilterEnd>,
+    /// Present if retained values follow the messages below this sequence. They are owed for as long as one of those is.
+    /// A filter with an `end` has none. Needs protocol version 6.
+    pub value_boundary: Option<Sequence>,
 }
 
 /// Why a filter has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FilterEnd {
     /// No message after this sequence matches.
     Unsubscribed(Sequence),
     /// The filter matches nothing. It stands for the notice of an earlier membership's end, at this sequence.
     Removed(Option<Sequence>),
+}
+
+/// The encoding of a filter's `end`, or else of its `value_boundary`.
+#[derive(Serialize, Deserialize)]
+enum Extension {
+    Unsubscribed(Sequence),
+    Removed(Option<Sequence>),
+    ValueBoundary(Sequence),
 }
 
 impl Filter {
@@ -42,10 +53,15 @@ impl Filter {
 
 impl Serialize for Filter {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { pattern, options, first_sequence, end } = self;
-        match end {
+        let Self { pattern, options, first_sequence, end, value_boundary } = self;
+        let extension = match *end {
+            Some(FilterEnd::Unsubscribed(last_sequence)) => Some(Extension::Unsubscribed(last_sequence)),
+            Some(FilterEnd::Removed(last_sequence)) => Some(Extension::Removed(last_sequence)),
+            None => value_boundary.map(Extension::ValueBoundary),
+        };
+        match extension {
             None => (pattern, options, first_sequence).serialize(serializer),
-            Some(end) => (pattern, options, END_TAG, (first_sequence, end)).serialize(serializer),
+            Some(extension) => (pattern, options, END_TAG, (first_sequence, extension)).serialize(serializer),
         }
     }
 }
@@ -65,11 +81,17 @@ impl<'de> Visitor<'de> for FilterVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Filter, A::Error> {
         let (pattern, options) = (read_field(&mut fields)?, read_field(&mut fields)?);
-        let (first_sequence, end) = match read_field(&mut fields)? {
-            END_TAG => read_field(&mut fields).map(|(first_sequence, end)| (first_sequence, Some(end)))?,
+        let (first_sequence, extension) = match read_field(&mut fields)? {
+            END_TAG => read_field(&mut fields).map(|(first_sequence, extension)| (first_sequence, Some(extension)))?,
             first_sequence => (first_sequence, None),
         };
-        Ok(Filter { pattern, options, first_sequence, end })
+        let (end, value_boundary) = match extension {
+            None => (None, None),
+            Some(Extension::Unsubscribed(last_sequence)) => (Some(FilterEnd::Unsubscribed(last_sequence)), None),
+            Some(Extension::Removed(last_sequence)) => (Some(FilterEnd::Removed(last_sequence)), None),
+            Some(Extension::ValueBoundary(boundary)) => (None, Some(boundary)),
+        };
+        Ok(Filter { pattern, options, first_sequence, end, value_boundary })
     }
 }
 
@@ -87,10 +109,17 @@ mod tests {
     #[test]
     fn filter_without_an_end_keeps_the_released_bytes() {
         for end in [None, Some(FilterEnd::Unsubscribed(9)), Some(FilterEnd::Removed(None))] {
-            let filter = Filter { pattern: "a/#".into(), options: 2, first_sequence: 7, end };
+            let filter = Filter { pattern: "a/#".into(), options: 2, first_sequence: 7, end, value_boundary: None };
             let filters = vec![filter.clone(), filter.clone()];
             assert_eq!(decode::<Vec<Filter>>(&encode(&filters)).unwrap(), filters);
             assert_eq!(encode(&filter) == encode(&("a/#", 2u64, 7u64)), end.is_none());
         }
+    }
+
+    #[test]
+    fn value_boundary_has_fixed_bytes() {
+        let filter = Filter { pattern: "a".into(), options: 2, first_sequence: 7, end: None, value_boundary: Some(9) };
+        assert_eq!(encode(&filter)[..], [1, b'a', 2, 0, 7, 2, 9]);
+        assert_eq!(decode::<Filter>(&encode(&filter)).unwrap(), filter);
     }
 }

@@ -73,7 +73,10 @@ impl Driver {
                 GAP_TOPIC => format!("{GAP_TOPIC}/{}", get_device_id(&driver.connection.session)),
                 group => group.into(),
             };
-            (group.parse().unwrap(), Filter { pattern: pattern.into(), options: 1, first_sequence: 1, end: None })
+            (
+                group.parse().unwrap(),
+                Filter { pattern: pattern.into(), options: 1, first_sequence: 1, end: None, value_boundary: None },
+            )
         }));
         driver.push_event(DeviceEvent::Connected { subscriptions, state, is_restored });
         driver

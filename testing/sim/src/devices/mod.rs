@@ -43,8 +43,8 @@ pub struct DeviceHistory {
     pub calls: Vec<FeatureCall>,
     /// Whether a disk may have been full, so that any send can be refused.
     pub may_refuse_sends: bool,
-    /// Whether a device has connected under protocol version 5, which stores no filter that has ended.
-    pub has_version_5_connection: bool,
+    /// The connections that have started under protocol version 5, which stores no filter that has ended.
+    pub version_5_connections: Vec<ConnectionNumber>,
 }
 
 impl DeviceHistory {
@@ -101,11 +101,11 @@ impl Simulation {
         let clock_time = process.read_clock(now);
         let id = process.peer.connect_device(clock_time, options.clone()).ok()?;
         let is_version_5 = process.peer.get_directory().is_none_or(|directory| !directory.is_version_6_active());
-        self.history.devices.has_version_5_connection |= is_version_5;
         let (number, run_count) = (self.history.devices.connections.len(), self.cluster.machines[peer].run_count);
         tracing::debug!(number, peer, ?options, "device connects");
         let stamp = self.history.create_stamp(now);
         self.history.devices.connections.push((stamp, options));
+        self.history.devices.version_5_connections.extend(is_version_5.then_some(number));
         self.devices.open.insert(
             number,
             OpenConnection {

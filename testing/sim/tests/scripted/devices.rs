@@ -804,6 +804,40 @@ fn unsubscribed_device_is_owed_no_later_message_and_can_subscribe_again() -> Tes
 }
 
 #[test]
+fn ended_filter_gets_a_gap_after_its_group_has_dropped_the_membership() -> TestResult {
+    // The device subscribes again before its absence, after it while its deliveries are paused, or never.
+    for (subscribes_before, subscribes_after) in [(false, true), (true, false), (false, false)] {
+        let mut simulation = start_with_group(|configuration| configuration.settings.retention = SECOND * 5)?;
+        let first = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+        send_from_peer(&mut simulation, 1)?;
+        expect_deliveries(&mut simulation, first, SECOND, "1")?;
+        simulation.set_device_acknowledging(first, false);
+        send_from_peer(&mut simulation, 2)?;
+        let token = create_token(&simulation);
+        simulation.send_device_command(first, DeviceCommand::Unsubscribe(token, get_group(), "#".into()));
+        wait_for_event(&mut simulation, first, |event| matches!(event, DeviceEvent::Unsubscribed(..)).then_some(()))?;
+        if subscribes_before {
+            subscribe(&mut simulation, first, Subscribe::new(get_group(), "#"))?.unwrap();
+        }
+        disconnect(&mut simulation, first, true)?;
+        simulation.advance_time(SECOND * 90)?;
+
+        let options = ConnectOptions { is_paused: true, ..create_options("phone") };
+        let (second, _) = connect(&mut simulation, EDGES[1], options)?;
+        if subscribes_after {
+            subscribe(&mut simulation, second, Subscribe::new(get_group(), "#"))?.unwrap();
+        }
+        simulation.advance_time(SECOND)?;
+        simulation.send_device_command(second, DeviceCommand::StartDeliveries);
+        send_from_peer(&mut simulation, 1)?;
+        let expected = if subscribes_before || subscribes_after { "Expired:1-3 4" } else { "Expired:1-3" };
+        expect_deliveries(&mut simulation, second, SECOND * 2, expected)?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn backlog_of_an_ended_filter_outlives_its_automatic_group() -> TestResult {
     let (mut simulation, group) = (start_with_group(|_| {})?, parse_name("automatic"));
     let (first, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;

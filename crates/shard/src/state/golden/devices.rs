@@ -41,7 +41,13 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         6 | 7 => {
             let ends = [FilterEnd::Unsubscribed(last_sequence + 2), FilterEnd::Removed(Some(last_sequence))];
             let end = ends.get(usize::from(variety % 3)).copied();
-            let filter = Filter { pattern: "a/#".into(), options: 9, first_sequence: last_sequence + 1, end };
+            let filter = Filter {
+                pattern: "a/#".into(),
+                options: 9,
+                first_sequence: last_sequence + 1,
+                end,
+                value_boundary: None,
+            };
             DeviceEntry::SetFilters(key, group, (variety % 4 > 0).then(|| vec![filter]))
         }
         8 => DeviceEntry::ClearDueWill(key),

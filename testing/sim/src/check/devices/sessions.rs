@@ -100,6 +100,13 @@ impl<'a> Session<'a> {
         })
     }
 
+    /// Returns whether a connection of the session has started before `stamp` under protocol version 5.
+    fn has_version_5_connection(&self, stamp: Stamp) -> bool {
+        let devices = &self.history.devices;
+        let mut connections = devices.version_5_connections.iter().map(|&number| &devices.connections[number]);
+        connections.any(|(start, options)| *start < stamp && options.session == *self.name)
+    }
+
     /// Returns the calls to `group` that may have ended the device's membership.
     fn iter_removals(&self, group: &GroupName) -> impl Iterator<Item = &'a FeatureCall> {
         let leave = Operation::Leave { peer: Some(get_device_id(self.name)) };
@@ -252,6 +259,20 @@ impl<'a> Session<'a> {
         require(is_expired, Promise::GapOnlyIfExpired, || format!("it includes {recent:?}"))
     }
 
+    /// Returns whether an ended filter starts at `first_sequence`, and is so old that the group can have dropped its
+    /// membership with the cursor. Its gap then includes the acknowledged messages.
+    fn may_be_dropped_filter(
+        &self,
+        (stamp, number): (Stamp, ConnectionNumber),
+        group: &'a GroupName,
+        first_sequence: Sequence,
+    ) -> bool {
+        let mut ended_filters = self.connections[&number].ended_filters.iter();
+        let oldest = self.log.iter_saved(group, first_sequence, Sequence::MAX).next();
+        ended_filters.any(|((name, _), filter)| *name == group && filter.first_sequence == first_sequence)
+            && oldest.is_some_and(|(_, send)| stamp.time - send.start.time >= 7 * self.get_shortest_retention())
+    }
+
     fn check_removal(
         &mut self,
         (stamp, number): (Stamp, ConnectionNumber),
@@ -296,6 +317,9 @@ impl<'a> Session<'a> {
             Delivery::Value(ref value, options) => self.check_value(number, group, value, options),
             Delivery::Gap { first_sequence, last_sequence, reason } => {
                 self.check_gap(stamp, group, (first_sequence, last_sequence), reason)?;
+                if reason == GapReason::Expired && self.may_be_dropped_filter((stamp, number), group, first_sequence) {
+                    self.saved_acks.remove(group);
+                }
                 self.advance_sequence(number, group, (first_sequence, last_sequence))
             }
             Delivery::Removed { last_sequence } => self.check_removal((stamp, number), group, last_sequence),
@@ -316,7 +340,7 @@ impl<'a> Session<'a> {
     ) -> Result<(), Violation> {
         let connection = self.connections.entry(number).or_default();
         let mut filters = BTreeMap::new();
-        for &(ref group, Filter { ref pattern, options, first_sequence, end }) in subscriptions {
+        for &(ref group, Filter { ref pattern, options, first_sequence, end, .. }) in subscriptions {
             let (key, filter) =
                 ((group, pattern.as_str()), KnownFilter { first_sequence, last_sequence: Sequence::MAX, options });
             match end {
@@ -331,7 +355,7 @@ impl<'a> Session<'a> {
         for (key, filter) in std::mem::replace(&mut self.required_ended_filters, ended_filters.clone()) {
             let is_kept =
                 ended_filters.iter().any(|next| (next.0, next.1.first_sequence) == (key, filter.first_sequence));
-            if !is_kept && !self.may_have_ended(stamp) && !self.history.devices.has_version_5_connection {
+            if !is_kept && !self.may_have_ended(stamp) && !self.has_version_5_connection(stamp) {
                 self.check_filter(key, filter, Sequence::MAX)?;
             }
         }
