@@ -97,17 +97,18 @@ def test_deleted_value_that_waits_for_the_window_is_not_delivered(edge):
 
 
 @pytest.mark.known_issue(1312, is_intermittent=True)
-def test_deleted_value_within_the_window_is_not_delivered(edge):
+def test_deleted_value_within_the_window_is_not_delivered(start_cluster):
+    edge = add_edge(start_cluster(init_arguments=["--replicas=1", "--max-payload-bytes=200000"]), "--mqtt-anonymous")
     edge.create_group("room", [])
     # The earlier values exceed the buffers of both sockets.
-    values = [(f"room/{number:03}", "." * 200_000) for number in range(100)]
-    publish_values(edge, [*values, ("room/100", "deleted"), ("room/101", "kept")])
+    values = [(f"room/{number:03}", "." * 150_000) for number in range(120)]
+    publish_values(edge, [*values, ("room/120", "deleted"), ("room/121", "kept")])
     client = RawClient(edge, "subscriber")
     client.subscribe_filters("room/#")
     time.sleep(2)
-    Stream(edge).require_result("delete_message", group="room", sequence=101)
+    Stream(edge).require_result("delete_message", group="room", sequence=121)
     time.sleep(1)
-    assert client.receive_payloads(101)[-1] == "kept"
+    assert client.receive_payloads(121)[-1] == "kept"
 
 
 @pytest.mark.known_issue(1547)

@@ -806,7 +806,9 @@ fn unsubscribed_device_is_owed_no_later_message_and_can_subscribe_again() -> Tes
 #[test]
 fn ended_filter_gets_a_gap_after_its_group_has_dropped_the_membership() -> TestResult {
     // The device subscribes again before its absence, after it while its deliveries are paused, or never.
-    for (subscribes_before, subscribes_after) in [(false, true), (true, false), (false, false)] {
+    // In the first case it is a member, so the group keeps its cursor.
+    let cases = [(true, false, "Expired:2-3 4"), (false, true, "Expired:1-3 4"), (false, false, "Expired:1-3")];
+    for (subscribes_before, subscribes_after, expected) in cases {
         let mut simulation = start_with_group(|configuration| configuration.settings.retention = SECOND * 5)?;
         let first = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
         send_from_peer(&mut simulation, 1)?;
@@ -820,7 +822,7 @@ fn ended_filter_gets_a_gap_after_its_group_has_dropped_the_membership() -> TestR
             subscribe(&mut simulation, first, Subscribe::new(get_group(), "#"))?.unwrap();
         }
         disconnect(&mut simulation, first, true)?;
-        simulation.advance_time(SECOND * 90)?;
+        simulation.advance_time(SECOND * 300)?;
 
         let options = ConnectOptions { is_paused: true, ..create_options("phone") };
         let (second, _) = connect(&mut simulation, EDGES[1], options)?;
@@ -830,7 +832,6 @@ fn ended_filter_gets_a_gap_after_its_group_has_dropped_the_membership() -> TestR
         simulation.advance_time(SECOND)?;
         simulation.send_device_command(second, DeviceCommand::StartDeliveries);
         send_from_peer(&mut simulation, 1)?;
-        let expected = if subscribes_before || subscribes_after { "Expired:1-3 4" } else { "Expired:1-3" };
         expect_deliveries(&mut simulation, second, SECOND * 2, expected)?;
         simulation.check_convergence()?;
     }
