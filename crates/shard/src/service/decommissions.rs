@@ -151,7 +151,14 @@ impl Server<'_> {
 
     pub(super) fn remove_peers(&mut self, range: Range<HashPrefix>, removal: &Removal) {
         let version = if range.end == END_PREFIX { removal.version } else { 0 };
-        let groups = self.state.groups.iter_range(range).map(|(name, group)| (name, find_peers(group, &removal.peers)));
+        let groups = self.state.groups.iter_range(range).map(|(name, group)| {
+            let mut found = find_peers(group, &removal.peers);
+            // A last admin stays, so each scan that completes no removal would log it again.
+            if removal.version == 0 && group.admins.len() == 1 {
+                found.retain(|&peer| group.find_recipient(peer).is_some());
+            }
+            (name, found)
+        });
         let groups = groups.filter(|(_, found)| !found.is_empty()).map(|(name, found)| (name.clone(), found));
         let groups = groups.collect_vec();
         let owed_peers =
