@@ -6,8 +6,8 @@
 
 **Cause.** The peers' own recovery traffic saturated their hosts, and so starved the controllers' leader, which alone could end it. Fetches had no limit across primaries, admission requests went to up to eight addresses, and the reachability check pinged every primary.
 
-**Fix.** One contact window per peer, one recipient per repeated admission request, a check of constant size, consensus timeouts that follow the measured lateness, and a roll call after a recovery. The leader now lasts and sends resume, but half of them can still fail after 30 s, so the bug stays open. [The design entry](../recovery-traffic.md) has the measurements, and what is left.
+**Fix.** One contact window per peer, one recipient per repeated admission request, a check of constant size, consensus timeouts that follow the measured lateness, and a roll call after a recovery. The verification of idle groups, which still starved the leader, is paced by the latency. Eight of nine runs then met the target of 12 s, so the bug stays open. [The design entry](../recovery-traffic.md) has the measurements, and what is left.
 
-**Cost.** A new process contacts 4 primaries at once, and doubles that with each round trip. A silent shard is probed less often when many are silent. No format changes.
+**Cost.** A new process contacts 4 primaries at once, and doubles that with each round trip. A silent shard is probed less often when many are silent. A restarted peer of a large cluster can need 4 s per primary to verify the cursors of its idle groups. No format changes.
 
-**Test.** The last three of testing/sim/tests/scripted/stale_directory.rs, and the tests of crates/member/src/contact_window.rs. What is left is an expected failure in tests/overload/test_busy_hosts.py.
+**Test.** The last three of testing/sim/tests/scripted/stale_directory.rs, and the tests of crates/member/src/contact_window.rs. The last two of crates/member/tests/inbox/fetches.rs cover the pacing. What is left is an expected failure in tests/overload/test_busy_hosts.py.

@@ -270,3 +270,35 @@ fn answer_after_a_long_silence_does_not_lengthen_the_timeout_of_later_fetches() 
     harness.advance_time(SECOND * 20);
     assert!(!harness.fetches.is_empty());
 }
+
+/// Returns a member of 256 that has verified the idle group 0 with a latency of 1 ms, and has yet to verify group 1.
+fn create_member_with_unverified_group() -> Harness {
+    let mut harness = Harness::new();
+    harness.admit_peers();
+    harness.checks_invariants = true;
+    (0..2).for_each(|number| harness.set_status(number, 0, &[Interval::open(1, 1)]).acknowledged.event_id = 1);
+    harness.subscribe(Some(0));
+    harness.advance_time(SECOND / 1000);
+    assert_eq!(harness.fetches.len(), 1);
+    harness.answer_fetches();
+    harness.call_member(|member, _, _| member.subscribe(SUBSCRIBER, "", [(get_group(1), 0)].into_iter().collect()));
+    harness.advance_time(SECOND / 4);
+    assert!(harness.fetches.is_empty());
+    harness
+}
+
+#[test]
+fn verification_of_idle_groups_is_paced_by_latency_and_peer_count() {
+    let mut harness = create_member_with_unverified_group();
+    harness.advance_time(SECOND * 2);
+    assert!(harness.fetches.iter().any(|fetch| fetch.report.group == get_group(1)));
+}
+
+#[test]
+fn announced_message_does_not_wait_for_the_paced_verification() {
+    let mut harness = create_member_with_unverified_group();
+    harness.set_status(1, 1, &[Interval::open(1, 1)]);
+    harness.push_statuses();
+    harness.answer_fetches();
+    assert_eq!(harness.read_events(), ["1"]);
+}
