@@ -2,7 +2,7 @@
 
 import time
 
-from harness import build_shim, poll_until, require, set_disk_fault
+from harness import build_shim, poll_until, require, set_disk_fault, wait_until
 
 THREAD_LIMIT = r"""
 #define _GNU_SOURCE
@@ -28,6 +28,23 @@ def test_node_exits_after_sigterm_while_its_writes_hang(start_cluster):
     node.process.terminate()
     # The promised 10 s, and a margin for a loaded machine.
     assert poll_until(lambda: not node.is_running(), 20)
+
+
+def test_drained_node_exits_while_its_reads_hang(start_cluster):
+    arguments = ["--shards=1", "--seal-size=1MiB"]
+    cluster = start_cluster(6, 1, init_arguments=arguments, environment=build_shim(), is_in_memory=True)
+    (member,) = cluster.member_nodes
+    member.create_group("room", [], history_ms=3_600_000)
+    member.save_messages(["room"], 400, 4000)
+    (holder,) = (node for node in cluster.storage_nodes if not node.get_metric("shard_groups"))
+    wait_until(lambda: holder.get_metric("holder_copies") >= 5, "five copies on the holder", 60)
+    set_disk_fault(holder, "hung-read")
+    wait_until(
+        lambda: holder.get_metric("holder_damage_total") or "hang or fail" in holder.log_file.read_text(), "a read", 60
+    )
+    _, output = holder.try_command("peer", "drain", timeout_s=90)
+    require("handing over the roles before stopping" in holder.log_file.read_text(), f"the drain has failed: {output}")
+    assert poll_until(lambda: not holder.is_running(), 20)
 
 
 def test_node_at_its_thread_limit_serves_through_change_of_directory(start_cluster):

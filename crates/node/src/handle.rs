@@ -32,6 +32,7 @@ struct SharedHandle {
     inbox: Arc<Inbox>,
     lifecycle: watch::Receiver<Lifecycle>,
     evacuation: OnceCell<()>,
+    is_shutting_down: watch::Sender<bool>,
 }
 
 #[derive(Clone)]
@@ -82,6 +83,7 @@ impl Node {
             inbox: supervisor.inbox.clone(),
             lifecycle: supervisor.lifecycle.subscribe(),
             evacuation: OnceCell::new(),
+            is_shutting_down: watch::Sender::new(false),
         };
         let task = Box::pin(supervisor.run(instance));
         if has_own_thread {
@@ -135,6 +137,12 @@ impl Node {
         }
     }
 
+    /// Waits until [`Node::shutdown`] has started, also as the last step of [`Node::drain`]. A shutdown waits for the
+    /// disk without a timeout, so a process that must exit can start its own here.
+    pub async fn wait_for_shutdown_start(&self) {
+        drop(self.0.is_shutting_down.subscribe().wait_for(|&is_shutting_down| is_shutting_down).await);
+    }
+
     /// Returns the cell that is set once a drain has moved the node's roles.
     pub(crate) fn get_evacuation(&self) -> &OnceCell<()> {
         &self.0.evacuation
@@ -154,6 +162,7 @@ impl Node {
     /// [`NodeError::UnsavedAcks`] if an ack may be unsaved for which [`Self::flush_acks`] would fail.
     pub async fn shutdown(&self) -> Result<(), NodeError> {
         self.0.inbox.request_stop(StopMode::Drain);
+        self.0.is_shutting_down.send_replace(true);
         self.wait_until_stopped().await?;
         // The node may have stopped earlier, and its subscription returns the buffered events after that.
         if self.0.inbox.has_unapplied_acks() { Err(NodeError::UnsavedAcks) } else { Ok(()) }

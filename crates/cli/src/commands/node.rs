@@ -116,6 +116,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     tokio::spawn(release_free_memory());
     tokio::select! {
         _ = node.wait_until_stopped() => {}
+        () = node.wait_for_shutdown_start() => {}
         () = log_admission_delay(&node) => {}
         () = stop_signal.wait() => {}
         Err(error) = expected_settings.verify(&node, &data_directory) => return stop_server(server).await.map(|()| Err(error))?,

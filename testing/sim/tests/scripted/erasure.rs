@@ -134,6 +134,24 @@ fn payload_is_erased_while_one_of_three_hosts_is_down_and_after_its_return() -> 
 }
 
 #[test]
+fn payload_is_erased_on_the_other_hosts_while_the_reads_of_a_minority_fail() -> TestResult {
+    for (host_count, faulty_count) in [(3, 1), (5, 2)] {
+        let mut cluster = start_with_run(host_count, 160)?;
+        let faulty_peers = Vec::from_iter((1..=faulty_count).map(|next| (cluster.get_primary() + next) % host_count));
+        let faults = faulty_peers.iter().map(|&peer| Fault::SetDiskCondition(peer, DiskCondition::FailingReads));
+        apply_faults(&mut cluster.simulation, faults)?;
+        cluster.delete_message(5)?;
+        cluster.simulation.advance_time(ERASURE_TIMEOUT)?;
+        let count_healthy_holders = |sequence| {
+            let holders = cluster.simulation.find_sealed_payload(&create_payload(sequence));
+            holders.iter().filter(|peer| !faulty_peers.contains(peer)).count()
+        };
+        assert_eq!([5, 6].map(count_healthy_holders), [0, host_count - faulty_count]);
+    }
+    Ok(())
+}
+
+#[test]
 fn steady_deletions_in_other_segments_starve_no_erasure() -> TestResult {
     let mut cluster = start_with_run(3, 4000)?;
     cluster.delay_disks(MILLISECOND * 50)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use listcast_directory::control::OperatorCommand;
 use listcast_sim::check::Violation;
 use listcast_sim::history::PeerNumber;
-use listcast_sim::{Fault, RunConfiguration, Simulation};
+use listcast_sim::{DiskCondition, Fault, RunConfiguration, Simulation};
 
 use crate::dropped_rows::assert_all_delivered;
 use crate::segments::*;
@@ -98,6 +98,16 @@ fn holders_of_a_first_segment_are_not_all_decommissioned_for_its_dropped_rows() 
         assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().unavailable_shard_count, 0, "after {delay:?}");
         assert_all_delivered(&mut simulation, 1)?;
     }
+    Ok(())
+}
+
+#[test]
+fn holder_is_drained_while_a_commit_takes_longer_than_the_check() -> TestResult {
+    let (mut simulation, holders) = start_with_holders()?;
+    let replicas = list_replica_peers(&simulation);
+    let condition = DiskCondition::Delayed(MILLISECOND * 1600);
+    apply_faults(&mut simulation, replicas.into_iter().map(|peer| Fault::SetDiskCondition(peer, condition)))?;
+    assert_eq!(simulation.evacuate_peers(&holders[..1], SECOND * 30)?, holders[..1]);
     Ok(())
 }
 

@@ -185,9 +185,10 @@ impl Server<'_> {
         match purpose {
             Purpose::Rebuild | Purpose::Salvage => 1,
             Purpose::Run | Purpose::Rewrite => self.get_min_copy_count(),
-            // While hosts are down, that is also what a new message gets.
+            // That is what a new message gets while the most hosts are down. A replica's host may also refuse every copy.
             Purpose::Erasure => {
                 let replica_count = self.log.get_assignment().get_members().len();
+                let replica_count = replica_count.min(self.context.directory.get_replica_floor());
                 self.get_min_copy_count().min(self.context.directory.settings().get_write_quorum(replica_count)).max(1)
             }
         }

@@ -68,10 +68,13 @@ impl Server<'_> {
             leaving_peers.retain(|_, end_time| now < *end_time);
             let removed_peers = check.peers.iter().filter(|peer| !peers.contains(peer));
             leaving_peers.extend(removed_peers.map(|&peer| (peer, now + REMOVAL_TIMEOUT)));
-            // A failover could undo the table that has given the answer.
             let answer = HolderCheck { shard: self.state.shard, peers, ..check };
-            self.append_barrier();
-            return self.hold_output(ShardOutput::ToController(ShardReport::NeededHolders(answer)), None);
+            let output = ShardOutput::ToController(ShardReport::NeededHolders(answer));
+            // It needs no barrier, because the controllers ignore the answer of a replaced primary.
+            return match self.is_segment_table_committed() {
+                true => self.environment.outputs.push_back(output),
+                false => self.hold_output(output, None),
+            };
         }
         for (holder, copy) in silent_holders {
             self.send_segment_message(Address::for_holder(holder), Body::Query(vec![copy]));
