@@ -12,6 +12,6 @@
 
 Release 0.5.0 has not recorded who has had storage. So the activation of version 6 puts every known peer without a lease into the table, and until then each such peer is checked.
 
-**Two further races, found by reading.** A primary answered from entries that a failover could undo, so the answer now waits for their commit. It first waited for a barrier too, and slow disks then made every check time out (bug 1210). It could also list a rewrite, drop rows or release a surplus copy on the strength of a peer that it had just allowed to go, before its directory showed the removal. It now counts no such peer for 10 s. A removal that the controllers take longer to commit is not covered.
+**Two further races, found by reading.** A primary answered from entries that a failover could undo, so the answer now waits for their commit. It first waited for all entries and a barrier, and slow disks then made every check time out (bug 1210). It could also list a rewrite, drop rows or release a surplus copy on the strength of a peer that it had just allowed to go, before its directory showed the removal. It now counts no such peer for 10 s. A removal that the controllers take longer to commit is not covered.
 
 **Cost.** A storage peer cannot be decommissioned or revoked while a shard with segments is unavailable. In an upgraded cluster, that also holds for the members without a lease that it had at the activation.

@@ -39,6 +39,8 @@ def test_drained_node_exits_while_its_reads_hang(start_cluster):
     (holder,) = (node for node in cluster.storage_nodes if not node.get_metric("shard_groups"))
     wait_until(lambda: holder.get_metric("holder_copies") >= 5, "five copies on the holder", 60)
     set_disk_fault(holder, "hung-read")
+    # The holder reads each new copy.
+    member.save_messages(["room"], 400, 4000)
     wait_until(
         lambda: holder.get_metric("holder_damage_total") or "hang or fail" in holder.log_file.read_text(), "a read", 60
     )

@@ -62,8 +62,6 @@ pub(super) struct Segments {
     has_finished_expiry: bool,
     /// The last entry at the activation. IDs are issued once it is committed.
     activation_index: u64,
-    /// The last [`SegmentEntry`] since the activation.
-    last_entry_index: u64,
     issued_id_count: u64,
     is_sealing: bool,
     drafts: drafts::Drafts,
@@ -280,14 +278,9 @@ impl Server<'_> {
     }
 
     fn append_segment_entry(&mut self, entry: SegmentEntry) {
+        let affected_peers = self.list_affected_holders(&entry);
         self.append_entry(Entry::Segments(entry));
-        self.service.segments.last_entry_index = self.log.get_last_index();
-    }
-
-    /// Returns whether every later primary starts from the present segments and their holders.
-    fn is_segment_table_committed(&self) -> bool {
-        let Segments { activation_index, last_entry_index, .. } = self.service.segments;
-        activation_index.max(last_entry_index) <= self.log.get_commit_index()
+        self.record_affected_holders(affected_peers);
     }
 
     fn create_segment_output(&self, to: Address, body: Body) -> ShardOutput {

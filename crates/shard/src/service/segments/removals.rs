@@ -7,6 +7,7 @@ use super::copies::{ListedCopy, Status, list_counted_holders};
 use super::placement::Holder;
 use crate::outbox::ShardOutput;
 use crate::service::Server;
+use crate::state::segments::SegmentEntry;
 use itertools::Itertools;
 use listcast_directory::{HolderCheck, ShardReport};
 use listcast_holder::{Address, Body, CopyId, SegmentId};
@@ -26,6 +27,8 @@ pub(super) struct Removals {
     pub silent_holders: BTreeMap<Endpoint, CopyId>,
     /// Until when each of these peers may be removed because of an answer.
     leaving_peers: BTreeMap<PeerId, Time>,
+    /// The last entry that has changed or removed a segment of each holder. It may be absent once that is committed.
+    change_indexes: BTreeMap<PeerId, u64>,
 }
 
 impl Removals {
@@ -40,6 +43,35 @@ impl Server<'_> {
         let is_leaving = |holder| self.service.segments.removals.is_leaving(self.context.now, &holder);
         let copies = copies.iter().copied().filter(|copy| !copy.holder.is_some_and(is_leaving)).collect_vec();
         list_counted_holders(&copies, &[Status::Intact]).len()
+    }
+
+    /// Returns the holders of the listed segments that `entry` would change or remove.
+    pub(super) fn list_affected_holders(&self, entry: &SegmentEntry) -> Vec<PeerId> {
+        let indexes = match entry {
+            SegmentEntry::AddSegment { replaced, .. } => replaced.as_slice(),
+            SegmentEntry::SetHolders { index, .. } | SegmentEntry::RemoveSegment(index) => std::slice::from_ref(index),
+            SegmentEntry::SealKeys
+            | SegmentEntry::StartRun
+            | SegmentEntry::FinishRun
+            | SegmentEntry::RecordLoss
+            | SegmentEntry::DropRows => &[],
+        };
+        let segments = indexes.iter().filter_map(|&index| self.state.segments.get_segment(index));
+        segments.flat_map(|segment| &segment.placements).map(|placement| placement.peer).collect()
+    }
+
+    /// Records that the last entry has changed or removed a segment of each of `peers`.
+    pub(super) fn record_affected_holders(&mut self, peers: Vec<PeerId>) {
+        let change_indexes = &mut self.service.segments.removals.change_indexes;
+        change_indexes.retain(|_, index| *index > self.log.get_commit_index());
+        change_indexes.extend(peers.into_iter().map(|peer| (peer, self.log.get_last_index())));
+    }
+
+    /// Returns whether a failover could bring back a segment of one of `peers`, or its earlier holders.
+    fn has_uncommitted_change(&self, peers: &[PeerId]) -> bool {
+        let segments = &self.service.segments;
+        let indexes = peers.iter().filter_map(|peer| segments.removals.change_indexes.get(peer));
+        indexes.chain([&segments.activation_index]).any(|&index| index > self.log.get_commit_index())
     }
 
     /// Answers `check`, or asks the silent holders if the answer depends on them. The controllers repeat it.
@@ -68,13 +100,11 @@ impl Server<'_> {
             leaving_peers.retain(|_, end_time| now < *end_time);
             let removed_peers = check.peers.iter().filter(|peer| !peers.contains(peer));
             leaving_peers.extend(removed_peers.map(|&peer| (peer, now + REMOVAL_TIMEOUT)));
+            let must_wait = self.has_uncommitted_change(&check.peers);
             let answer = HolderCheck { shard: self.state.shard, peers, ..check };
             let output = ShardOutput::ToController(ShardReport::NeededHolders(answer));
             // It needs no barrier, because the controllers ignore the answer of a replaced primary.
-            return match self.is_segment_table_committed() {
-                true => self.environment.outputs.push_back(output),
-                false => self.hold_output(output, None),
-            };
+            return if must_wait { self.hold_output(output, None) } else { self.environment.outputs.push_back(output) };
         }
         for (holder, copy) in silent_holders {
             self.send_segment_message(Address::for_holder(holder), Body::Query(vec![copy]));
