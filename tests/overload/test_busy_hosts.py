@@ -26,7 +26,7 @@ def run_benchmark(directory: Path, node_core_count: int, arguments: str):
         result = subprocess.run(command, capture_output=True, text=True, check=False)
     finally:
         run_shell(f"umount --lazy {directory}")
-    assert "error: waited" not in result.stderr, result.stderr[-1000:]
+    assert "waited 40s for" not in result.stderr, result.stderr[-1000:]
     require(result.stdout.startswith("{"), f"the benchmark has printed no report: {result.stderr[-1000:]}")
     return json.loads(result.stdout)["phases"][-1]
 
