@@ -70,11 +70,13 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Leases](leases.md)
 - [Elections during a change of the controller group](pending-controller-changes.md)
 - [A voter is one process](process-voters.md)
+- [The traffic of a recovery](recovery-traffic.md)
 - [Recovering from the loss of a site](site-loss.md)
 - [Slow hosts beside other hosts' sends](slow-hosts.md)
 - [Primaries with a slow CPU or link](slow-primaries.md)
 - [Peers whose directory is stale, and that nobody contacts](stale-directories.md)
 - [A recovered cluster is a successor](successor-clusters.md)
+- [What a successor takes from the peers that move to it](successor-inheritance.md)
 
 ## Decisions: clients and features
 
@@ -82,6 +84,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Flow control on the WebSocket](api-flow-control.md)
 - [Three tokens, and clients that never send them](api-tokens.md)
 - [A Unix socket for the local API](api-unix-socket.md)
+- [Sharing and trusting a backup's destination](backup-destinations.md)
 - [Timestamps, backward pages and unread counts](chat-reads.md)
 - [The clients' acks, and what an event costs them](client-acks-and-cpu.md)
 - [The clients' clock bounds, dead connections and event loops](client-clocks-and-liveness.md)
@@ -94,6 +97,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [A keyed retry whose session cannot decide it](keyed-retry-and-sessions.md)
 - [Deleting one message](message-deletion.md)
 - [MQTT on device sessions](mqtt-adapter.md)
+- [The rework of MQTT connections](mqtt-connection-rework.md)
 - [Online backup and restore](online-backup.md)
 - [One session layer](session-layer.md)
 - [Sends that need no disk](transient-sends.md)
@@ -117,16 +121,21 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 
 ## Decisions: operations and others
 
+- [Telling members and edges of a deletion](deletion-notices.md)
+- [The queue of erasures](erasure-queue.md)
 - [The window of the busiest group](group-window.md)
+- [A history counts from the last ack, and a retained value is a pinned message](history-and-retained-values.md)
 - [Testing the image and the StatefulSet](kubernetes.md)
 - [Where the manual differed from the brief, or from itself](manual-and-brief.md)
 - [The manual's structure, and the size of the code](manual-and-code-size.md)
 - [Roles that move, and the fleet's start](moving-roles.md)
 - [0.5.0 on one machine, and what stands in the way](one-machine-0.5.0.md)
 - [The dashboard, the configuration file and the quota](operator-tools.md)
+- [One release for three protocol versions](protocol-version-6.md)
 - [Reminders during the repair of a large group](reminders-during-repair.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Rotating the cluster secret](secret-rotation.md)
+- [Records grow only into space that is counted](space-for-records.md)
 - [The systemd unit](systemd-unit.md)
 - [Tokens and namespaces](teams.md)
 - [TLS for the API](tls.md)
@@ -149,6 +158,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The last review of 0.5.0](last-review-0.5.0.md)
 - [Network faults on real processes](network-faults.md)
 - [The independent check of the rebuilt data path](rebuild-check.md)
+- [One check for every removal of a peer](removal-check.md)
 - [An independent check of the changes after a945cf0](second-final-check.md)
 - [Failures in simulator seeds from 11,000,000](seed-hunt.md)
 - [Purges, retention, absences, drains and decommissions in the seeds](seeded-lifecycle.md)

@@ -499,3 +499,196 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 905 | [An admitted peer asked each named source for the directory only once](bug-905-moved-peer-forgets-its-sources.md) |
 | 906 | [A skipped range covered the messages of a deleted group](bug-906-skip-covers-deleted-messages.md) |
 | 907 | [The lost ack of a `left` was never repeated after a new join](bug-907-lost-ack-of-earlier-left.md) |
+| 1001 | [After a restart of all nodes, the cluster served nothing for a minute](bug-1001-collapse-after-restart-of-all-nodes.md) |
+| 1003 | [Under load, the controllers' leader lost its majority repeatedly](bug-1003-leader-loses-majority-under-load.md) |
+| 1006 | [A shard ignored a peer's waiting calls once 131,072 later ones had passed them](bug-1006-waiting-calls-fall-below-the-floor.md) |
+| 1007 | [One saturated host made a peer's sends to an unrelated group fail](bug-1007-slow-host-pauses-all-groups.md) |
+| 1008 | [A caller with a fixed window was refused when its payloads grew](bug-1008-growing-payloads-count-as-overload.md) |
+| 1010 | [A namespace's quota turned a failover of 0.5 s into 9 s](bug-1010-quota-prolongs-failover.md) |
+| 1012 | [An operation that ended as unknown took effect after its peer's later transient send](bug-1012-unknown-operation-follows-transient-send.md) |
+| 1013 | [Sequences skipped after a step of the wall clock, or a reboot of a minority](bug-1013-sequences-skip-after-clock-step.md) |
+| 1014 | [A peer called itself cut off after 1.8 s, and refused sends that had time left](bug-1014-early-isolation-refuses-sends.md) |
+| 1015 | [A start read every marker of the last day](bug-1015-start-reads-all-markers.md) |
+| 1016 | [With a stalled disk, the log filled the disk, a checkpoint waited forever (1017), and memory grew (1018)](bug-1016-stalled-disk.md) |
+| 1019 | [Silent shards took every retry of a sender, and its healthy shards got none](bug-1019-silent-shards-starve-healthy-ones.md) |
+| 1020 | [Unavailable shards delayed the durable acks of healthy shards on the same primary](bug-1020-silent-shards-delay-durable-acks.md) |
+| 1021 | [Returning members postpone the failover of a host that stays down](bug-1021-returning-members-postpone-failover.md) |
+| 1022 | [A killed leader of the controllers is never admitted again](bug-1022-former-leader-asks-only-itself.md) |
+| 1023 | [Absent peers delay the election of a leader](bug-1023-absent-peers-delay-election.md) |
+| 1101 | [A checkpoint beside a busy large group took gigabytes of memory](bug-1101-busy-record-fills-memory.md) |
+| 1102 | [One offline member of a compact group slowed its shard a hundredfold](bug-1102-trim-visits-owed-removals.md) |
+| 1103 | [The leave of a compact group's last member, with many leased keys, stalled its shard](bug-1103-last-leave-takes-quadratic-time.md) |
+| 1104 | [Waits for a large group's receipts saturated each primary in turn](bug-1104-receipt-polls-visit-all-members.md) |
+| 1105 | [Joins of a busy group of 40,000 delayed its shard's other groups](bug-1105-join-discards-destinations.md) |
+| 1106 | [A compact group never archived its former members](bug-1106-compact-group-never-archives.md) |
+| 1107 | [Tens of thousands of former members made sends, purges and receipts stall their shard](bug-1107-former-members-stall-shard.md) |
+| 1108 | [Above 32,768 former members, history that nobody was owed was retained](bug-1108-merged-ranges-retain-history.md) |
+| 1109 | [Devices with their own topics in one group saturate their node](bug-1109-devices-with-own-subjects.md) |
+| 1110 | [Message deletions on full disks stopped every shard](bug-1110-tombstones-fill-reserve.md) |
+| 1111 | [Purges or deletions of groups with archived members on full disks stopped the shard](bug-1111-restored-members-fill-reserve.md) |
+| 1112 | [Restarts of other edges postpone a dead edge's wills](bug-1112-edge-churn-postpones-wills.md) |
+| 1113 | [With thousands of segments, a purge or a holder's loss saturates the primary](bug-1113-review-per-finished-task.md) |
+| 1114 | [After a failover with 4,000 segments, `status` shows none for a minute](bug-1114-status-lacks-segments-after-failover.md) |
+| 1115 | [Sessions that expire together take memory without a bound](bug-1115-mass-expiry-memory.md) |
+| 1117 | [Large sessions cannot resume together](bug-1117-large-sessions-exceed-frame.md) |
+| 1120 | [On a full disk, a decommission never ran, and blocked all later ones](bug-1120-decommission-stalls-on-full-disk.md) |
+| 1121 | [Compact groups that had filled the disk could not be deleted](bug-1121-compact-groups-not-deletable-on-full-disk.md) |
+| 1122 | [A decommission that waits for space keeps expired peers out](bug-1122-blocked-decommission-keeps-expired-peers-out.md) |
+| 1123 | [A decommission that waits for space writes 3 MB/s](bug-1123-blocked-decommission-writes-forever.md) |
+| 1201 | [A short outage of a segment's holders destroys its messages and keys](bug-1201-rebuild-from-dropped-rows.md) |
+| 1202 | [A drain or decommission accepts a holder that runs without storage](bug-1202-last-copy-on-a-peer-without-storage.md) |
+| 1203 | [`peer revoke` bans the holders of last copies](bug-1203-revocation-of-an-absent-holder.md) |
+| 1204 | [A decommission accepts last holders after a first sealing, or during a failover](bug-1204-removal-trusts-a-summary.md) |
+| 1205 | [A holder's restart forgets known damage](bug-1205-restart-forgets-damage.md) |
+| 1206 | [One holder with hung reads makes sealed messages unreadable](bug-1206-hung-reads-block-healthy-copies.md) |
+| 1207 | [One holder with a hung sync stops all sealing and erasure](bug-1207-hung-sync-stops-sealing.md) |
+| 1208 | [The rewrite of a segment with many deletions stops its shard](bug-1208-rewrite-exceeds-the-frame-limit.md) |
+| 1209 | [Damaged copies are replaced on the same failing disk forever](bug-1209-repairs-return-to-a-failing-disk.md) |
+| 1210 | [A drain does not end while commits take a second](bug-1210-slow-commits-delay-removals.md) |
+| 1211 | [A drained node whose disk hangs never exits](bug-1211-drained-node-never-exits.md) |
+| 1301 | [A member's node or an edge delivers a deleted value once its key has been replaced](bug-1301-replaced-value-unmasked.md) |
+| 1302 | [With 64 or more slow members, a relay's crash loses the notice of a deletion](bug-1302-lost-deletion-notice.md) |
+| 1303 | [Deleting a key's current value gives followers different states at one sequence](bug-1303-deleted-value-splits-state.md) |
+| 1304 | [A device that resumes after a purge gets the purged messages, and no gap](bug-1304-edge-delivers-purged-messages.md) |
+| 1305 | [A deletion after a failover during sealing never erases its segment](bug-1305-new-primary-marks-no-segment.md) |
+| 1306 | [Steady deletions, or a sealing run, starve the erasure of other segments](bug-1306-erasures-are-starved.md) |
+| 1307 | [Nothing sealed is erased while one of three hosts is down](bug-1307-no-erasure-while-a-host-is-down.md) |
+| 1308 | [Old copies stay after a split, an interrupted sealing or a failed removal](bug-1308-old-copies-outlast-their-release.md) |
+| 1309 | [Deleted payloads stay in `shards.damaged`, on former holders and on new replicas](bug-1309-unused-files-keep-payloads.md) |
+| 1310 | [A backup suspends erasure, and a failover delays it](bug-1310-backup-and-failover-delay-erasure.md) |
+| 1311 | [An embedded subscription delivers a deleted payload that the program has not received yet](bug-1311-embedded-queue-keeps-payload.md) |
+| 1312 | [A slow MQTT subscriber gets a deleted retained value](bug-1312-deleted-value-waits-at-edge.md) |
+| 1313 | [Nothing sealed is erased while one of three disks fails its reads](bug-1313-unreadable-disk-stops-erasure.md) |
+| 1401 | [A rehearsal replaced and deleted the live cluster's backups](bug-1401-rehearsal-replaces-live-backups.md) |
+| 1402 | [Two backups at once left none that could be restored](bug-1402-concurrent-backups.md) |
+| 1403 | [A backup succeeded over a damaged file, and `--verify` named only the first](bug-1403-backup-over-damaged-file.md) |
+| 1404 | [A restore continued from a rehearsal's disks](bug-1404-restore-continues-from-rehearsal.md) |
+| 1405 | [A restore expired the leased members before they could get its secret](bug-1405-restore-expires-leased-members.md) |
+| 1406 | [A repeated restore reused the secret](bug-1406-repeated-restore-reuses-secret.md) |
+| 1407 | [A node that missed an activation kept and spread a directory without tokens, kicks and namespaces](bug-1407-missed-activation-drops-fields.md) |
+| 1408 | [A backup failed while one segment got steady deletions](bug-1408-backup-during-deletions.md) |
+| 1409 | [A successor from disks preferred a rehearsal's log to the live survivor's](bug-1409-successor-prefers-rehearsal.md) |
+| 1410 | [A former storage node decommissioned a member that had moved, or made it exit](bug-1410-inherited-expiry-removes-moved-peer.md) |
+| 1411 | [A forced recovery gave up the newest log, on a node that was cut off during the command](bug-1411-forced-recovery-ignores-interrupted-node.md) |
+| 1412 | [The cut-off replicas of a forced shard go on acknowledging (open)](bug-1412-partitioned-replicas-of-forced-shard.md) |
+| 1413 | [After a restore, a revocation hit another team's token](bug-1413-token-ids-recur.md) |
+| 1415 | [After a secret rotation, a peer that had missed the restore could never join](bug-1415-rotation-locks-out-absent-peer.md) |
+| 1416 | [A whole restore on every host never served](bug-1416-whole-restore-on-every-host.md) |
+| 1417 | [One unanswered S3 request stalled a backup for ten minutes, and then failed it](bug-1417-unanswered-s3-request.md) |
+| 1418 | [Undone segments occupy the former storage nodes' disks after a restore (open)](bug-1418-undone-segments-occupy-disks.md) |
+| 1420 | [A rehearsal sent datagrams to the live cluster](bug-1420-rehearsal-pings-live-cluster.md) |
+| 1421 | [`--keep` never deleted the temporary files of an interrupted backup](bug-1421-temporary-files-stay.md) |
+| 1422 | [A repeated `init` failed after the upgrade if `--segment-copies` was below the write quorum](bug-1422-repeated-init-after-upgrade.md) |
+| 1423 | [A successor revived revoked tokens and kicked users](bug-1423-successor-revives-tokens.md) |
+| 1424 | [A successor undid an activation, and a drain then moved no segments](bug-1424-successor-undoes-activation.md) |
+| 1425 | [A successor undid a home site, and its groups vanished](bug-1425-successor-undoes-home-site.md) |
+| 1429 | [A controller that had missed the activation never started with the new release](bug-1429-outdated-controller-log-is-fatal.md) |
+| 1430 | [A restored backup of 0.5.0 told no MQTT session of the restore](bug-1430-restore-keeps-old-protocol-version.md) |
+| 1431 | [A member's later home site hid the groups of a successor from disk copies](bug-1431-member-home-hides-groups.md) |
+| 1432 | [A forced recovery also forced a shard that served at its start](bug-1432-forced-recovery-forces-later-outage.md) |
+| 1433 | [A deferred revocation removed a voter whose log a recovery needed](bug-1433-deferred-revocation-removes-needed-voter.md) |
+| 1434 | [A forced recovery gave up an awaited peer that had started meanwhile](bug-1434-forced-recovery-gives-up-started-peer.md) |
+| 1435 | [A successor repeated a kick that it had forgotten](bug-1435-successor-repeats-forgotten-kick.md) |
+| 1436 | [A damaged directory revoked valid tokens in a successor](bug-1436-damaged-directory-revokes-tokens.md) |
+| 1501 | [A resumed QoS 2 publication completes, and is never saved](bug-1501-resumed-qos-2-publication.md) |
+| 1502 | [An UNSUBSCRIBE or an expiry drops started deliveries, and a pending UNSUBSCRIBE hides gaps](bug-1502-unsubscribe-drops-deliveries.md) |
+| 1503 | [A subscribe that overlaps a `removed` notice is forgotten](bug-1503-subscribe-overlaps-removal.md) |
+| 1504 | [A connection that its client has abandoned erases the live session, or repeats a publication](bug-1504-abandoned-connection.md) |
+| 1505 | [A packet behind CONNECT and a lost CONNACK hide an expired session](bug-1505-lost-connack.md) |
+| 1506 | [A late PUBACK acknowledges another message](bug-1506-late-puback.md) |
+| 1507 | [An interrupted revocation keeps the filter, and has skipped part of its backlog](bug-1507-interrupted-revocation.md) |
+| 1508 | [A connected device's backlog expires while it waits for the cluster](bug-1508-waiting-device-expires.md) |
+| 1509 | [A PUBLISH within the Maximum Packet Size is dropped](bug-1509-maximum-packet-size.md) |
+| 1510 | [A restore undoes a subscription, and the session is not told](bug-1510-restore-undoes-subscription.md) |
+| 1511 | [After a restore, a new QoS 2 publication or delivery is taken for a repetition](bug-1511-qos-2-after-restore.md) |
+| 1512 | [Publications behind a waiting subscribe or unsubscribe deadlock the connection](bug-1512-connection-deadlock.md) |
+| 1513 | [A will follows a clean DISCONNECT if the client reconnects at once](bug-1513-will-after-disconnect.md) |
+| 1514 | [The Keep Alive ends a live connection after a pause of its node, or on a slow link](bug-1514-keep-alive.md) |
+| 1515 | [A browser's burst of 140 KB closes its connection](bug-1515-websocket-burst.md) |
+| 1516 | [Retained publications bypassed a namespace's quota, and `max_bytes` never dropped their history](bug-1516-retained-publications-bypass-limits.md) |
+| 1517 | [One absent subscriber made a group's retained publications fail after a million](bug-1517-absent-subscriber-blocks-retained-publications.md) |
+| 1518 | [One retained value made a group's lags wrong](bug-1518-retained-value-hides-lag.md) |
+| 1519 | [One unsupported key rejected its whole key set](bug-1519-unsupported-key-rejects-key-set.md) |
+| 1520 | [One failed thread creation ended key reloads and kicks](bug-1520-failed-thread-ends-key-reloads.md) |
+| 1521 | [A kick missed the token of an issuer whose clock was ahead](bug-1521-kick-misses-fast-issuer.md) |
+| 1522 | [A revoked device kept receiving](bug-1522-revoked-device-keeps-receiving.md) |
+| 1523 | [Users of two tenants with the same `sub` end each other's sessions (open)](bug-1523-tenants-share-sessions.md) |
+| 1524 | [`user forget` revives a kicked user's delayed will](bug-1524-forget-revives-will.md) |
+| 1526 | [A failover restarts a will's delay, and a refused CONNECT cancels the previous will](bug-1526-will-delay-restarts.md) |
+| 1527 | [In MQTT 3.1.1, a later publication overtakes a refused one](bug-1527-refused-publication-overtaken.md) |
+| 1528 | [PUBRELs are out of order after identifiers wrap, and a repetition with a lower expiry is refused](bug-1528-release-order.md) |
+| 1529 | [A filter misses a key that starts with `/`, and the parent of `flat/#`](bug-1529-empty-first-level.md) |
+| 1530 | [A retained publication to an absent group waits beside plain ones](bug-1530-creation-livelock.md) |
+| 1531 | [At a quota, a device could not remove a retained value](bug-1531-value-not-removable-at-quota.md) |
+| 1532 | [A client's packets panic its connection's task](bug-1532-command-limit-panic.md) |
+| 1533 | [A restore ends sessions that subscribed during the backup, or leaves their memberships](bug-1533-subscribes-during-backup.md) |
+| 1534 | [Subscribes far below the limit of 256 are refused](bug-1534-subscription-count.md) |
+| 1538 | [A retained value precedes the older messages of an ended filter](bug-1538-value-precedes-backlog.md) |
+| 1539 | [A closing packet hides an abandoned connection](bug-1539-closing-packet-hides-abandonment.md) |
+| 1540 | [The claim of an abandoned connection continues](bug-1540-abandoned-claim-continues.md) |
+| 1541 | [A reused packet identifier blocks a session of MQTT 3.1.1](bug-1541-reused-identifier-blocks-session.md) |
+| 1542 | [Two lost connections end a session at QoS 2](bug-1542-open-deliveries-end-session.md) |
+| 1543 | [One token from a fast clock extends every later kick (open)](bug-1543-clock-lead-extends-kicks.md) |
+| 1544 | [A packet that crosses a lost CONNACK confirms a new session](bug-1544-packet-crosses-connack.md) |
+| 1545 | [A backlog expires while the device's acks are unread](bug-1545-unread-acks-cause-gap.md) |
+| 1546 | [A will follows a DISCONNECT behind a waiting request](bug-1546-will-after-waiting-request.md) |
+| 1547 | [An unsubscribed device is owed every later message](bug-1547-unsubscribed-device-stays-member.md) |
+| 1548 | [A subscribe hides the dropped backlog of an ended filter](bug-1548-dropped-membership-hides-gap.md) |
+| 1549 | [A CONNECT waits for the shard of an ended filter](bug-1549-suspension-delays-revocation.md) |
+| 1550 | [A reconnect loses the retained values that wait behind a backlog](bug-1550-value-behind-backlog.md) |
+| 1601 | [A refused send dropped history](bug-1601-refused-send-drops-history.md) |
+| 1602 | [Lowering `max_bytes` dropped the whole history, or left it above the limit](bug-1602-max-bytes-drops-whole-history.md) |
+| 1603 | [A message was dropped at its last ack, although its group had a history](bug-1603-history-counts-from-send.md) |
+| 1604 | [Receipts confirmed a message that an expired member or an ended device never got](bug-1604-receipts-forget-removed-recipient.md) |
+| 1605 | [A leave was acknowledged before its leased keys were removed](bug-1605-leave-precedes-key-removal.md) |
+| 1606 | [A purge of a recreated group spared too much](bug-1606-purge-spares-too-much.md) |
+| 1607 | [A team's `admin` token drops idempotency keys, so a retry is saved twice](bug-1607-team-admin-purges-keys.md) |
+| 1608 | [A saved conditional send's retry got `idempotency_conflict` after eight skips](bug-1608-forgotten-skip-refuses-retry.md) |
+| 1609 | [A join that followed a decommission was acknowledged, and then undone](bug-1609-decommission-undoes-join.md) |
+| 1610 | [An unread count ignored the peer's ack after a leave](bug-1610-unread-count-ignores-ack-after-leave.md) |
+| 1611 | [`show` omitted long-absent holders of a backlog](bug-1611-show-omits-archived-holders.md) |
+| 1612 | [A lease's expiry left a closed group without an admin](bug-1612-expiry-removes-last-admin.md) |
+| 1613 | [A full namespace refused to shrink a value that a former member was owed](bug-1613-full-namespace-refuses-smaller-value.md) |
+| 1614 | [A device that unsubscribed right after its acks made its group's receipts unavailable](bug-1614-unsubscribe-drops-receipts.md) |
+| 1615 | [A join overtook a decommission on the way to its primary, and was undone](bug-1615-join-overtakes-decommission.md) |
+| 1701 | [An ack passed the messages that an earlier cursor had skipped](bug-1701-ack-passes-unread-messages.md) |
+| 1702 | [A crashed worker's groups never moved to a worker with a narrower prefix](bug-1702-groups-of-a-crashed-worker-stay.md) |
+| 1703 | [One prefix's ack removed another prefix's `long_absence`](bug-1703-long-absence-confirmed-by-another.md) |
+| 1704 | [The ack of a later message dropped unprocessed `left` and `joined` events](bug-1704-message-ack-drops-membership-events.md) |
+| 1705 | [Later calls overtake `ack_durably`](bug-1705-later-calls-overtake-durable-ack.md) |
+| 1706 | [An empty CA file selected the default roots, and an absent one ended a client](bug-1706-empty-or-absent-ca-file.md) |
+| 1708 | [A refused ack moves a group while its handler runs](bug-1708-refused-ack-moves-group.md) |
+| 1710 | [A cut-off node refuses a valid new token as `unauthorized`](bug-1710-cut-off-node-calls-token-wrong.md) |
+| 1712 | [A signal breaks a busy `listen`, and hides the lines that `send --lines` has saved](bug-1712-signals-in-listen-and-send.md) |
+| 1713 | [The clients trust different certificates, and a byte order mark stops a node](bug-1713-clients-trust-different-certificates.md) |
+| 1714 | [An embedded subscription's valid ack is refused (not reproduced)](bug-1714-embedded-ack-is-refused.md) |
+| 1715 | [An embedded subscription's ack removes another prefix's `long_absence`](bug-1715-embedded-long-absence.md) |
+| 1716 | [A half-closed HTTP client's send follows its later one (open)](bug-1716-half-closed-send-follows-later-one.md) |
+| 1717 | [Nodes that share a `directory_cache` disturb each other](bug-1717-shared-directory-cache.md) |
+| 1718 | [A pipelined POST before a half-close is refused](bug-1718-pipelined-post-is-refused.md) |
+| 1719 | [`tail` ignores SIGTERM](bug-1719-tail-ignores-sigterm.md) |
+| 1720 | [A steady reader gets `expired` gaps](bug-1720-steady-reader-gets-gaps.md) |
+| 1721 | [A call times out during a readmission](bug-1721-call-times-out-during-readmission.md) |
+| 1722 | [An ack passes unread messages before a rewound subscription has read one](bug-1722-ack-before-first-read-of-rewind.md) |
+| 1723 | [A transient send overtakes `ack_durably`](bug-1723-transient-send-overtakes-ack.md) |
+| 1724 | [An ack of `long_absence` confirms a prefix whose notice was discarded unread](bug-1724-absence-ack-confirms-discarded-notice.md) |
+| 1725 | [A valid ack beyond the known head moves no shared group](bug-1725-valid-ack-moves-no-group.md) |
+| 1726 | [`send --lines` hangs after SIGTERM if its output then blocks](bug-1726-send-hangs-after-signal.md) |
+| 1727 | [A subscription of another prefix holds back an ack](bug-1727-other-prefix-counts-as-rewind.md) |
+| 1728 | [A stopped pipeline saves a half-written line](bug-1728-interrupted-pipeline-saves-partial-line.md) |
+| 1729 | [The ack of an earlier `long_absence` confirms a later one after a restart](bug-1729-absence-ack-across-restart.md) |
+| 1730 | [An ignored message does not expire while its worker keeps subscribing again](bug-1730-crash-loop-postpones-expiry.md) |
+| 1731 | [A steady reader gets an `expired` gap after a short outage of its node](bug-1731-short-outage-expires-steady-reader.md) |
+| 1801 | [Refused commands had taken effect](bug-1801-refused-command-has-an-effect.md) |
+| 1802 | [A revoked token purges a group through a node that was cut off](bug-1802-revoked-token-through-cut-off-node.md) |
+| 1803 | [A decommission takes the controllers' majority](bug-1803-decommission-counts-silent-voters.md) |
+| 1804 | [`peer decommission` and `peer revoke` report success for a mistyped ID](bug-1804-removal-of-a-mistyped-id.md) |
+| 1805 | [`monitor.token` read every unlisted route](bug-1805-monitor-token-reads-unlisted-routes.md) |
+| 1806 | [The alerts miss MQTT publications](bug-1806-publications-miss-metrics.md) |
+| 1807 | [The dashboard turns green beside a long-dead peer, and misreports devices](bug-1807-dashboard-misreports.md) |
+| 1808 | [The browser chat has silent holes if a user opens a second browser](bug-1808-chat-second-browser.md) |
+| 1809 | [Commands do not wait for a replaced disk, and two usage errors exit with 1](bug-1809-replaced-disk-and-usage-errors.md) |
+| 1810 | [An acknowledged decommission runs again](bug-1810-accepted-command-runs-again.md) |
+| 1811 | [A crash right after a decommission leaves the controllers without a leader](bug-1811-crash-after-a-decommission.md) |
+| 1812 | [The fault tolerance in `status` ignores a full disk](bug-1812-tolerance-counts-full-disks.md) |
+| 1813 | [A revoked token's acks and transient sends take effect after a partition](bug-1813-revoked-token-acks-after-partition.md) |
