@@ -515,6 +515,8 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1021 | [Returning members postpone the failover of a host that stays down](bug-1021-returning-members-postpone-failover.md) |
 | 1022 | [A killed leader of the controllers is never admitted again](bug-1022-former-leader-asks-only-itself.md) |
 | 1023 | [Absent peers delay the election of a leader](bug-1023-absent-peers-delay-election.md) |
+| 1024 | [The paced verification delays gaps and refusals of cursors](bug-1024-paced-verification-delays-gaps.md) |
+| 1025 | [Silent primaries take the turns of the paced verification](bug-1025-silent-primaries-take-verification-turns.md) |
 | 1101 | [A checkpoint beside a busy large group took gigabytes of memory](bug-1101-busy-record-fills-memory.md) |
 | 1102 | [One offline member of a compact group slowed its shard a hundredfold](bug-1102-trim-visits-owed-removals.md) |
 | 1103 | [The leave of a compact group's last member, with many leased keys, stalled its shard](bug-1103-last-leave-takes-quadratic-time.md) |
@@ -590,6 +592,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1434 | [A forced recovery gave up an awaited peer that had started meanwhile](bug-1434-forced-recovery-gives-up-started-peer.md) |
 | 1435 | [A successor repeated a kick that it had forgotten](bug-1435-successor-repeats-forgotten-kick.md) |
 | 1436 | [A damaged directory revoked valid tokens in a successor](bug-1436-damaged-directory-revokes-tokens.md) |
+| 1437 | [A forced recovery right after a restart must be repeated](bug-1437-early-recovery-must-be-repeated.md) |
 | 1501 | [A resumed QoS 2 publication completes, and is never saved](bug-1501-resumed-qos-2-publication.md) |
 | 1502 | [An UNSUBSCRIBE or an expiry drops started deliveries, and a pending UNSUBSCRIBE hides gaps](bug-1502-unsubscribe-drops-deliveries.md) |
 | 1503 | [A subscribe that overlaps a `removed` notice is forgotten](bug-1503-subscribe-overlaps-removal.md) |
@@ -636,6 +639,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1548 | [A subscribe hides the dropped backlog of an ended filter](bug-1548-dropped-membership-hides-gap.md) |
 | 1549 | [A CONNECT waits for the shard of an ended filter](bug-1549-suspension-delays-revocation.md) |
 | 1550 | [A reconnect loses the retained values that wait behind a backlog](bug-1550-value-behind-backlog.md) |
+| 1551 | [A retained value repeats at every reconnect](bug-1551-retained-value-repeats-forever.md) |
 | 1601 | [A refused send dropped history](bug-1601-refused-send-drops-history.md) |
 | 1602 | [Lowering `max_bytes` dropped the whole history, or left it above the limit](bug-1602-max-bytes-drops-whole-history.md) |
 | 1603 | [A message was dropped at its last ack, although its group had a history](bug-1603-history-counts-from-send.md) |

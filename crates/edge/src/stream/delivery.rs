@@ -23,7 +23,7 @@ impl Stream {
     /// Takes the answer to the stream's attach.
     pub fn handle_attachment(&mut self, status: GroupStatus) {
         (self.attach_id, self.status) = (None, None);
-        self.drop_passed_values(status.acknowledged.sequence);
+        self.drop_passed_values(&status);
         self.adopt_status(status);
     }
 

@@ -6,6 +6,7 @@ use crate::connection::Link;
 use crate::routes::Route;
 use crate::subject::get_key_prefix;
 use crate::{Delivery, DeviceMessage, matches_subject};
+use listcast_group::delivery::GroupStatus;
 use listcast_group::device::Filter;
 use listcast_group::{Operation, Response, Sequence};
 use std::collections::VecDeque;
@@ -79,10 +80,14 @@ impl ValueRead {
 }
 
 impl Stream {
-    /// Drops the inherited reads whose backlog the device has acknowledged, according to its saved `cursor`.
-    pub(super) fn drop_passed_values(&mut self, cursor: Sequence) {
+    /// Drops the inherited reads whose backlog the device has acknowledged, according to `status`.
+    pub(super) fn drop_passed_values(&mut self, status: &GroupStatus) {
+        // No cursor reaches a sequence between two memberships.
+        let is_owed_through = |last_sequence| {
+            status.intervals.iter().any(|next| next.get_overlap(status.acknowledged.sequence, last_sequence).is_some())
+        };
         self.value_reads
-            .retain_mut(|read| !std::mem::take(&mut read.is_inherited) || cursor < read.get_last_sequence());
+            .retain_mut(|read| !std::mem::take(&mut read.is_inherited) || is_owed_through(read.get_last_sequence()));
         self.value_reads.shrink_to_fit();
     }
 
