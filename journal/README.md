@@ -150,6 +150,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The check after the last bug fixes](check-after-the-fixes.md)
 - [Ending node processes with their parent](child-processes.md)
 - [The independent check after the speed work](final-check.md)
+- [The independent tests of 0.6.0's first fixes](first-check-0.6.0.md)
 - [The independent check before and after the fleet's run](fleet-check.md)
 - [Fuzzing on the stable compiler, and a corpus in CI](fuzzing.md)
 - [Review of the shard and member roles, planted bugs and fuzzing](independent-review.md)
