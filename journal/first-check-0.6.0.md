@@ -1,8 +1,8 @@
 # The independent tests of 0.6.0's first fixes
 
-Fourteen testers (models) ran the real programs, and none had written the code. Three had a part of the system each, and the
+Twelve testers (models) ran the real programs, and none had written the code. Three had a part of the system each, and the
 others a group of fixes. Their finds are the [bugs](bugs/README.md) 1019 to 1025, 1120 to 1123, 1210, 1211, 1312, 1313, 1429 to 1437,
-1538 to 1551, 1614, 1615, 1722 to 1731 and 1813. **Every tester found a bug, and over half of the finds were caused by a fix.**
+1538 to 1551, 1614, 1615, 1722 to 1731 and 1813. **Every tester found a bug, and 34 of the 51 were caused by a fix.**
 
 No tester has seen the fixes of 1123, 1210, 1211, 1313 and 1551. Those of 1021 to 1023, 1121, 1431, 1433 to 1436, 1717, 1721, 1723 to 1725 and 1727 were only read, or rerun with their first scripts.
 
@@ -30,7 +30,7 @@ A tester who had not changed them read the changes of existing tests.
 | The simulator's device sessions and backups; the fixtures' manifest versions | Had wide exceptions | Were weaker, and are narrowed. One new exception, for 1548, is justified |
 | Four set-ups of segments and deletions | Avoid the loss of the controllers' leader, or a payload above the limit | No assertion is weaker |
 
-Over twenty mutants were adapted or added. Some were planted by hand, and the runner was not run.
+35 mutants were adapted or added. Some were planted by hand, and the runner was not run.
 
 ## Failures without a known cause
 
