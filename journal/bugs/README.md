@@ -500,7 +500,10 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 906 | [A skipped range covered the messages of a deleted group](bug-906-skip-covers-deleted-messages.md) |
 | 907 | [The lost ack of a `left` was never repeated after a new join](bug-907-lost-ack-of-earlier-left.md) |
 | 1001 | [After a restart of all nodes, the cluster served nothing for a minute](bug-1001-collapse-after-restart-of-all-nodes.md) |
+| 1002 | [Sends fail for 30 s after many nodes restart or are cut off](bug-1002-slow-recovery-after-partial-restart.md) |
 | 1003 | [Under load, the controllers' leader lost its majority repeatedly](bug-1003-leader-loses-majority-under-load.md) |
+| 1004 | [A busy shard's new primary stays overloaded](bug-1004-overloaded-successor.md) |
+| 1005 | [The last member of an overloaded large group waits 12 to 19 s](bug-1005-overloaded-large-group-lags.md) |
 | 1006 | [A shard ignored a peer's waiting calls once 131,072 later ones had passed them](bug-1006-waiting-calls-fall-below-the-floor.md) |
 | 1007 | [One saturated host made a peer's sends to an unrelated group fail](bug-1007-slow-host-pauses-all-groups.md) |
 | 1008 | [A caller with a fixed window was refused when its payloads grew](bug-1008-growing-payloads-count-as-overload.md) |
