@@ -33,6 +33,11 @@ impl Clock {
         self.get_local_time_us().saturating_add_signed(self.offset_us.load(Relaxed))
     }
 
+    /// Returns the reference machine's time minus this machine's wall clock, which the nodes' logs use.
+    pub fn get_wall_clock_offset_us(&self) -> i64 {
+        self.get_time_us() as i64 - SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+    }
+
     /// Sets the reference machine's time minus this machine's time.
     pub fn set_offset_us(&self, offset_us: i64) {
         self.offset_us.store(offset_us, Relaxed);

@@ -175,6 +175,14 @@ pub struct SendRef<'a> {
 }
 
 impl Operation {
+    /// See [`listcast_wire::timing::record_stage`].
+    #[inline]
+    pub fn record_stage(&self, stage: listcast_wire::timing::Stage) {
+        if let Some(send) = self.as_send() {
+            listcast_wire::timing::record_stage(stage, send.payload);
+        }
+    }
+
     /// Returns the fields of a saved send, with or without options.
     pub fn as_send(&self) -> Option<SendRef<'_>> {
         let (payload, idempotency_key, key, expected_sequence) = match self {

@@ -6,11 +6,12 @@
 #![allow(unsafe_code, reason = "rustix has no recvmmsg")]
 
 use libc::{c_int, mmsghdr, sockaddr_in, sockaddr_in6, socklen_t};
-use listcast_wire::prefetch_value;
+use listcast_wire::{prefetch_value, timing};
 use std::cell::RefCell;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::time::{Duration, SystemTime};
 
 pub(crate) const SLOT_COUNT: usize = 8;
 /// The most that receive offload coalesces into one message.
@@ -25,17 +26,29 @@ union SourceAddress {
     v6: sockaddr_in6,
 }
 
-/// The one control message that the socket has enabled.
 #[repr(C)]
-struct SegmentSize {
+#[derive(Clone, Copy)]
+struct ControlMessage<T> {
     header: libc::cmsghdr,
-    value: c_int,
+    value: T,
 }
+
+/// The control messages that the socket has enabled. The first variant is the size of coalesced datagrams, which may be absent.
+/// While [`timing::is_enabled`], the arrival time precedes it.
+#[repr(C)]
+union ControlMessages {
+    untimed: ControlMessage<c_int>,
+    timed: TimedMessages,
+}
+
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct TimedMessages(ControlMessage<libc::timespec>, ControlMessage<c_int>);
 
 struct Slot {
     vector: libc::iovec,
     source: SourceAddress,
-    control: SegmentSize,
+    control: ControlMessages,
 }
 
 /// `headers` point into `slots`, and those into `contents`. A single datagram uses only the first page.
@@ -55,7 +68,8 @@ thread_local! {
     pub(crate) static RECEIVE_BATCH: RefCell<ReceiveBatch> = RefCell::new(ReceiveBatch::new());
 }
 
-/// Turns off the control messages that quinn-udp has enabled, except that of receive offload.
+/// Turns off the control messages that quinn-udp has enabled, except that of receive offload, and the arrival
+/// time if [`timing::is_enabled`].
 pub(crate) fn disable_unused_control_messages(socket: &UdpSocket) {
     let options = [
         (libc::SOL_SOCKET, libc::SO_TIMESTAMPNS),
@@ -64,8 +78,8 @@ pub(crate) fn disable_unused_control_messages(socket: &UdpSocket) {
         (libc::IPPROTO_IPV6, libc::IPV6_RECVTCLASS),
         (libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO),
     ];
-    let value: c_int = 0;
     for (level, name) in options {
+        let value = c_int::from((level, name) == (libc::SOL_SOCKET, libc::SO_TIMESTAMPNS) && timing::is_enabled());
         // SAFETY: The call reads one `c_int`. It fails only for an option that this socket cannot have.
         unsafe {
             libc::setsockopt(
@@ -114,10 +128,11 @@ impl ReceiveBatch {
         let message_count = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;
         let messages = headers.iter_mut().zip(slots).zip(contents);
         for ((header, slot), bytes) in messages.take(message_count) {
-            let is_coalesced = header.msg_hdr.msg_controllen > 0 && slot.control.header.cmsg_type == libc::UDP_GRO;
-            let segment_bytes = if is_coalesced { slot.control.value.max(1) as usize } else { SLOT_BYTES };
+            let (arrival_time, segment_bytes) = slot.decode_control_messages(header);
+            arrival_time.inspect(|_| timing::set_arrival_time(arrival_time));
             let source = slot.get_source();
             bytes[..header.msg_len as usize].chunks_mut(segment_bytes).for_each(|datagram| visit(source, datagram));
+            arrival_time.inspect(|_| timing::set_arrival_time(None));
             slot.attach_to(header, bytes);
         }
         Ok(message_count)
@@ -130,7 +145,19 @@ impl Slot {
         self.vector = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
         (header.msg_iov, header.msg_iovlen) = (&raw mut self.vector, 1);
         (header.msg_name, header.msg_namelen) = ((&raw mut self.source).cast(), size_of::<SourceAddress>() as _);
-        (header.msg_control, header.msg_controllen) = ((&raw mut self.control).cast(), size_of::<SegmentSize>() as _);
+        (header.msg_control, header.msg_controllen) =
+            ((&raw mut self.control).cast(), size_of::<ControlMessages>() as _);
+    }
+
+    /// Returns the arrival time, and the length of each datagram but the last.
+    fn decode_control_messages(&self, mmsghdr { msg_hdr: header, .. }: &mmsghdr) -> (Option<SystemTime>, usize) {
+        // SAFETY: Any bytes are a value of both types.
+        let (first, TimedMessages(time, second)) = unsafe { (&self.control.untimed, &self.control.timed) };
+        let has_time = header.msg_controllen > 0 && time.header.cmsg_level == libc::SOL_SOCKET;
+        let (size, offset) = if has_time { (second, size_of_val(time)) } else { (first, 0) };
+        let is_coalesced = header.msg_controllen > offset as _ && size.header.cmsg_type == libc::UDP_GRO;
+        let get_time = || SystemTime::UNIX_EPOCH + Duration::new(time.value.tv_sec as u64, time.value.tv_nsec as u32);
+        (has_time.then(get_time), if is_coalesced { size.value.max(1) as usize } else { SLOT_BYTES })
     }
 
     fn get_source(&self) -> SocketAddr {

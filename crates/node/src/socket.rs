@@ -134,6 +134,7 @@ impl Socket {
                 self.sender.send_transmits(self.source_ip, batch.seal_datagrams());
             }
         });
+        listcast_wire::timing::record_transmission();
     }
 }
 

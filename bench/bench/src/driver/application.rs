@@ -4,12 +4,13 @@ use super::{Shared, worker::Recorder};
 use crate::{
     backend::{Connection, EventSource},
     check::{CallOutcome, Delivery, Ledger, Violation},
-    measure::{MessageTotal, SizeClass},
+    measure::{MessageTotal, SizeClass, StageEvent},
     phase::PRELOAD_PHASE,
 };
 use anyhow::Result;
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use listcast_group::{ErrorCode, Event, GroupName, Operation, OperationError, Outcome, Response};
+use listcast_wire::timing::{SampleId, Stage};
 use listcast_workload::{HOT_GROUP, PlannedSend, Workload};
 use parking_lot::Mutex;
 use std::sync::{
@@ -174,6 +175,8 @@ impl Application {
                 if call.phase != PRELOAD_PHASE {
                     let lag_us = self.shared.clock.get_time_us().saturating_sub(call.scheduled_us);
                     self.recorder.lock().measurements.get_phase(call.phase).schedule_lag.record_duration(lag_us);
+                    self.record_stage(&payload, Stage::Scheduled, call.scheduled_us);
+                    self.record_stage(&payload, Stage::Called, call.scheduled_us + lag_us);
                 }
                 let operation = match self.shared.is_transient {
                     true => Operation::SendTransient { payload: payload.into() },
@@ -281,6 +284,11 @@ impl Application {
                 if delivery.header.phase != PRELOAD_PHASE {
                     self.measure_delivery(&mut recorder, &delivery, now_us);
                 }
+                if let Event::Message { payload, .. } = event
+                    && delivery.header.scheduled_us >= self.online_since_us.load(Relaxed)
+                {
+                    self.record_stage(payload, Stage::Received, now_us);
+                }
                 delivery_count += 1;
                 payload_bytes += delivery.payload_bytes as u64;
             }
@@ -292,6 +300,13 @@ impl Application {
         }
         recorder.measurements.get_second(now_us).delivery_count += delivery_count;
         self.received_payload_bytes.fetch_add(payload_bytes, Relaxed);
+    }
+
+    fn record_stage(&self, payload: &[u8], stage: Stage, time_us: u64) {
+        if let Some(id) = SampleId::from_payload(payload) {
+            let node_index = self.peer - self.shared.first_peer;
+            self.shared.stage_events.lock().add_event(StageEvent { id, stage, node_index, time_us });
+        }
     }
 
     fn measure_delivery(&self, recorder: &mut Recorder, delivery: &Delivery, now_us: u64) {

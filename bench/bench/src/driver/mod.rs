@@ -15,7 +15,7 @@ use crate::{
     backend::Backend,
     check::{Evidence, Verdict, Violation},
     clock::Clock,
-    measure::{BacklogFigures, Measurements, Second, UsageMeter},
+    measure::{BacklogFigures, Measurements, Second, StageEvents, UsageMeter},
     phase::ScheduledPhase,
 };
 use anyhow::{Context, Result, ensure};
@@ -59,9 +59,11 @@ impl Machine {
 pub struct Shared {
     pub clock: Arc<Clock>,
     pub workload: Workload,
+    first_peer: u32,
     latency_limit_us: u64,
     /// Whether the sends have `durable=false`.
     is_transient: bool,
+    pub stage_events: Mutex<StageEvents>,
 }
 
 /// The current application of each local node.
@@ -117,8 +119,10 @@ impl Driver {
             shared: Arc::new(Shared {
                 clock,
                 workload,
+                first_peer: machine.get_peers().start,
                 latency_limit_us: arguments.latency_limit.as_micros() as u64,
                 is_transient,
+                stage_events: Mutex::default(),
             }),
             machine,
             workers: (0..thread_count.min(machine.node_count as usize)).map(start_worker).collect::<Result<_>>()?,
@@ -197,6 +201,12 @@ impl Driver {
         let mut total = self.measurements.lock().clone();
         self.workers.iter().for_each(|worker| total.merge(&worker.recorder.lock().measurements));
         total
+    }
+
+    /// Keeps a `line` of the log of the node at `index` if it is a stage of a sampled send, and returns whether it is.
+    pub fn take_stage_line(&self, index: usize, line: &str) -> bool {
+        let offset_us = self.shared.clock.get_wall_clock_offset_us();
+        self.shared.stage_events.lock().add_line(index as u32, line, offset_us).is_some()
     }
 
     pub fn list_phases(&self) -> Vec<ScheduledPhase> {

@@ -78,7 +78,8 @@ impl ResultFile {
 
     fn write_result(&self) -> Result<()> {
         let mut result = self.result.borrow_mut();
-        self.log_reader.borrow_mut().read_new_lines(&mut result.logs);
+        let take_line = |index, line: &str| self.driver.get().is_some_and(|driver| driver.take_stage_line(index, line));
+        self.log_reader.borrow_mut().read_new_lines(&mut result.logs, take_line);
         if let Some(driver) = self.driver.get() {
             result.copy_measurements(driver);
         }

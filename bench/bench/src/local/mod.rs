@@ -9,13 +9,14 @@ use crate::{
     check::Auditor,
     clock::{Clock, MICROSECONDS_PER_SECOND},
     driver::{Driver, Machine, Preload, apply_driver_cpus, load_absent_member_id, validate_phases},
+    measure::LogReader,
     phase::Phase,
     report::{AuditSummary, MachineResult, Report, RunDescription, Setup, publish_report},
 };
 use anyhow::{Result, ensure};
 use listcast_local_cluster::{LocalCluster, LocalClusterOptions};
 use listcast_workload::{Load, Senders};
-use std::{sync::Arc, time::Duration};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const JOIN_BURST_SECONDS: u32 = 10;
@@ -29,6 +30,7 @@ struct LocalBench {
     description: RunDescription,
     setup: Setup,
     drain_timeout: Duration,
+    log_reader: RefCell<LogReader>,
 }
 
 pub async fn run_local(arguments: LocalArguments) -> Result<()> {
@@ -198,7 +200,10 @@ impl LocalBench {
         };
         driver.wait_for_joined_events().await;
         driver.backend.wait_until_settled(common.nodes as usize).await?;
+        let log_files =
+            (0..common.nodes as usize).filter_map(|index| Some(driver.backend.get_cluster()?.get_log_file(index)));
         Ok(Self {
+            log_reader: LogReader::new(log_files).into(),
             driver,
             description: RunDescription::new(system, 1, common)?,
             setup,
@@ -249,6 +254,8 @@ impl LocalBench {
         let mut audit = auditor.audit_evidence(evidence);
         audit.verdict.merge(&verdict);
         let mut result = MachineResult { setup: self.setup, ..MachineResult::new(self.description.clone(), 0) };
+        let take_line = |index, line: &str| self.driver.take_stage_line(index, line);
+        self.log_reader.borrow_mut().read_new_lines(&mut Default::default(), take_line);
         result.copy_measurements(&self.driver);
         let covers_backlog = self.driver.has_absent_member_returned();
         let summary = AuditSummary { covers_backlog, ..AuditSummary::new(result.phases.len(), &audit, true, true) };

@@ -62,7 +62,8 @@ impl LogReader {
         Self(paths.map(|path| (path, 0)).collect())
     }
 
-    pub fn read_new_lines(&mut self, digest: &mut LogDigest) {
+    /// Adds the new lines to `digest`, except those for which `take_line` returns true. It gets the node's index too.
+    pub fn read_new_lines(&mut self, digest: &mut LogDigest, mut take_line: impl FnMut(usize, &str) -> bool) {
         for (index, (path, offset)) in self.0.iter_mut().enumerate() {
             let mut bytes = Vec::new();
             // A node that has not started has no file.
@@ -71,7 +72,8 @@ impl LogReader {
                 file.take(MAX_READ_BYTES).read_to_end(&mut bytes)
             });
             let length = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |position| position + 1);
-            String::from_utf8_lossy(&bytes[..length]).lines().for_each(|line| digest.add_line(index, line));
+            let text = String::from_utf8_lossy(&bytes[..length]);
+            text.lines().filter(|line| !take_line(index, line)).for_each(|line| digest.add_line(index, line));
             *offset += length as u64;
         }
     }
@@ -89,7 +91,7 @@ mod tests {
         for number in 0..100 {
             for part in [format!("12:00:{number} WARN module: peer {number} is"), " late cause=no answer\n".into()] {
                 file.write_all(part.as_bytes()).unwrap();
-                reader.read_new_lines(&mut digest);
+                reader.read_new_lines(&mut digest, |_, _| false);
             }
         }
         let kind = &digest.0["WARN module: peer is late"];

@@ -5,6 +5,7 @@ mod histogram;
 mod logs;
 mod machine;
 mod roles;
+mod stages;
 mod statistics;
 mod usage;
 
@@ -13,6 +14,7 @@ pub use histogram::Histogram;
 pub use logs::{LogDigest, LogReader};
 pub use machine::{MachineLoad, RunQueueWait, StepUsage};
 pub use roles::{NodeUsage, Role, RoleUsage};
+pub use stages::{StageEvent, StageEvents};
 pub use statistics::{ClusterSample, Measurements, PhaseStatistics, Second, SizeClass};
 pub use usage::{Usage, UsageMeter};
 

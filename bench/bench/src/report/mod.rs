@@ -7,6 +7,7 @@ mod overload;
 mod overview;
 mod plot;
 mod result;
+mod stages;
 mod steps;
 mod summary;
 mod table;

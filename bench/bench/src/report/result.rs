@@ -5,7 +5,7 @@ use crate::{
     arguments::CommonArguments,
     check::Verdict,
     driver::Driver,
-    measure::{BacklogFigures, LogDigest, Measurements, StepUsage},
+    measure::{BacklogFigures, LogDigest, Measurements, StageEvents, StepUsage},
     phase::ScheduledPhase,
 };
 use anyhow::{Context, Result};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 
 /// The start of a result file, with the version of its format. Postcard in gzip follows.
-const FILE_MAGIC: &[u8] = b"listcast bench result 7\n";
+const FILE_MAGIC: &[u8] = b"listcast bench result 8\n";
 const MAX_DECOMPRESSED_BYTES: u64 = 64 << 20;
 
 /// What all machines of a run agree on.
@@ -74,6 +74,7 @@ pub struct MachineResult {
     /// The latencies that the last of `audits` found.
     pub audit_measurements: Measurements,
     pub logs: LogDigest,
+    pub stage_events: StageEvents,
     /// What the machine was doing when it wrote the result.
     pub step: String,
     pub finished_steps: Vec<StepUsage>,
@@ -95,6 +96,7 @@ impl MachineResult {
             audit_measurements,
             logs,
             step,
+            stage_events: StageEvents::default(),
             finished_steps: Vec::new(),
             backlog: BacklogFigures::default(),
             planned_phase_count: None,
@@ -105,6 +107,9 @@ impl MachineResult {
     pub fn copy_measurements(&mut self, driver: &Driver) {
         (self.phases, self.verdict) = (driver.list_phases(), driver.collect_verdict());
         (self.measurements, self.backlog) = (driver.collect_measurements(), driver.get_backlog_figures());
+        self.stage_events = driver.shared.stage_events.lock().clone();
+        // Equal IDs then compress well.
+        self.stage_events.events.sort_unstable();
     }
 
     /// Adds an audit, which replaces an earlier attempt of the same scope.

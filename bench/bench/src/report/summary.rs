@@ -5,6 +5,7 @@ use super::{
     audits::{CheckOutcome, format_outcome},
     machines::MachineSummary,
     overview::Overview,
+    stages::{SampledDelivery, StageSummary},
     steps::StepSummary,
 };
 use crate::{
@@ -185,6 +186,8 @@ pub struct PhaseSummary {
     pub membership_change: Option<Latency>,
     pub catch_up: Option<Latency>,
     pub schedule_lag: Option<Latency>,
+    /// Present if the nodes and the driver have logged [`listcast_wire::timing`].
+    pub stages: Option<StageSummary>,
     /// The longest time to the result of a send whose sender stayed online.
     pub longest_stall_ms: f64,
     pub longest_stall_second: u64,
@@ -202,6 +205,7 @@ impl PhaseSummary {
         scheduled: &ScheduledPhase,
         measurements: &Measurements,
         results: &[MachineResult],
+        sampled_deliveries: &[SampledDelivery],
         first_second: u64,
         limit_ms: f64,
     ) -> Self {
@@ -235,6 +239,7 @@ impl PhaseSummary {
             membership_change: Latency::summarize(&statistics.membership_latency),
             catch_up: Latency::summarize(&statistics.catch_up_time),
             schedule_lag: Latency::summarize(&statistics.schedule_lag),
+            stages: StageSummary::summarize(sampled_deliveries, range.clone()),
             longest_stall_ms: total.max_stall_us as f64 / 1e3,
             longest_stall_second: worst_second.map_or(0, |(second, _)| second.saturating_sub(first_second)),
             failures: statistics.count_failures(),
@@ -330,8 +335,18 @@ impl Report {
         clock_errors_us.sort_unstable();
         let (description, start_time) =
             (first.description.clone(), first.phases.first().map_or(0, |phase| phase.start_second));
-        let summarize =
-            |phase| PhaseSummary::summarize(phase, &measurements, results, start_time, description.latency_limit_ms);
+        let deliveries =
+            SampledDelivery::join_events(&Vec::from_iter(results.iter().map(|result| &result.stage_events)));
+        let summarize = |phase| {
+            PhaseSummary::summarize(
+                phase,
+                &measurements,
+                results,
+                &deliveries,
+                start_time,
+                description.latency_limit_ms,
+            )
+        };
         let rows = measurements.timeline.range(start_time..);
         Ok(Self {
             is_correct: outcome == CheckOutcome::Passed,

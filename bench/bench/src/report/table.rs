@@ -21,6 +21,7 @@ pub fn format_report(report: &Report, has_timeline: bool, has_logs: bool) -> Str
     for phase in &report.phases {
         lines.push(String::new());
         lines.extend(format_phase(phase));
+        lines.extend(phase.stages.iter().flat_map(|stages| stages.format_lines()));
         lines.extend(if is_fleet { format_machines(&phase.machines) } else { Vec::new() });
     }
     if report.description.has_absent_members {

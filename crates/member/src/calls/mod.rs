@@ -27,6 +27,7 @@ use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{
     ErrorCode, GroupName, MAX_PAGE_BYTES, Operation, OperationError, Refusal, RefusalReason, Request, Response,
 };
+use listcast_wire::timing::{self, Stage};
 use listcast_wire::{Backoff, Endpoint, HomeIndex, Lane, RoundTripEstimator, Time, Timers};
 use overload_log::{LineLimiter, OverloadRule};
 use pending::PendingCalls;
@@ -145,6 +146,7 @@ pub(crate) struct Calls {
 
 impl Calls {
     pub fn submit_request(&mut self, context: &Context, outbox: &mut Outbox, token: u64, request: Request) {
+        request.operation.record_stage(Stage::Submitted);
         let (group, size) = (request.group.clone(), get_request_size(&request));
         let find_shard = || context.directory.find_group_shard(&group);
         let shard = self.queues.get(&group).map_or_else(find_shard, |queue| queue.shard);
@@ -341,6 +343,7 @@ impl Calls {
         let Some(queue) = self.queues.get_mut(group).filter(|queue| queue.primary.is_some()) else { return };
         let window = self.windows.entry(queue.shard).or_default();
         let call = self.pending.assign_counter(queue.ids[queue.sent_count]);
+        call.request.operation.record_stage(Stage::CallQueued);
         call.is_repeated = call.transmit_time.replace(context.now).is_some();
         if !call.is_repeated {
             call.first_home = context.directory.find_home_index(group);
@@ -429,6 +432,7 @@ impl Calls {
             if let Some(primary) = fan_out.needs_confirmation.then(|| outbox.find_primary(context, &group)).flatten() {
                 outbox.send_to_shard(primary, Lane::Recoverable, ToShard::ConfirmFanOut(group.clone(), sequence));
             }
+            timing::record_stage(Stage::ReplyRead, send.payload);
             self.fan_out_pauses.record_multicast(context.now, &group);
             let body = fan_out.encode_message(&group, sequence, operation.get_actor(context.local_id), send);
             outbox.outputs.push_back(MemberOutput::Multicast {

@@ -8,6 +8,7 @@ use crate::outbox::Outbox;
 use listcast_directory::Context;
 use listcast_group::protocol::Message;
 use listcast_group::{EventRef, EventSink, Position};
+use listcast_wire::timing::{self, Stage};
 use listcast_wire::{RateBudget, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -222,6 +223,7 @@ impl Inbox {
                         if sequence <= last =>
                     {
                         let payload = listcast_group::headers::strip_headers(sender, payload);
+                        timing::record_stage(Stage::Delivered, payload);
                         let event = EventRef::Message {
                             group,
                             sequence,

@@ -29,6 +29,7 @@ use listcast_group::delivery::{Broadcast, GroupStatus, MessageBatch, MulticastMe
 use listcast_group::protocol::Message;
 use listcast_group::{EventRef, EventSink, GroupName, OperationError, Position, Sequence, SubscriberId};
 use listcast_wire::Time;
+use listcast_wire::timing::{self, Stage};
 use membership::CursorState;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -277,6 +278,9 @@ impl Inbox {
         sink: &mut dyn EventSink,
         broadcast: Broadcast,
     ) -> bool {
+        if let Broadcast::Message(message) = &broadcast {
+            timing::record_stage(Stage::MulticastRead, message.payload);
+        }
         self.blocked.multicast_time = Some(context.now);
         let is_period_running = self.reports.poll_timeout().is_some() && !self.reports.is_due(context.now);
         match broadcast {
@@ -314,6 +318,7 @@ impl Inbox {
             subscriber.is_full = !sink.accepts_other_groups();
             return false;
         }
+        timing::record_stage(Stage::Delivered, payload);
         (membership.head, membership.delivered) = (sequence, Position::from_sequence(sequence));
         membership.size_class = size_class;
         if membership.await_ack(context.now) {

@@ -9,6 +9,7 @@ use crate::copy::{BatchWriter, ShardCopy};
 use listcast_directory::{Assignment, ClusterSettings};
 use listcast_storage::{Row, Space, Storage};
 use listcast_wire::Time;
+use listcast_wire::timing::{SampleId, Stage};
 use std::time::Duration;
 
 /// A batch waits this long at most for the commit of the previous one. So an idle shard adds no wait, and a busy one
@@ -29,6 +30,8 @@ pub(super) struct Batcher {
     min_interval: Duration,
     /// When the later entries should be released.
     deadline: Option<Time>,
+    /// The index and the last stage of each sampled send that is not committed.
+    samples: Vec<(u64, SampleId, Stage)>,
 }
 
 impl Batcher {
@@ -43,14 +46,20 @@ impl Batcher {
     }
 
     pub fn record_release(&mut self, now: Time, released_index: u64, min_interval: Duration) {
-        *self = Self {
-            released_index,
-            release_time: now,
-            is_release_committed: false,
-            min_interval,
-            deadline: None,
-            ..*self
-        };
+        (self.released_index, self.release_time, self.min_interval) = (released_index, now, min_interval);
+        (self.is_release_committed, self.deadline) = (false, None);
+        self.record_stage(Stage::Released, released_index);
+    }
+
+    /// Logs `stage` for the sampled sends up to `last_index` that have not passed it.
+    pub fn record_stage(&mut self, stage: Stage, last_index: u64) {
+        self.samples.retain_mut(|(index, id, last_stage)| {
+            if *index <= last_index && *last_stage < stage {
+                *last_stage = stage;
+                id.record_stage(stage);
+            }
+            *last_stage < Stage::Committed
+        });
     }
 }
 
@@ -135,6 +144,12 @@ impl LogHandle<'_> {
     /// Records that the last entry adds data, which a full follower must not receive unless the quorum needs it.
     pub fn record_new_data(&mut self) {
         self.space.data_index = self.get_last_index();
+    }
+
+    /// Logs the stages of the last entry, which has a sampled send.
+    pub fn record_sample(&mut self, id: SampleId) {
+        id.record_stage(Stage::Appended);
+        self.batcher.samples.push((self.writer.get_last_index(), id, Stage::Appended));
     }
 
     /// Records that a group was refused for its share of the space. The replicas whose space is scarce then count as full.

@@ -8,6 +8,7 @@ use crate::message::RequiredSpace;
 use crate::{Event, StateMachine};
 use listcast_directory::{Configuration, Context, PeerState};
 use listcast_wire::Endpoint;
+use listcast_wire::timing::Stage;
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -154,12 +155,14 @@ impl Primary {
             self.local_waiting_since = Some(context.now);
         }
         self.local_durable_index = durable_index;
+        self.batcher.record_stage(Stage::Synced, durable_index);
         if self.is_activated() && copy.commit_index < self.batcher.released_index {
             let configurations = self.assignment.active.iter().chain(&self.proposal);
             let quorum_index = configurations.map(|configuration| self.get_quorum_index(context, configuration)).min();
             if let Some(index) = quorum_index.filter(|index| *index > copy.commit_index) {
                 assert!(index <= self.batcher.released_index, "an unreleased entry cannot be on a quorum");
                 copy.advance_commit(index);
+                self.batcher.record_stage(Stage::Committed, index);
                 environment.host.events.push_back(Event::Committed(copy.shard, index));
                 let is_scarce = self.followers.iter().any(|next| next.disk.is_some_and(|disk| disk.space.is_scarce()));
                 let delay = if is_scarce { SCARCE_COMMIT_NOTICE_DELAY } else { COMMIT_NOTICE_DELAY };

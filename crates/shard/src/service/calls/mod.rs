@@ -24,6 +24,7 @@ use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToMember};
 use listcast_group::{GroupName, Operation, Refusal, RefusalReason, Response, SendRef, Sequence};
 use listcast_storage::{ReadId, ReadResult};
+use listcast_wire::timing::SampleId;
 use listcast_wire::{Endpoint, HomeIndex, Lane, PeerId};
 
 #[derive(Default)]
@@ -290,6 +291,7 @@ impl Server<'_> {
         send: SendRef,
     ) -> Option<FanOut> {
         self.environment.statistics.send_count += 1;
+        SampleId::from_payload(send.payload).into_iter().for_each(|id| self.log.record_sample(id));
         self.schedule_expiry(name);
         self.evict_history(name);
         self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
