@@ -353,10 +353,15 @@ impl Member {
     /// Returns when [`Member::flush`] must run next.
     pub fn poll_timeout(&self) -> Option<Time> {
         let destinations_timeout = self.destination_requests.front().map(|request| request.0);
-        [self.calls.poll_timeout(), self.queries.poll_timeout(), self.inbox.poll_timeout(), destinations_timeout]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.calls.poll_timeout(),
+            self.queries.poll_timeout(&self.calls),
+            self.inbox.poll_timeout(),
+            destinations_timeout,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Prepares for exit: from the next flush on, acks are saved without delay, and no event is delivered.

@@ -319,8 +319,10 @@ impl Queries {
             .or_else(|| calls.completions.pop_front_if(|(token, _)| !self.queries.contains_key(token)))
     }
 
-    pub fn poll_timeout(&self) -> Option<Time> {
-        self.round_timers.get_earliest()
+    /// A flush is due at once if a query's call has ended since the last one.
+    pub fn poll_timeout(&self, calls: &Calls) -> Option<Time> {
+        let query = calls.completions.iter().find_map(|(token, _)| self.queries.get(token));
+        query.map(|query| query.start_time).or(self.round_timers.get_earliest())
     }
 }
 

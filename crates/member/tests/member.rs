@@ -149,6 +149,26 @@ fn assert_receipts_take_turns(wait: Duration) {
 }
 
 #[test]
+fn request_for_receipts_behind_an_unanswered_ack_ends_within_its_timeout() {
+    let mut harness = Harness::new();
+    let ack = Request::new(get_group(0), Operation::Ack { sequence: 1, event_id: 0 });
+    harness.call_member(|member, context| member.submit_request(context, 1, ack));
+    harness.now = harness.now + Duration::from_millis(1);
+    let operation = Operation::GetReceipts { sequence: 1, after: None, limit: 1, wait: Duration::ZERO };
+    let request = Request::new(get_group(0), operation);
+    let deadline = harness.now + request.timeout;
+    harness.call_member(|member, context| member.submit_request(context, 2, request));
+    let mut completed_tokens = Vec::new();
+    while let Some(time) = harness.member.poll_timeout().filter(|&time| time <= deadline) {
+        harness.now = harness.now.max(time);
+        harness.call_member(|_, _| {});
+        completed_tokens.extend(std::iter::from_fn(|| harness.member.poll_completion()).map(|(token, _)| token));
+    }
+    completed_tokens.sort_unstable();
+    assert_eq!(completed_tokens, [1, 2]);
+}
+
+#[test]
 fn waits_for_receipts_that_end_together_take_turns_too() {
     let (mut harness, wait) = (Harness::new(), Duration::from_millis(10));
     for token in 1..=200 {
