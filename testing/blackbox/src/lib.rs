@@ -30,7 +30,7 @@
 //! | `Receipts` | Exactly the members of a message that have not acknowledged it are pending. | No pending peer is a non-member or has an answered ack, and each other member has sent an ack. |
 //! | `Admins` | Exactly one replacement of the same `expected_admins` takes effect. | Each list has one successor, no read is stale or returns a refused list, and each conflict has a contender. |
 //! | `Timeout` | Every operation ends within its timeout. | Each call has an answer within the timeout plus 10 s, not counting pauses. |
-//! | `Recovery` | The cluster heals with no operator. | After the faults every peer saves a send, every group answers, and no shard is unavailable or under-replicated. |
+//! | `Recovery` | The cluster heals with no operator, within the recovery rule. | After the faults every peer saves a send, every group answers, and no shard is unavailable or under-replicated. |
 //! | `SingleSubscriber` | A second subscriber is refused unless it says `takeover`, which ends the first. | Observed by the recorder. |
 //! | `Process` | No disk content crashes a node. SIGTERM ends it within 10 s. A backlog is not held in memory. | Observed by the recorder: exits, and peak RSS against the backlog's size. |
 //! | `Protocol` | Each request has one well-formed answer with a documented code. | Observed by the recorder. |

@@ -326,7 +326,7 @@ impl Cluster {
         }
     }
 
-    async fn check_health(&self) -> Result<()> {
+    pub async fn check_health(&self) -> Result<()> {
         let nodes = self.get_nodes();
         for node in &nodes {
             let status = node.client.api.get_json("/v1/status").await.with_context(|| node.name.clone())?;

@@ -6,13 +6,18 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::slice;
+use std::time::Duration;
 
 use anyhow::Result;
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
+use serde_json::Value;
+use tokio::time::{Instant, sleep};
 
 use super::{Fault, Injector};
-use crate::cluster::run_command;
+use crate::cluster::{Node, run_command};
+
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Damage to these makes another peer or another client, not a damaged disk.
 const CREDENTIAL_FILES: [&str; 5] = ["identity.key", "dashboard.token", "monitor.token", "api.token", "operator.token"];
@@ -42,7 +47,30 @@ impl Injector<'_> {
             _ => self.damage_files(directory, fault)?,
         }
         self.sleep_randomly(0, 1_500).await;
+        self.node_damaged_in_full_stop = (stopped.len() > 1).then_some(node);
         self.start_nodes(&stopped)
+    }
+
+    /// Three hosts have three controllers, which start by themselves only with all three logs (docs/guarantees.md).
+    /// If they wait for nothing but the log of `damaged_node`, this runs `listcast cluster recover`, which must succeed
+    /// without `--accept-data-loss`. Any other outage has to end by itself.
+    pub(super) async fn recover_three_controllers(&self, damaged_node: &Node) -> Result<()> {
+        let deadline = Instant::now() + self.cluster.options.recovery_timeout;
+        while self.cluster.options.hosts.len() == 3 && Instant::now() < deadline {
+            if self.cluster.check_health().await.is_ok() {
+                break;
+            }
+            for node in self.cluster.get_nodes() {
+                let status = node.client.api.get_json("/v1/cluster").await.unwrap_or_default();
+                if is_awaiting_only_lost_log(&status, &damaged_node.client.peer) {
+                    self.report_step("cluster recover on", slice::from_ref(&node));
+                    let mut command = Command::new(self.cluster.get_binary());
+                    return run_command(command.args(["cluster", "recover", "--data-dir"]).arg(&node.data_directory));
+                }
+            }
+            sleep(STATUS_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     fn damage_files(&mut self, directory: &Path, fault: Fault) -> Result<()> {
@@ -148,6 +176,15 @@ impl Injector<'_> {
         replace_directory(directory, &copy)?;
         self.start_nodes(&nodes)
     }
+}
+
+/// Returns whether `status` shows three controllers that all answer, of which only `peer` has no log.
+fn is_awaiting_only_lost_log(status: &Value, peer: &str) -> bool {
+    let is_peer = |item: &Value| item["peer_id"].as_str().is_some_and(|peer_id| peer_id.starts_with(peer));
+    let list_items = |field: &str| status[field].as_array().map_or(&[][..], Vec::as_slice);
+    status["outage"]["reason"] == "only 2 of 3 controllers answer with an intact log"
+        && list_items("controllers").iter().all(|controller| controller["is_live"] == true)
+        && matches!(list_items("awaited_peers"), [awaited] if is_peer(awaited))
 }
 
 pub(super) fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

@@ -1,6 +1,7 @@
 //! The seeded fault schedule: rounds that each contain every selected fault once, in random order.
 //!
 //! Faults that destroy data stay within the fault model: one disk at a time, with full replication before and after.
+//! On three hosts, a controller's lost log and a restart of all nodes need an operator, whose command the schedule runs.
 //! All other faults follow each other without waiting for recovery, and overlap with network faults.
 
 mod backlog;
@@ -129,11 +130,14 @@ pub(crate) struct Injector<'a> {
     random: StdRng,
     retention: Duration,
     upgrade_step_count: usize,
+    /// The node whose disk this episode has damaged while all nodes were stopped.
+    node_damaged_in_full_stop: Option<Arc<Node>>,
 }
 
 impl<'a> Injector<'a> {
     pub fn new(cluster: &'a Cluster, retention: Duration, seed: u64) -> Self {
-        Self { cluster, random: StdRng::seed_from_u64(seed), retention, upgrade_step_count: 0 }
+        let random = StdRng::seed_from_u64(seed);
+        Self { cluster, random, retention, upgrade_step_count: 0, node_damaged_in_full_stop: None }
     }
 
     /// Injects `faults` until `end_time`, or until the cluster fails to recover. Every fault is removed on return.
@@ -185,6 +189,9 @@ impl<'a> Injector<'a> {
             second.disturb_network(fault).await
         };
         tokio::try_join!(self.inject_fault(fault), overlap)?;
+        if let Some(node) = self.node_damaged_in_full_stop.take() {
+            self.recover_three_controllers(&node).await?;
+        }
         Ok(!fault.destroys_data() || self.cluster.wait_until_healthy().await)
     }
 
