@@ -1,5 +1,6 @@
 //! Appends frames to the log files with direct, block-aligned writes. See `journal/write-ahead-log.md`.
 
+use super::capacity::is_lack_of_space;
 use super::disk::{Disk, sync_directory};
 use super::log_format::{
     BLOCK_BYTES, Frame, FrameLocation, LOG_NAMES, VERSION_HEADER_BYTES, decode_version_header, encode_version_header,
@@ -157,11 +158,18 @@ impl LogWriter {
             Frame { location: *location, number: *next_number, payload_bytes: payload.len(), file_bytes: 0 };
         let (start_offset, end_offset) = (location.offset - partial_block.len() as u64, frame.get_end_offset());
         if end_offset > *length {
-            frame.file_bytes = end_offset.next_multiple_of(GROWTH_BYTES);
-            let zeros = fill_aligned(buffer, (frame.file_bytes - *length) as usize, |_| {});
-            self.disk.write_at(file, zeros, *length)?;
+            let mut grow_file = |step_bytes| {
+                let new_length = end_offset.next_multiple_of(step_bytes);
+                let zeros = fill_aligned(buffer, (new_length - *length) as usize, |_| {});
+                self.disk.write_at(file, zeros, *length).map(|()| new_length)
+            };
+            // The last free blocks may have to take the acks that free the disk.
+            let new_length = match grow_file(GROWTH_BYTES) {
+                Err(error) if is_lack_of_space(&error) => grow_file(BLOCK_BYTES as u64),
+                result => result,
+            }?;
             self.disk.sync_file(file)?;
-            *length = frame.file_bytes;
+            *length = new_length;
         }
         frame.file_bytes = *length;
         let used_bytes = (end_offset - start_offset) as usize;

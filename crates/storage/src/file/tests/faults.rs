@@ -153,6 +153,18 @@ fn failed_log_write_or_sync_is_not_durable_until_a_retry_succeeds() {
 }
 
 #[test]
+fn log_grows_into_the_last_free_blocks() {
+    let fixture = Fixture::create();
+    let (mut storage, directory) = (fixture.open_storage(), fixture.parent.path().join("storage"));
+    append_durably(&mut storage, &[1; 200 << 10]);
+    let size_limit = Some((get_directory_bytes(&directory) + (128 << 10), directory));
+    fixture.set_faults(Faults { size_limit, ..Faults::default() });
+    (0..15).for_each(|_| append_durably(&mut storage, &[2; 10 << 10]));
+    drop(storage);
+    assert_eq!(read_contents(&mut fixture.open_storage()).records.len(), 16);
+}
+
+#[test]
 fn checkpoint_waits_for_space_while_reads_and_syncs_continue() {
     let fixture = Fixture::create();
     let mut storage = fixture.open_storage();
