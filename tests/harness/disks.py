@@ -50,5 +50,5 @@ def fill_disk(node: Node) -> Path:
     return node.disk / "filler"
 
 
-def resize_disk(node: Node, size_mib: int) -> None:
-    run_shell(f"mount -o remount,size={size_mib}m {node.disk}")
+def resize_disk(node: Node, size_mib: float) -> None:
+    run_shell(f"mount -o remount,size={int(size_mib * 2**20)} {node.disk}")

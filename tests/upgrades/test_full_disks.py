@@ -21,12 +21,16 @@ from harness import (
 GROUPS = [f"group-{index}" for index in range(16)]
 PAYLOAD = os.urandom(4000)
 SEND = {"op": "send", "payload": encode_payload(PAYLOAD), "timeout_ms": 3000}
+SMALL_DISK_MIB = 64
+# A backup of the write quorum must log a snapshot of each shard and the first acks. Without any space, it cannot.
+MIN_RECLAIMABLE_BYTES = 128 << 10
 
 
 @pytest.fixture
 def cluster(start_cluster, find_release):
     """The only member of `GROUPS` does not subscribe."""
-    cluster = start_cluster(3, 1, executable=find_release("0.2.0"), disk_mib=[300, 64, 64], is_in_memory=True)
+    disk_mib = [300, SMALL_DISK_MIB, SMALL_DISK_MIB]
+    cluster = start_cluster(3, 1, executable=find_release("0.2.0"), disk_mib=disk_mib, is_in_memory=True)
     for group in GROUPS:
         cluster.member_nodes[0].create_group(group, cluster.member_nodes)
     return cluster
@@ -86,15 +90,51 @@ def consume_backlog(member, saved, timeout_s):
     return len(missing)
 
 
+def list_unfinished_segments(node):
+    """Returns the segments of the unfinished checkpoint, which the next start deletes."""
+    directory = node.data_directory / "shards"
+    manifest_time_ns = max(path.stat().st_mtime_ns for path in directory.glob("manifest-*"))
+    return [path for path in directory.glob("segment-*") if path.stat().st_mtime_ns > manifest_time_ns]
+
+
+def count_reclaimable_bytes(node):
+    return sum(path.stat().st_size for path in list_unfinished_segments(node))
+
+
+def ensure_space_for_first_acks(cluster):
+    """A start frees 0 to 4 MiB per small disk. If neither reaches `MIN_RECLAIMABLE_BYTES`, one is enlarged."""
+    node = max(cluster.storage_nodes[1:], key=count_reclaimable_bytes)
+    resize_disk(node, SMALL_DISK_MIB + max(MIN_RECLAIMABLE_BYTES - count_reclaimable_bytes(node), 0) / 2**20)
+
+
 def test_cluster_recovers_on_same_disks_once_its_member_acknowledges(cluster):
     """The sends go on after the upgrade, and all nodes are killed once more."""
     (member,) = cluster.member_nodes
     saved = fill_backlog(member, 5)
+    cluster.kill_nodes(cluster.nodes)
+    ensure_space_for_first_acks(cluster)
     for _ in range(2):
         print_line(len(saved), "saved; free blocks:", [os.statvfs(node.disk).f_bavail for node in cluster.nodes])
         kill_and_upgrade_nodes(cluster)
         saved |= fill_backlog(member, 3)
         time.sleep(3)
+    assert consume_backlog(member, saved, 60) == 0
+    assert poll_until(lambda: all(member.send_message(group, "x")[0] == 200 for group in GROUPS), 60)
+    assert poll_until(cluster.is_settled, 60)
+
+
+def test_cluster_whose_start_frees_no_space_recovers_once_space_is_added(cluster):
+    """Another program takes every block that the start would free. The changelog's step then adds 256 MiB."""
+    (member,) = cluster.member_nodes
+    saved = fill_backlog(member, 3, timeout_ms=1500)
+    cluster.kill_nodes(cluster.nodes)
+    for node in cluster.storage_nodes[1:]:
+        for path in list_unfinished_segments(node):
+            path.rename(node.disk / path.name)
+    kill_and_upgrade_nodes(cluster)
+    saved |= fill_backlog(member, 2, timeout_ms=1500)
+    for node in cluster.storage_nodes[1:]:
+        resize_disk(node, SMALL_DISK_MIB + 256)
     assert consume_backlog(member, saved, 60) == 0
     assert poll_until(lambda: all(member.send_message(group, "x")[0] == 200 for group in GROUPS), 60)
     assert poll_until(cluster.is_settled, 60)
@@ -151,5 +191,5 @@ def test_unknown_send_that_has_taken_effect_survives_lost_disk_if_space_was_adde
     fill_backlog(cluster.member_nodes[0], 3, timeout_ms=1500)
     cluster.kill_nodes(cluster.nodes)
     for node in cluster.storage_nodes[1:]:
-        resize_disk(node, 64 + 256)
+        resize_disk(node, SMALL_DISK_MIB + 256)
     assert list_missing_messages_after_upgrade_and_lost_disk(cluster) == []
