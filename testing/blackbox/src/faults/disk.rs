@@ -18,9 +18,29 @@ use super::{Fault, Injector};
 use crate::cluster::{Node, run_command};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Twice the size of the largest blocks.
+const MIN_FLIP_DISTANCE: usize = 64 << 10;
+const FLIP_CONTEXT_BYTES: usize = 16;
 
 /// Damage to these makes another peer or another client, not a damaged disk.
 const CREDENTIAL_FILES: [&str; 5] = ["identity.key", "dashboard.token", "monitor.token", "api.token", "operator.token"];
+
+/// A flipped bit. It is recognized by its content, because files are renamed, linked and copied.
+pub(super) struct BitFlip {
+    offset: usize,
+    /// The bytes that end with the flipped one.
+    context: Vec<u8>,
+}
+
+impl BitFlip {
+    fn new(content: &[u8], offset: usize) -> Self {
+        Self { offset, context: content[offset.saturating_sub(FLIP_CONTEXT_BYTES)..=offset].into() }
+    }
+
+    fn is_present(&self, content: &[u8]) -> bool {
+        content.get(..=self.offset).is_some_and(|prefix| prefix.ends_with(&self.context))
+    }
+}
 
 impl Injector<'_> {
     /// Damages a stopped node's disk. Sometimes all nodes are down meanwhile, so that no memory helps the recovery.
@@ -79,10 +99,8 @@ impl Injector<'_> {
         paths.truncate(self.random.random_range(1..=paths.len().max(1)));
         for path in paths {
             let (content, file) = (fs::read(&path)?, OpenOptions::new().write(true).open(&path)?);
-            // Preallocated files are mostly zeros, where damage has no effect.
-            let used_offsets = (0..content.len()).filter(|offset| content[*offset] != 0);
             let count = if fault == Fault::Truncate { 1 } else { self.random.random_range(1..20) };
-            let offsets = used_offsets.sample(&mut self.random, count);
+            let offsets = iter_used_offsets(&content).sample(&mut self.random, count);
             self.cluster
                 .history
                 .report_fault(format!("{fault:?} {} at {offsets:?}", path.strip_prefix(directory)?.display()));
@@ -98,11 +116,21 @@ impl Injector<'_> {
         Ok(())
     }
 
+    /// A block's parity corrects one flip. A second one in that block could destroy all copies of its data at once,
+    /// so each flip keeps its distance from those that the node has not repaired yet.
     pub(super) async fn flip_bits_everywhere(&mut self) -> Result<()> {
         let nodes = self.cluster.get_nodes();
         self.report_step("flip a bit in each storage file of", &nodes);
-        for node in &nodes {
-            self.overwrite_storage_files(&node.data_directory, |offset, byte| (offset, vec![byte ^ 1 << (offset % 8)]));
+        for (mut content, file) in nodes.iter().flat_map(|node| open_storage_files(&node.data_directory)) {
+            let present_flips = Vec::from_iter(self.bit_flips.iter().filter(|flip| flip.is_present(&content)));
+            let is_distant =
+                |offset: &usize| present_flips.iter().all(|flip| flip.offset.abs_diff(*offset) > MIN_FLIP_DISTANCE);
+            let Some(offset) = iter_used_offsets(&content).filter(is_distant).choose(&mut self.random) else {
+                continue;
+            };
+            content[offset] ^= 1 << (offset % 8);
+            file.write_all_at(&content[offset..=offset], offset as u64)?;
+            self.bit_flips.push(BitFlip::new(&content, offset));
         }
         self.sleep_randomly(500, 3_000).await;
         if self.random.random_bool(0.5) { self.restart_all_nodes().await } else { Ok(()) }
@@ -116,27 +144,15 @@ impl Injector<'_> {
             fs::remove_dir_all(removed)?;
         } else {
             self.report_step("zero a sector in each storage file of", &nodes);
-            self.overwrite_storage_files(directory, |offset, _| (offset / 512 * 512, vec![0; offset % 512 + 1]));
+            for (content, file) in open_storage_files(directory) {
+                let Some(offset) = iter_used_offsets(&content).choose(&mut self.random) else { continue };
+                file.write_all_at(&vec![0; offset % 512 + 1], (offset / 512 * 512) as u64)?;
+            }
         }
         self.sleep_randomly(4_000, 6_000).await;
         // Damage to a log shows only at a start, and must not add to that of the next fault.
         self.stop_nodes(&nodes, false).await;
         self.start_nodes(&nodes)
-    }
-
-    /// Passes a random non-zero byte of each file and its offset to `create_write`, which returns what to write where.
-    /// The node runs, so a file may vanish meanwhile.
-    fn overwrite_storage_files(&mut self, directory: &Path, create_write: fn(usize, u8) -> (usize, Vec<u8>)) {
-        for path in
-            ["shards", "controller", "sealed"].iter().flat_map(|name| list_data_files(&directory.join(name))).flatten()
-        {
-            if let (Ok(content), Ok(file)) = (fs::read(&path), OpenOptions::new().write(true).open(&path))
-                && let Some(offset) = (0..content.len()).filter(|offset| content[*offset] != 0).choose(&mut self.random)
-            {
-                let (offset, bytes) = create_write(offset, content[offset]);
-                file.write_all_at(&bytes, offset as u64).expect("overwriting an open file needs no space");
-            }
-        }
     }
 
     /// Moves a node to a tmpfs, fills that, restarts the node while it is full, frees it, and moves the node back.
@@ -176,6 +192,17 @@ impl Injector<'_> {
         replace_directory(directory, &copy)?;
         self.start_nodes(&nodes)
     }
+}
+
+/// Preallocated files are mostly zeros, where damage has no effect.
+fn iter_used_offsets(content: &[u8]) -> impl Iterator<Item = usize> {
+    (0..content.len()).filter(|offset| content[*offset] != 0)
+}
+
+/// Reads each storage file of a running node, and opens it for writing. It skips those that vanish meanwhile.
+fn open_storage_files(directory: &Path) -> impl Iterator<Item = (Vec<u8>, fs::File)> {
+    let paths = ["shards", "controller", "sealed"].iter().flat_map(|name| list_data_files(&directory.join(name)));
+    paths.flatten().filter_map(|path| fs::read(&path).ok().zip(OpenOptions::new().write(true).open(&path).ok()))
 }
 
 /// Returns whether `status` shows three controllers that all answer, of which only `peer` has no log.

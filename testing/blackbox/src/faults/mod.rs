@@ -132,12 +132,20 @@ pub(crate) struct Injector<'a> {
     upgrade_step_count: usize,
     /// The node whose disk this episode has damaged while all nodes were stopped.
     node_damaged_in_full_stop: Option<Arc<Node>>,
+    bit_flips: Vec<disk::BitFlip>,
 }
 
 impl<'a> Injector<'a> {
     pub fn new(cluster: &'a Cluster, retention: Duration, seed: u64) -> Self {
         let random = StdRng::seed_from_u64(seed);
-        Self { cluster, random, retention, upgrade_step_count: 0, node_damaged_in_full_stop: None }
+        Self {
+            cluster,
+            random,
+            retention,
+            upgrade_step_count: 0,
+            node_damaged_in_full_stop: None,
+            bit_flips: Vec::new(),
+        }
     }
 
     /// Injects `faults` until `end_time`, or until the cluster fails to recover. Every fault is removed on return.
