@@ -34,7 +34,7 @@ A tester who had not changed them read the changes of existing tests.
 
 ## Failures without a known cause
 
-- `test_cluster_recovers_on_same_disks_once_its_member_acknowledges` failed once in CI, and 2 of about 165 times under load. Both small disks of 0.2.0 had room for neither a checkpoint nor the log, as in bug 1111's upgrade. 0.5.0 passed 48 runs, which is too few to compare.
+- `test_cluster_recovers_on_same_disks_once_its_member_acknowledges` failed once in CI, and 2 of about 165 times under load. Both small disks of 0.2.0 had room for neither a checkpoint nor the log, as in bug 1111's upgrade. 0.5.0 passed 48 runs, which is too few to compare. [The cause](intermittent-tests-0.6.0.md#full-disks-of-020-whose-start-frees-nothing) is known now.
 - `test_partial_partition_stalls_no_node_for_long[bridge]` failed 2 of 10 runs on three shared cores, and 1 of 10 with 0.5.0.
 - `test_backlog_arrives_after_route_has_become_longer` failed once, at a load average above 100.
 - In the simulator's seed 506, a cut-off peer's `GetReceipts` ended 24 ms after its deadline. That was [1732](bugs/bug-1732-query-ends-late-behind-ack.md).

@@ -1,10 +1,10 @@
-# The black-box test expected three hosts to start without a controller's log
+# The intermittent tests of 0.6.0
 
-## Problem
+Three tests injected more than the [fault model](../docs/guarantees.md#fault-model) allows, in a part of their runs. Figures are measured at a load average of 100 to 170 on 32 cores, unless they say otherwise.
+
+## Three hosts without a controller's log
 
 CI refused 9b7fa520 because `test_small_cluster_that_drops_sealed_rows_keeps_every_promise[3]` failed. After a bit flip in every storage file and a restart, the schedule killed all six nodes and emptied the disk of `node-0`. The controllers never had a leader again.
-
-## Cause
 
 The first guess was that the bit flip had damaged a second controller's log, which `status` hid. A scripted replay with six nodes on three hosts disproved that. It gave the same results with 9b7fa520 and with 0.5.0 (measured, one run per case and release):
 
@@ -25,8 +25,6 @@ The run's other violations follow from the outage, in which no node was admitted
 - **Timeout.** The 26 calls were in flight at the kill, and the eight that the report lists are of the three clients with a session. Such a client repeats a call only after it has opened a session, which needs an admitted node.
 - **Delivery and MembershipEvents.** Those listed are of one subscriber, and of the last second before the kill. The workload stalls a subscriber for 0.5 to 5 s at random, and this one could not subscribe again. The run's history was not kept, so the stall is an inference.
 
-## Options
-
 | Option | Result |
 |---|---|
 | Start from two of three logs | Rejected. It loses a committed entry if one of the two was rolled back |
@@ -34,6 +32,36 @@ The run's other violations follow from the outage, in which no node was admitted
 | Never stop all nodes of three hosts for a disk fault | Rejected. It would no longer check the shards in that case |
 | **Run the operator's command, in exactly the documented case** | Built |
 
-## Decision
-
 The faults, the seed, the limits and the checks are unchanged. The schedule runs `listcast cluster recover` only if there are three hosts, it has stopped all nodes, all three controllers answer, and only the damaged node lacks its log. The command must succeed without `--accept-data-loss`, and every promise is checked across it.
+
+## Two flipped bits in each copy of a block
+
+The same test with two hosts failed 2 of 11 runs. In the one whose files were kept, the shard stayed unavailable because two sealed segments had no intact copy.
+
+The fault `bit-rot` flips a bit in every file of every node, which the parity of each block corrects. So the schedule did not wait for a repair. It ended one round and began the next with that fault, 3.6 s apart, and the holders had not repaired all 73 segments by then. The parity showed two flips in the same block of both copies of both segments. That destroys every copy at once, which no promise covers.
+
+| Option | Result |
+|---|---|
+| Wait until the cluster is healthy | Rejected. `status` knows no damage that nothing has read, and a log is read only at a start |
+| Skip the files that still have a flip | Rejected. It would no longer damage several blocks of one file |
+| **Keep 64 KiB from each flip that is still in the file** | Built |
+
+One of those flips was in the parity itself. A holder does not notice that, and its repair had copied the flip to the other host ([1212](bugs/bug-1212-damaged-parity-is-copied.md)).
+
+## Full disks of 0.2.0 whose start frees nothing
+
+`test_cluster_recovers_on_same_disks_once_its_member_acknowledges` failed in 1 to 2% of its runs, with no message delivered and no free block on either small disk.
+
+The upgraded backups must log a snapshot of each shard and the first acks. Their only space is the rest of the log file, and the segments of 0.2.0's unfinished checkpoint, which the start deletes. Those had 65 KiB to 3.7 MiB on 24 disks, and under 256 KiB on four of them. We then left the two disks a chosen amount:
+
+| Space on the two disks | Log | Recovered |
+|---|---|--:|
+| 0 and 0 | Grows by 256 KiB | 0 of 1, with the symptoms of CI's failure |
+| 32 and 32 KiB | Grows by 256 KiB | 0 of 1 |
+| 32 and 32 KiB | Grows by blocks ([1124](bugs/bug-1124-log-stops-before-last-blocks.md)) | 3 of 5 |
+| 64 KiB, and 64 KiB or 0 | The same | 6 of 6 |
+| 128 KiB, and 128 KiB or 0 | The same | 15 of 15 |
+
+Without any space, no write quorum can store an ack. [Bug 302](bugs/bug-302-full-backups.md) states that limit, and the changelog says to add space. Punching holes into the unused part of the controllers' log would free about 250 KiB, but was not built: it would serve only this upgrade with its step left out.
+
+So the test now enlarges one disk if neither frees 128 KiB, by the difference. A new test covers a start that frees nothing, and requires the recovery after the changelog's step.

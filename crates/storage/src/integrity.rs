@@ -13,7 +13,7 @@ const DATA_UNIT_BYTES: usize = 4096;
 pub struct Unsealed {
     /// The size of the data.
     pub data_bytes: usize,
-    /// Whether the parity has corrected damage.
+    /// Whether damage to the data or to the parity has been corrected.
     pub is_corrected: bool,
 }
 
@@ -44,11 +44,13 @@ pub fn unseal(sealed: &mut [u8], seed: u64) -> Option<Unsealed> {
     let data_bytes = sealed.len().checked_sub(stripe_bytes + CHECKSUM_BYTES)?;
     let (checked, parity) = sealed.split_at_mut(data_bytes + CHECKSUM_BYTES);
     let is_intact = |bytes: &[u8]| bytes[data_bytes..] == xxh3_64_with_seed(&bytes[..data_bytes], seed).to_le_bytes();
-    if is_intact(checked) {
-        return Some(Unsealed { data_bytes, is_corrected: false });
-    }
     let mut syndrome = parity.to_vec();
     checked.chunks(stripe_bytes).for_each(|stripe| xor_into(&mut syndrome, stripe));
+    if is_intact(checked) {
+        // A damaged parity could correct nothing later.
+        xor_into(parity, &syndrome);
+        return Some(Unsealed { data_bytes, is_corrected: syndrome.iter().any(|&byte| byte != 0) });
+    }
     // The syndrome is the error, and the checksum shows which stripe has it.
     for offset in (0..checked.len()).step_by(stripe_bytes) {
         xor_into(&mut checked[offset..], &syndrome);
@@ -79,12 +81,13 @@ mod tests {
     fn a_flipped_bit_in_any_byte_is_corrected() {
         for data_bytes in [0, 1, 100, 4088, 4089] {
             let (data, sealed) = create_sealed(data_bytes);
+            assert!(!unseal(&mut sealed.clone(), 5).unwrap().is_corrected);
             for offset in 0..sealed.len() {
                 let mut damaged = sealed.clone();
                 damaged[offset] ^= 1 << (offset % 8);
                 let unsealed = unseal(&mut damaged, 5).unwrap();
                 assert_eq!(damaged[..unsealed.data_bytes], data);
-                assert_eq!(unsealed.is_corrected, offset < data_bytes + CHECKSUM_BYTES);
+                assert!(unsealed.is_corrected && damaged == sealed, "offset {offset} of {data_bytes} data bytes");
             }
         }
     }
