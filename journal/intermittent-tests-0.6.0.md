@@ -36,7 +36,7 @@ The faults, the seed, the limits and the checks are unchanged. The schedule runs
 
 ## Two flipped bits in each copy of a block
 
-The same test with two hosts failed 2 of 11 runs. In the one whose files were kept, the shard stayed unavailable because two sealed segments had no intact copy.
+The same test with two hosts failed 2 of 20 runs. In the one whose files were kept, the shard stayed unavailable because two sealed segments had no intact copy.
 
 The fault `bit-rot` flips a bit in every file of every node, which the parity of each block corrects. So the schedule did not wait for a repair. It ended one round and began the next with that fault, 3.6 s apart, and the holders had not repaired all 73 segments by then. The parity showed two flips in the same block of both copies of both segments. That destroys every copy at once, which no promise covers.
 
@@ -44,7 +44,7 @@ The fault `bit-rot` flips a bit in every file of every node, which the parity of
 |---|---|
 | Wait until the cluster is healthy | Rejected. `status` knows no damage that nothing has read, and a log is read only at a start |
 | Skip the files that still have a flip | Rejected. It would no longer damage several blocks of one file |
-| **Keep 64 KiB from each flip that is still in the file** | Built |
+| **Keep 64 KiB from each flip that is still in the file** | Built. With `bit-rot` as the only fault for 80 s, a run failed before and passed after |
 
 One of those flips was in the parity itself. A holder does not notice that, and its repair had copied the flip to the other host ([1212](bugs/bug-1212-damaged-parity-is-copied.md)).
 
