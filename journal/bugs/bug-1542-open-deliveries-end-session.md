@@ -4,4 +4,12 @@
 - **Cause:** The session ended at 2,048 open deliveries.
 - **Fix:** A new delivery waits for a PUBCOMP, and a repetition passes.
 - **Test:** `test_open_deliveries_of_two_lost_connections_end_no_session` in tests/mqtt/test_mqtt_connection_ends.py.
-- **Cost:** If all 2,048 wait for their repetition behind a new message of another group, no answer can free one, and the session still ends.
+
+## A new message of another group
+
+If all 2,048 waited for their repetition behind a new message of another group, no answer could free one, and the session still ended.
+
+- **Options, by reasoning:** Repeating first needs an order of the groups in the edge, and one unavailable shard would then block the others. A PUBREL for an unrepeated delivery frees its identifier, but loses the message if the client never got it.
+- **Fix:** One new delivery may exceed the limit while no other awaits the client. If that connection is lost too, the delivery is repeated before the later ones of its group. So each group adds at most one, and the stored state has room for the 512 groups of a session.
+- **Test:** `test_open_deliveries_of_other_groups_end_no_session`.
+- **Cost:** Until the repetitions are through, new deliveries take turns. The session still ends at 2,560, which needs over 500 lost connections that each leave a further retained value or upgraded QoS in front of the repetitions.

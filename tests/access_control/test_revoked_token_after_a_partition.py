@@ -37,7 +37,6 @@ def test_revoked_token_acknowledges_nothing(start_cluster):
     assert operator.get_json(f"/v1/groups/{GROUP}")["retained_message_count"] == 10
 
 
-@pytest.mark.known_issue(1813, is_intermittent=True)
 def test_revoked_token_sends_no_transient_message(start_cluster):
     cluster = start_cluster(3, 2)
     operator, _ = cluster.member_nodes

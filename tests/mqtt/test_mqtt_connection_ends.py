@@ -1,5 +1,6 @@
 """A connection handles the packets that have arrived before it ends, and an abandoned one has no effect."""
 
+import contextlib
 import socket
 import time
 
@@ -107,18 +108,25 @@ def publish_at_qos_2(publisher, topic, payloads):
         publisher.receive_through(PacketType.PUBCOMP, len(batch))
 
 
-@pytest.mark.known_issue(1542, is_intermittent=True)
 def test_open_deliveries_of_other_groups_end_no_session(edges):
     window, groups = 1024, [f"jobs-{index}" for index in range(8)]
     client, publisher = RawClient(edges[0], "device"), RawClient(edges[0], "publisher")
     client.subscribe_filters(*groups, qos=2)
     client.disconnect()
     for group in reversed(groups):
-        publish_at_qos_2(publisher, group, ["job"] * window)
+        publish_at_qos_2(publisher, group, [f"{group} {number:04}" for number in range(window)])
         client = RawClient(edges[0], "device", receive_maximum=window)
-        for _ in range(window):
-            assert client.receive_packet().type == PacketType.PUBLISH
+        assert client.receive_packet().type == PacketType.PUBLISH
+        # With 2,048 open deliveries, the node waits for an answer before the window is full.
+        client.socket.settimeout(1)
+        with contextlib.suppress(TimeoutError):
+            for _ in range(window - 1):
+                assert client.receive_packet().type == PacketType.PUBLISH
         client.close()
+    payloads = RawClient(edges[0], "device", receive_maximum=window).receive_payloads(len(groups) * window)
+    assert sorted(payloads, key=lambda payload: payload.split()[0]) == [
+        f"{group} {number:04}" for group in groups for number in range(window)
+    ]
 
 
 def test_open_deliveries_of_two_lost_connections_end_no_session(edges):
@@ -162,16 +170,21 @@ def test_connack_that_only_a_proxy_has_received_confirms_no_session(edges):
     assert not RawClient(edges[0], "phone").is_session_present
 
 
-@pytest.mark.known_issue(1540, is_intermittent=True)
-def test_connection_that_closes_right_behind_its_packets_displaces_no_later_one(edges):
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_connection_that_closes_right_behind_its_packets_displaces_no_later_one(edges, is_connected):
     edges[1].pause_process()
     with socket.create_connection((edges[1].ip, MQTT_PORT)) as abandoned:
         abandoned.sendall(CLEAN_CONNECT + encode_publish("other", "reading") + DISCONNECT)
     client = RawClient(edges[0], "sensor", is_clean=True)
     client.subscribe_filters("log")
+    if not is_connected:
+        client.disconnect()
     edges[1].resume_process()
     time.sleep(1)
     edges[0].save_message("log", "current")
+    if not is_connected:
+        client = RawClient(edges[0], "sensor")
+        assert client.is_session_present
     assert client.receive_packet().type == PacketType.PUBLISH
 
 

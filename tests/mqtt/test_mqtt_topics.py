@@ -111,7 +111,6 @@ def test_deleted_value_within_the_window_is_not_delivered(start_cluster):
     assert client.receive_payloads(121)[-1] == "kept"
 
 
-@pytest.mark.known_issue(1547)
 def test_later_value_replaces_none_that_an_ended_filter_is_owed(edge):
     edge.create_group("config", [edge], compact=True)
     client = RawClient(edge, "subscriber")

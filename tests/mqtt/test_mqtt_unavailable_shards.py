@@ -50,14 +50,16 @@ def test_disconnect_behind_a_waiting_request_discards_the_will(start_cluster, is
     assert cluster.edges[0].read_retained_messages([cluster.available_group]) == {}
 
 
-@pytest.mark.known_issue(1546)
-def test_disconnect_behind_a_full_request_queue_discards_the_will(start_cluster):
+@pytest.mark.parametrize(
+    ("payload", "edge_index"), [("reading", 1), ("." * 1200, 0), ("." * 1200, 1)], ids=["small", "local", "remote"]
+)
+def test_disconnect_behind_a_full_request_queue_discards_the_will(start_cluster, payload, edge_index):
     cluster = DegradedCluster(start_cluster, history_ms=3_600_000)
     client_id, client = cluster.connect_client(will=(cluster.available_group, "offline"))
-    publications = [encode_publish(cluster.unavailable_group, "reading")] * 300
+    publications = [encode_publish(cluster.unavailable_group, payload)] * 300
     client.send_packets(*publications, encode_packet(PacketType.DISCONNECT))
     client.close()
-    RawClient(cluster.edges[1], client_id).disconnect()
+    RawClient(cluster.edges[edge_index], client_id).disconnect()
     assert cluster.edges[0].read_retained_messages([cluster.available_group]) == {}
 
 

@@ -108,6 +108,7 @@ struct PendingClaim {
     timeout: Duration,
     deadline: Option<Time>,
     backoff: Backoff,
+    is_yielding: bool,
 }
 
 struct Closing {
@@ -182,11 +183,19 @@ impl Connection {
         self.start_call(shared, ConnectionCall::Claim, DeviceAction::Adopt(self.get_owner(context)));
     }
 
-    pub fn start_claim(&mut self, context: &Context, shared: &mut Shared, terms: SessionTerms, timeout: Duration) {
+    pub fn start_claim(
+        &mut self,
+        context: &Context,
+        shared: &mut Shared,
+        terms: SessionTerms,
+        timeout: Duration,
+        is_yielding: bool,
+    ) {
         if timeout.is_zero() || !context.directory.is_version_6_active() {
             return self.start_call(shared, ConnectionCall::Claim, DeviceAction::Claim(self.get_owner(context), terms));
         }
-        self.claim = Some(PendingClaim { terms, timeout, deadline: None, backoff: Backoff::default() }.into());
+        self.claim =
+            Some(PendingClaim { terms, timeout, deadline: None, backoff: Backoff::default(), is_yielding }.into());
         self.request_epoch(context, shared);
     }
 
@@ -202,7 +211,8 @@ impl Connection {
         let owner = self.get_owner(context);
         let Some(claim) = &mut self.claim else { return };
         let waits_for_release = context.now < *claim.deadline.get_or_insert(context.now + claim.timeout);
-        let action = DeviceAction::ConditionalClaim { owner, terms: claim.terms.clone(), waits_for_release };
+        let (terms, is_yielding) = (claim.terms.clone(), claim.is_yielding);
+        let action = DeviceAction::ConditionalClaim { owner, terms, waits_for_release, is_yielding };
         let operation = Operation::Device(DeviceCall { device: self.identity.device, epoch, action }.into());
         shared.outbox.start_call(Caller::Connection(self.id), &self.identity.session, operation, false);
         (self.attach_id, self.call) = (None, Some(ConnectionCall::Claim));
@@ -285,6 +295,7 @@ impl Connection {
         match command {
             _ if !self.is_open() => {}
             DeviceCommand::Ack(id) => self.handle_ack(context, shared, id),
+            DeviceCommand::YieldClaim => self.claim.iter_mut().for_each(|claim| claim.is_yielding = true),
             DeviceCommand::StartDeliveries => {
                 self.window.is_paused = false;
                 self.advance_blocked_streams(context, shared);

@@ -104,7 +104,8 @@ impl Edge {
 
     /// Starts a connection, which takes commands at once.
     pub fn connect(&mut self, context: &Context, options: ConnectOptions) -> Result<ConnectionId, OperationError> {
-        let ConnectOptions { session, is_clean, expiry, will, window, is_paused, takeover_timeout } = options;
+        let ConnectOptions { session, is_clean, expiry, will, window, is_paused, takeover_timeout, is_yielding } =
+            options;
         self.check_readiness(context)?;
         if !(1..=MAX_WINDOW).contains(&window) {
             refuse(ErrorCode::InvalidRequest, format!("the window must be 1 to {MAX_WINDOW}, got {window}"))?;
@@ -125,7 +126,7 @@ impl Edge {
         let terms = SessionTerms { is_clean, expiry_millis, will: will.map(encode_will).transpose()? };
         let id = self.create_connection_id()?;
         let mut connection = Connection::new(id, identity, Window::new(window, is_paused, context.now));
-        connection.start_claim(context, &mut self.shared, terms, takeover_timeout);
+        connection.start_claim(context, &mut self.shared, terms, takeover_timeout, is_yielding);
         self.connections.insert(id, connection.into());
         self.shared.outbox.statistics.connect_count += 1;
         Ok(id)

@@ -48,6 +48,8 @@ pub struct ConnectOptions {
     /// How long an earlier connection may take to end by itself, after its [`DeviceEvent::ReleaseRequested`]. Unless it is
     /// zero, a connection that is disconnected before [`DeviceEvent::Connected`] also displaces no later one.
     pub takeover_timeout: Duration,
+    /// Whether the connection starts as after [`DeviceCommand::YieldClaim`].
+    pub is_yielding: bool,
 }
 
 impl ConnectOptions {
@@ -61,6 +63,7 @@ impl ConnectOptions {
             window: 32,
             is_paused: false,
             takeover_timeout: Duration::ZERO,
+            is_yielding: false,
         }
     }
 }
@@ -179,6 +182,9 @@ pub enum DeviceCommand {
     StartDeliveries,
     /// Drops the will at once. A disconnect does that only after the publications, which may outlast the connection.
     DiscardWill,
+    /// Says that the device has gone before [`DeviceEvent::Connected`], and has left requests. The claim then waits while it
+    /// would harm a connection of the last second, which may be a later one. It needs a [`ConnectOptions::takeover_timeout`].
+    YieldClaim,
     /// Ends the connection after its publications.
     Disconnect {
         /// False if the connection was lost, or the device asks for its will.
@@ -191,7 +197,10 @@ pub enum DeviceCommand {
 impl DeviceCommand {
     /// Returns whether it counts toward [`MAX_PENDING_COMMANDS`] until its answer.
     pub fn has_answer(&self) -> bool {
-        !matches!(self, Self::Ack(_) | Self::StartDeliveries | Self::DiscardWill | Self::Disconnect { .. })
+        !matches!(
+            self,
+            Self::Ack(_) | Self::StartDeliveries | Self::DiscardWill | Self::YieldClaim | Self::Disconnect { .. }
+        )
     }
 }
 

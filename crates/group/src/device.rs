@@ -28,6 +28,8 @@ pub const MAX_SUBJECT_BYTES: usize = MAX_KEY_BYTES;
 pub const MAX_ACK_COUNT: usize = 4096;
 /// The size limit of [`SessionState::front_end_state`].
 pub const MAX_STATE_BYTES: usize = 128 << 10;
+/// A yielding claim must reach its shard within this time after the start of its connection.
+pub const YIELD_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 /// The only admin of a group that a device has created. Such a group is deleted once it has no member and no value.
 pub const AUTOMATIC_ADMIN: PeerId = PeerId::from_device_hash([0; 11]);
 
@@ -175,6 +177,9 @@ pub enum DeviceAction {
         /// Whether it also yields 0 while a connection of a live edge owns the session. That edge then gets
         /// [`crate::edge::ToEdge::RequestRelease`].
         waits_for_release: bool,
+        /// Whether the connection has ended, so that a claim of the last [`YIELD_PERIOD`] may be that of a later one. It then
+        /// also yields 0 while it would displace that connection, or take anything from its session.
+        is_yielding: bool,
     },
     /// Like [`Self::Release`], for a connection that was never established. Its will is dropped, and the delayed will that
     /// its claim has displaced is pending again. Needs protocol version 6.
@@ -189,6 +194,9 @@ pub enum DeviceAction {
         /// Whether [`Self::Create`] comes first.
         creates_group: bool,
     },
+    /// Like [`Self::Mark`], for the end of a filter. A compact group keeps the present values that the device is owed, also
+    /// if they are replaced. Needs protocol version 6.
+    EndFilter,
 }
 
 /// An operation of an edge for one device. The edge has authorized it.

@@ -2,7 +2,7 @@
 //! Only that query is ever repeated. See `journal/transient-sends.md`.
 
 use crate::{GroupName, Refusal};
-use listcast_wire::{DestinationSet, Endpoint, PeerId};
+use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, PeerId};
 use serde::{Deserialize, Serialize};
 
 /// Asks for the members of a group, at a time after the query was sent.
@@ -15,7 +15,7 @@ pub struct MemberQuery {
 }
 
 /// The committed members of a group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConfirmedMembers {
     /// Those that are live.
     pub destinations: DestinationSet,
@@ -23,7 +23,12 @@ pub struct ConfirmedMembers {
     pub log_index: u64,
     /// Whether the asking peer may send without being an operator.
     pub may_send: bool,
+    /// The revision of the primary's tokens, and the version of its directory. It is `None` at revision 0, and before protocol
+    /// version 6.
+    pub tenancy: Option<(u64, DirectoryVersion)>,
 }
+
+listcast_wire::implement_extended_serde!(ConfirmedMembers { destinations, log_index, [may_send + tenancy] });
 
 /// The answer to a [`MemberQuery`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

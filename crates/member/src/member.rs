@@ -252,6 +252,14 @@ impl Member {
             ToMember::Members(query, answer) => {
                 if let MemberAnswer::Confirmed(members) = &answer {
                     self.require_directory(context, from, members.destinations.version());
+                    // The node may have been cut off since before a revocation. It repeats the query.
+                    if let Some((revision, version)) = members.tenancy
+                        && revision > context.directory.tenancy().revision()
+                        && version > context.directory.version()
+                        && self.calls.transients.has_team_token(&query.group)
+                    {
+                        return self.require_directory(context, from, version);
+                    }
                 }
                 self.calls.transients.handle_answer(context.now, query, answer);
             }

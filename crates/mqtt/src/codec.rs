@@ -88,6 +88,21 @@ impl Codec {
         }
     }
 
+    /// Returns the first DISCONNECT in `input`, unless a malformed packet precedes it. It consumes nothing.
+    pub(crate) fn find_disconnect(&self) -> Option<v5::Disconnect> {
+        let inner = match &self.inner {
+            MqttCodec::V3(codec) => MqttCodec::V3(codec.clone()),
+            MqttCodec::V5(codec) => MqttCodec::V5(codec.clone()),
+            MqttCodec::Version(_) => return None,
+        };
+        let mut copy = Self { inner, input: self.input.clone(), ..Self::new(self.max_packet_bytes) };
+        loop {
+            if let Packet::Disconnect(packet) = copy.decode_packet().ok()?? {
+                return Some(packet);
+            }
+        }
+    }
+
     /// Appends `packet` to `output`. Returns false if it exceeds the client's Maximum Packet Size, or its version lacks it.
     pub(crate) fn encode_packet(&mut self, packet: Packet) -> bool {
         let length = self.output.len();

@@ -21,7 +21,7 @@ mod topic;
 mod user;
 
 pub use codec::Codec;
-pub use connection::{Connection, Handshake, Policy};
+pub use connection::{Connection, Handshake, Policy, ScanCause};
 pub use refusal::Refusal;
 pub use server::{MqttListeners, MqttOptions, MqttServer, PublicationObserver};
 pub use token::{Authenticator, Grant};

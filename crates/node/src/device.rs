@@ -91,7 +91,7 @@ impl Node {
 
 impl Device {
     /// Enqueues `command`, which starts after [`Self::recv`] has returned the first event. A disconnect that follows no
-    /// other command starts at once, and so ends the claim.
+    /// other command starts at once, and so ends the claim. [`DeviceCommand::YieldClaim`] does not wait either.
     ///
     /// Fails as `overloaded` if it has an answer, and [`Self::recv`] has yet to return those of
     /// [`MAX_PENDING_COMMANDS`] earlier ones.
@@ -104,6 +104,7 @@ impl Device {
             self.unanswered_count += 1;
         }
         match &mut self.early_commands {
+            _ if command == DeviceCommand::YieldClaim => self.link.push_command(command),
             Some(commands) if !(commands.is_empty() && matches!(command, DeviceCommand::Disconnect { .. })) => {
                 commands.push(command)
             }

@@ -171,6 +171,9 @@ impl Stream {
         self.value_reads.retain(|read| read.pattern != pattern);
         match (self.find_filter(pattern).cloned(), boundary.map(|boundary| boundary.saturating_sub(1))) {
             (None, last_sequence) => return self.finish_change(link, DeviceEvent::Unsubscribed(token, last_sequence)),
+            (Some(_), None) if link.context.directory.is_version_6_active() => {
+                self.call_group(link, StreamCall::Mark, DeviceAction::EndFilter)
+            }
             (Some(_), None) => self.call_group(link, StreamCall::Mark, DeviceAction::Mark),
             (Some(filter), Some(last_sequence)) => {
                 // What can be delivered at once precedes the answer.

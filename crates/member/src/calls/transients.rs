@@ -98,6 +98,11 @@ impl TransientSends {
         }
     }
 
+    /// Returns whether a team's token has authorized a waiting send of `group`.
+    pub fn has_team_token(&self, group: &GroupName) -> bool {
+        self.queues.get(group).is_some_and(|queue| queue.sends.iter().any(|send| send.request.token_id.is_some()))
+    }
+
     pub fn handle_answer(&mut self, now: Time, MemberQuery { group, counter }: MemberQuery, answer: MemberAnswer) {
         if let Some(queue) = self.queues.get_mut(&group)
             && queue.sends[0].counter <= counter
@@ -202,6 +207,11 @@ impl Calls {
                 return;
             };
             let result = match answer {
+                _ if let Some(id) = request.token_id.map(u64::from)
+                    && context.directory.tenancy().is_token_revoked(id) =>
+                {
+                    Err(Refusal { reason: RefusalReason::TokenRevoked, value: id }.into_error(group))
+                }
                 MemberAnswer::Refused(refusal) => Err(refusal.into_error(group)),
                 MemberAnswer::Overloaded => Err(OperationError::refused(ErrorCode::Overloaded, OVERLOAD_MESSAGE)),
                 MemberAnswer::Confirmed(members) if !members.may_send && !request.is_operator => {

@@ -2,7 +2,7 @@
 
 use super::filters::{FilterOptions, is_gap_group};
 use super::{Connection, Phase};
-use crate::exchanges::{MAX_DELIVERY_COUNT, MAX_GROUP_COUNT, RESTORE_PACKET_ID};
+use crate::exchanges::{MAX_CONCURRENT_DELIVERY_COUNT, MAX_DELIVERY_COUNT, MAX_GROUP_COUNT, RESTORE_PACKET_ID};
 use crate::message::read_properties;
 use crate::topic::{GAP_TOPIC, join_topic, sanitize_topic};
 use crate::user::find_session_user;
@@ -102,16 +102,18 @@ impl Connection {
             };
             let is_exactly_once = options.iter().any(|&bits| FilterOptions(bits).get_qos() == QoS::ExactlyOnce);
             if is_exactly_once
-                && self.exchanges.count_deliveries() >= MAX_DELIVERY_COUNT
+                && self.exchanges.count_deliveries() >= MAX_CONCURRENT_DELIVERY_COUNT
                 && !self.is_inherited(&group, &delivery)
             {
                 if let Delivery::Message(message, _) = &delivery {
                     self.pass_deliveries(&group, message.sequence.saturating_sub(1));
                 }
-                if !self.exchanges.awaits_client() {
+                if self.exchanges.awaits_client() {
+                    return self.window.unsent.push_front((group, delivery));
+                }
+                if self.exchanges.count_deliveries() >= MAX_DELIVERY_COUNT {
                     return self.end_session(now, format!("{MAX_DELIVERY_COUNT} deliveries await their repetition"));
                 }
-                return self.window.unsent.push_front((group, delivery));
             }
             if is_exactly_once && !self.exchanges.has_free_id() {
                 self.window.unsent.push_front((group, delivery));

@@ -62,6 +62,7 @@ impl Handshake {
             window: connect.receive_max.map_or(DEFAULT_WINDOW, |count| MAX_WINDOW.min(count.get().into())),
             is_paused: true,
             takeover_timeout: TAKEOVER_TIMEOUT,
+            is_yielding: false,
         };
         let retention_seconds = u32::try_from(policy.retention.as_secs()).unwrap_or(u32::MAX);
         let answer = ConnectAck {

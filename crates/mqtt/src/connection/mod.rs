@@ -34,6 +34,10 @@ pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_OUTPUT_BYTES: usize = 32 << 10;
 /// The same, for the output that waits for a save of the exchanges.
 const MAX_HELD_BYTES: usize = 256 << 10;
+/// While its packets wait, a connection with a will reads this much further, in order to notice the end of its input.
+const MAX_LOOKAHEAD_BYTES: usize = 64 << 10;
+/// The same during a takeover. It exceeds the default limit of a socket's receive buffer.
+const MAX_TAKEOVER_LOOKAHEAD_BYTES: usize = 8 << 20;
 /// What a packet may have besides its payload: the topic and the properties, or a token, or many filters.
 const PACKET_OVERHEAD_BYTES: u32 = 64 << 10;
 
@@ -61,6 +65,15 @@ impl Policy {
 
 fn create_takeover_refusal() -> Refusal {
     Reason::TakenOver.with_message("the session has another connection")
+}
+
+/// Why a connection searches the packets that wait for a DISCONNECT. Each cause counts once, since a search decodes them all.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum ScanCause {
+    /// All bytes that have arrived are read. It counts only while another connection waits for the session.
+    Takeover,
+    /// The input has ended.
+    End,
 }
 
 struct Closing {
@@ -116,7 +129,11 @@ pub struct Connection {
     is_gap_subscribed: bool,
     /// Whether [`DeviceCommand::StartDeliveries`] is due.
     needs_start: bool,
+    /// Whether [`DeviceCommand::YieldClaim`] is due.
+    needs_yield: bool,
     has_will: bool,
+    /// The cause of the last search for a DISCONNECT among the packets that wait.
+    last_scan: Option<ScanCause>,
     /// Whether [`DeviceCommand::DiscardWill`] is due.
     needs_will_discard: bool,
     unanswered_command_count: usize,
@@ -141,9 +158,13 @@ impl Connection {
         let lifetime_ms = grant.expiry_seconds.map(|seconds| ((seconds * 1000.0) as u64).saturating_sub(time_ms));
         Self {
             codec,
-            phase: Phase::Claiming(
-                Claim { answer: *answer, deadline: now + CLAIM_TIMEOUT, is_loaded: false, end_cause: None }.into(),
-            ),
+            phase: Phase::Claiming(Box::new(Claim {
+                answer: *answer,
+                deadline: now + CLAIM_TIMEOUT,
+                is_yielding: options.is_yielding,
+                is_loaded: false,
+                end_cause: None,
+            })),
             is_accepted: false,
             policy,
             grant,
@@ -164,7 +185,9 @@ impl Connection {
             token_deadline: lifetime_ms.and_then(|millis| now.checked_add(Duration::from_millis(millis))),
             is_gap_subscribed: false,
             needs_start: false,
+            needs_yield: false,
             has_will: options.will.is_some(),
+            last_scan: None,
             needs_will_discard: false,
             unanswered_command_count: 0,
             requests: RequestQueue::default(),
@@ -181,6 +204,24 @@ impl Connection {
             && self.codec.output.len() + self.held_bytes < max_output_bytes
     }
 
+    /// Returns whether the connection takes bytes that it cannot handle yet, because a DISCONNECT among them drops its will.
+    pub fn needs_lookahead(&self) -> bool {
+        let max_bytes = self.takeover_deadline.map_or(MAX_LOOKAHEAD_BYTES, |_| MAX_TAKEOVER_LOOKAHEAD_BYTES);
+        self.has_will
+            && matches!(self.phase, Phase::Open)
+            && !self.accepts_input()
+            && self.codec.input.len() < max_bytes
+    }
+
+    /// Drops the will if the input has a normal DISCONNECT, which the connection may end without reaching.
+    pub fn scan_input(&mut self, cause: ScanCause) {
+        if self.last_scan < Some(cause) && (cause == ScanCause::End || self.takeover_deadline.is_some()) {
+            self.last_scan = Some(cause);
+            let reason_code = self.codec.find_disconnect().map(|packet| packet.reason_code);
+            self.needs_will_discard |= reason_code == Some(DisconnectReasonCode::NormalDisconnection);
+        }
+    }
+
     /// Returns whether the connection would send a further delivery.
     pub fn has_output_room(&self) -> bool {
         self.codec.output.len() < MAX_OUTPUT_BYTES && self.held_bytes < MAX_HELD_BYTES
@@ -191,10 +232,11 @@ impl Connection {
         matches!(self.phase, Phase::Claiming(_))
     }
 
-    /// Shortens the time for the claim, because the client may have closed the connection, and may soon have a later one.
+    /// Shortens the time for the claim and makes it yield, because the client may have closed the connection, and may soon have a later one.
     pub fn handle_early_end(&mut self, deadline: Instant) {
         if let Phase::Claiming(claim) = &mut self.phase {
             claim.deadline = deadline;
+            self.needs_yield |= !std::mem::replace(&mut claim.is_yielding, true);
         }
     }
 
@@ -287,7 +329,7 @@ impl Connection {
                 )?;
                 let expiry = seconds.map(|seconds| handshake::convert_expiry(seconds).unwrap_or(self.policy.retention));
                 let discards_will = reason_code == DisconnectReasonCode::NormalDisconnection;
-                self.needs_will_discard = discards_will && self.has_will && !self.requests.is_empty();
+                self.needs_will_discard |= discards_will && self.has_will && !self.requests.is_empty();
                 self.begin_closing(now, DeviceCommand::Disconnect { discards_will, expiry }, None, true);
             }
             _ => return Err(Reason::ProtocolError.with_message("a connected client must not send this kind of packet")),
@@ -372,6 +414,7 @@ impl Connection {
         // A delivery at QoS 0 is finished by its write.
         let ack = self.window.poll_ack(self.codec.output.is_empty() && self.held_bytes == 0).map(DeviceCommand::Ack);
         let command = ack
+            .or_else(|| std::mem::take(&mut self.needs_yield).then_some(DeviceCommand::YieldClaim))
             .or_else(|| std::mem::take(&mut self.needs_start).then_some(DeviceCommand::StartDeliveries))
             .or_else(|| std::mem::take(&mut self.needs_will_discard).then_some(DeviceCommand::DiscardWill))
             .or_else(|| (self.unanswered_command_count < MAX_PENDING_COMMANDS).then(|| self.poll_request()).flatten())

@@ -16,7 +16,10 @@ use std::num::NonZeroU16;
 pub(crate) const FIRST_PACKET_ID: NonZeroU16 = NonZeroU16::new(1 << 15).unwrap();
 /// With these limits, the state fits into [`listcast_edge::MAX_STATE_BYTES`].
 pub(crate) const MAX_PUBLICATION_COUNT: usize = 4096;
-pub(crate) const MAX_DELIVERY_COUNT: usize = 2 * listcast_edge::MAX_WINDOW as usize;
+pub(crate) const MAX_DELIVERY_COUNT: usize = MAX_CONCURRENT_DELIVERY_COUNT + listcast_edge::MAX_STORED_FILTER_COUNT;
+/// With this many open deliveries, a new one starts only while all others wait for their repetition. If its connection is
+/// lost, it is repeated before the later messages of its group, so each group exceeds this count by one.
+pub(crate) const MAX_CONCURRENT_DELIVERY_COUNT: usize = 2 * listcast_edge::MAX_WINDOW as usize;
 pub(crate) const MAX_GROUP_COUNT: usize = 2 * listcast_edge::MAX_STORED_FILTER_COUNT;
 /// The identifier of the notice of a restore. Those of all other deliveries at QoS 1 are lower.
 pub(crate) const RESTORE_PACKET_ID: NonZeroU16 = NonZeroU16::new(FIRST_PACKET_ID.get() - 1).unwrap();

@@ -4,7 +4,7 @@ use super::registry::TakeoverRequest;
 use super::transport::{MAX_EARLY_INPUT_BYTES, Transport};
 use super::{ServerState, Socket};
 use crate::codec::Codec;
-use crate::connection::{CLOSE_TIMEOUT, Connection, Handshake, Policy};
+use crate::connection::{CLOSE_TIMEOUT, Connection, Handshake, Policy, ScanCause};
 use crate::refusal::{Reason, Refusal};
 use futures_util::FutureExt;
 use listcast_edge::{DeviceCommand, DeviceEvent};
@@ -86,11 +86,11 @@ async fn start_client(state: &Arc<ServerState>, socket: Socket, permit: OwnedSem
     };
     let (admission, mut permit) = (admission.await, Some(permit));
     let refusal = match admission {
-        Ok((handshake, user, policy, current_policy)) => {
+        Ok((mut handshake, user, policy, current_policy)) => {
             permit = None;
-            check_client_presence(&mut transport, &mut codec).await?;
-            let takeover = Some(state.registry.take_session(handshake.options.session.clone()).await);
-            check_client_presence(&mut transport, &mut codec).await?;
+            let is_yielding = check_client_presence(&mut transport, &mut codec).await?;
+            let takeover = Some(state.registry.take_session(handshake.options.session.clone(), is_yielding).await);
+            handshake.options.is_yielding = check_client_presence(&mut transport, &mut codec).await?;
             match state.node.connect_device(handshake.options.clone()).await {
                 Ok(device) => {
                     let time = (Instant::now(), read_unix_time_ms());
@@ -139,13 +139,17 @@ async fn receive_connect(
 }
 
 /// Returns `None` if the client has given the connection up. It may have a later one, which a claim would displace.
-async fn check_client_presence(transport: &mut Transport, codec: &mut Codec) -> Option<()> {
+/// Otherwise returns whether it may have closed right behind its packets.
+async fn check_client_presence(transport: &mut Transport, codec: &mut Codec) -> Option<bool> {
     // The end of TLS or of a WebSocket is among the bytes.
     poll_fn(|context| {
         while codec.input.len() < MAX_EARLY_INPUT_BYTES
             && let Poll::Ready(Ok(())) = transport.poll_receive(context, &mut codec.input)
         {}
-        Poll::Ready((!transport.is_abandoned(&codec.input)).then_some(()))
+        Poll::Ready(
+            (!transport.is_abandoned(&codec.input))
+                .then(|| transport.is_closed() || codec.input.len() >= MAX_EARLY_INPUT_BYTES),
+        )
     })
     .await
 }
@@ -165,7 +169,9 @@ impl Client {
 
     fn poll_connection(&mut self, context: &mut Context, mut timer: Pin<&mut Sleep>) -> Poll<()> {
         if let Some(Poll::Ready(request)) = self.takeover.as_mut().map(|takeover| takeover.poll_unpin(context)) {
-            (self.takeover, self.successor) = (None, request.ok());
+            // The session's shard decides whether a yielding successor ends an open connection.
+            let successor = request.ok().filter(|request| !request.is_yielding || self.transport.is_closed());
+            (self.takeover, self.successor) = (None, successor);
             self.successor.iter().for_each(|_| self.connection.request_takeover(Instant::now()));
         }
         for _ in 0..MAX_ROUND_COUNT {
@@ -232,7 +238,7 @@ impl Client {
         if is_claiming && connection.codec.input.len() >= MAX_EARLY_INPUT_BYTES {
             connection.handle_early_end(transport.get_claim_deadline());
             return false;
-        } else if !is_claiming && !connection.accepts_input() {
+        } else if !is_claiming && !connection.accepts_input() && !connection.needs_lookahead() {
             return false;
         }
         match transport.poll_receive(context, &mut connection.codec.input) {
@@ -248,7 +254,10 @@ impl Client {
             Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned(&connection.codec.input) => {
                 connection.handle_early_end(transport.get_claim_deadline())
             }
+            // The end is read again after the packets that wait.
+            Poll::Ready(Err(_)) if connection.needs_lookahead() => connection.scan_input(ScanCause::End),
             Poll::Ready(Err(_)) => connection.close(now, None),
+            Poll::Pending if connection.needs_lookahead() => connection.scan_input(ScanCause::Takeover),
             Poll::Pending if connection.needs_drained_input() && !transport.has_unread_input() => {
                 connection.handle_drained_input(now);
             }

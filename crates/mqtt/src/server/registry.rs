@@ -11,8 +11,12 @@ use tokio::sync::oneshot;
 
 const MAX_USER_CONNECTION_COUNT: usize = 64;
 
-/// Tells a connection that its session has a successor. It drops the enclosed sender once it has finished.
-pub(super) type TakeoverRequest = oneshot::Sender<()>;
+/// Tells a connection that its session has a successor, which waits until this is dropped.
+pub(super) struct TakeoverRequest {
+    /// Whether the successor's client may have closed it, and opened the receiving connection afterwards.
+    pub is_yielding: bool,
+    _completion: oneshot::Sender<()>,
+}
 
 #[derive(Default)]
 pub(super) struct Registry {
@@ -34,9 +38,10 @@ impl Registry {
 
     /// Ends the previous connection of `session` on this node, and waits for it. That connection may have an unread
     /// DISCONNECT or unsaved publications, which a claim would overtake.
-    pub async fn take_session(&self, session: GroupName) -> oneshot::Receiver<TakeoverRequest> {
+    pub async fn take_session(&self, session: GroupName, is_yielding: bool) -> oneshot::Receiver<TakeoverRequest> {
         let (takeover_sender, takeover_receiver) = oneshot::channel();
-        let (request, completion) = oneshot::channel();
+        let (sender, completion) = oneshot::channel();
+        let request = TakeoverRequest { is_yielding, _completion: sender };
         let predecessor = self.sessions.lock().insert(session, takeover_sender);
         if predecessor.is_some_and(|predecessor| predecessor.send(request).is_ok()) {
             drop(completion.await);

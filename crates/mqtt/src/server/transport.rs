@@ -22,6 +22,7 @@ const READ_BYTES: usize = 16 << 10;
 pub(super) const MAX_EARLY_INPUT_BYTES: usize = 64 << 10;
 /// The packets of a client that has closed without waiting for its CONNACK count only for this long after the first.
 const MAX_INPUT_AGE: Duration = Duration::from_millis(500);
+const _: () = assert!(2 * MAX_INPUT_AGE.as_millis() <= listcast_group::device::YIELD_PERIOD.as_millis());
 /// A client that closes this long after its last packet has waited for an answer, and has given up.
 const MIN_WAIT_TIME: Duration = Duration::from_millis(50);
 /// The precision with which a running node knows when a client's first packet has arrived.
@@ -109,11 +110,16 @@ impl Transport {
         self.has_event(PollFlags::IN)
     }
 
+    /// Returns whether the client has closed the connection, although its last bytes may be unread.
+    pub fn is_closed(&self) -> bool {
+        self.is_ended || self.has_event(PollFlags::RDHUP)
+    }
+
     /// Returns whether the client may have closed the connection before its CONNACK, unless it has just written all its
     /// packets without waiting for any answer. `early_input` has the bytes that were read after the CONNECT.
     pub fn is_abandoned(&self, early_input: &[u8]) -> bool {
         let is_late = Instant::now() >= self.get_claim_deadline();
-        if !self.is_ended && !self.has_event(PollFlags::RDHUP) {
+        if !self.is_closed() {
             return is_late && early_input.len() >= MAX_EARLY_INPUT_BYTES;
         }
         let ages = measure_input_ages(self.stream.get_socket());

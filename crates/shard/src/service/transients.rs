@@ -108,7 +108,10 @@ impl Server<'_> {
                     .iter_members()
                     .filter_map(|member| member.find_live_endpoint(self.context.directory))
                     .collect();
+                let directory = self.context.directory;
                 let members = ConfirmedMembers {
+                    tenancy: Some((directory.tenancy().revision(), directory.version()))
+                        .filter(|&(revision, _)| revision > 0 && directory.is_version_6_active()),
                     destinations: share_relays(destinations, name, now),
                     log_index: self.log.get_last_index(),
                     may_send: group.get_settings().is_public

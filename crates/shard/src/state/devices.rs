@@ -61,6 +61,8 @@ pub(crate) enum DeviceEntry {
     /// Like a peer's leave and join, these keep what the device is owed. They need protocol version 6.
     Suspend(GroupName, PeerId),
     Rejoin(GroupName, PeerId),
+    /// Keeps the present values that the device is owed in a compact group. Needs protocol version 6.
+    EndFilter(GroupName, PeerId),
 }
 
 /// What the end of a session's last connection has made due.

@@ -117,6 +117,7 @@ impl Simulation {
             window: *[1, 4, 32].choose(random).expect("there are windows"),
             is_paused: false,
             takeover_timeout: Duration::from_millis(200) * (device as u32 % 2),
+            is_yielding: false,
         };
         let state = &mut workload.devices[device];
         state.connection.take().into_iter().for_each(|number| self.abandon_device_connection(number));

@@ -804,6 +804,48 @@ fn unsubscribed_device_is_owed_no_later_message_and_can_subscribe_again() -> Tes
 }
 
 #[test]
+fn device_with_the_most_memberships_is_owed_no_later_message() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let (first, _) = connect(&mut simulation, EDGES[0], create_options("phone"))?;
+    simulation.set_device_acknowledging(first, false);
+    for round_index in 0..listcast_group::MAX_UNCONFIRMED_MEMBERSHIPS + 2 {
+        subscribe(&mut simulation, first, Subscribe::new(get_group(), "#"))?.unwrap();
+        if round_index == 0 {
+            send_from_peer(&mut simulation, 2)?;
+        }
+        let token = create_token(&simulation);
+        simulation.send_device_command(first, DeviceCommand::Unsubscribe(token, get_group(), "#".into()));
+        wait_for_event(&mut simulation, first, |event| {
+            matches!(event, DeviceEvent::Unsubscribed(next, _) if *next == token).then_some(())
+        })?;
+    }
+    disconnect(&mut simulation, first, true)?;
+    send_from_peer(&mut simulation, 3)?;
+    let info = call_group(&mut simulation, get_group(), Operation::Describe)?;
+    assert!(matches!(&info, Ok(Response::Group(info)) if info.retained_message_count == 2), "{info:?}");
+    let second = connect_subscriber(&mut simulation, EDGES[1], create_options("phone"))?;
+    send_from_peer(&mut simulation, 1)?;
+    expect_deliveries(&mut simulation, second, SECOND * 2, "1 2 6")?;
+    simulation.check_convergence()
+}
+
+#[test]
+fn yielding_claim_waits_only_for_a_recent_connection() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let options = ConnectOptions { takeover_timeout: SECOND / 10, is_yielding: true, ..create_options("phone") };
+    let mut wait_times = Vec::new();
+    for age in [Duration::ZERO, SECOND * 2] {
+        connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+        simulation.advance_time(age)?;
+        let start_time = simulation.get_time();
+        connect(&mut simulation, EDGES[1], options.clone())?;
+        wait_times.push(simulation.get_time() - start_time);
+    }
+    assert!(wait_times[0] > SECOND * 3 / 4 && wait_times[1] < SECOND / 2, "{wait_times:?}");
+    Ok(())
+}
+
+#[test]
 fn ended_filter_gets_a_gap_after_its_group_has_dropped_the_membership() -> TestResult {
     // The device subscribes again before its absence, after it while its deliveries are paused, or never.
     // In the first case it is a member, so the group keeps its cursor.

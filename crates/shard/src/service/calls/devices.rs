@@ -7,13 +7,14 @@ use crate::service::Server;
 use crate::state::archive::Locator;
 use crate::state::devices::{DeviceEntry, DeviceKey};
 use crate::state::entry::{Entry, Verdict};
+use crate::state::group::Recipient;
 use crate::state::{ShardState, rows};
 use listcast_group::RefusalReason::{
     DeviceRevoked, GroupNotFound, NotMember, OutsideLimits, PredecessorKey, SequenceConflict, Superseded,
     TooManyMembers,
 };
 use listcast_group::device::{
-    DeviceAck, DeviceAction, DeviceCall, MAX_STORED_FILTER_COUNT, Owner, SessionTerms, is_transient,
+    DeviceAck, DeviceAction, DeviceCall, MAX_STORED_FILTER_COUNT, Owner, SessionTerms, YIELD_PERIOD, is_transient,
 };
 use listcast_group::edge::ToEdge;
 use listcast_group::protocol::Call;
@@ -30,6 +31,7 @@ pub(super) fn needs_last_sequence(operation: &Operation) -> bool {
         call.action,
         DeviceAction::Create
             | DeviceAction::Mark
+            | DeviceAction::EndFilter
             | DeviceAction::Join { creates_group: true }
             | DeviceAction::Rejoin { creates_group: true }
     )
@@ -42,7 +44,11 @@ pub(super) fn list_device_locators(state: &ShardState, name: &GroupName, operati
         Operation::Device(call)
             if matches!(
                 call.action,
-                DeviceAction::Join { .. } | DeviceAction::Rejoin { .. } | DeviceAction::Suspend | DeviceAction::Leave
+                DeviceAction::Join { .. }
+                    | DeviceAction::Rejoin { .. }
+                    | DeviceAction::Suspend
+                    | DeviceAction::EndFilter
+                    | DeviceAction::Leave
             ) =>
         {
             state.find_archived(name, call.device).into_iter().collect()
@@ -75,9 +81,11 @@ impl Server<'_> {
         self.check_revocation(device_call)?;
         let number = match *action {
             DeviceAction::Claim(owner, ref terms) => self.claim_session(name, device, owner, Some(terms))?,
-            DeviceAction::ConditionalClaim { owner, ref terms, waits_for_release } => {
+            DeviceAction::ConditionalClaim { owner, ref terms, waits_for_release, is_yielding } => {
                 let is_owner = self.state.devices.find_session(key).is_some_and(|next| next.owner == Some(owner));
-                if !is_owner && self.state.devices.get_epoch(key) != epoch {
+                let is_overtaken =
+                    self.state.devices.get_epoch(key) != epoch || (is_yielding && self.harms_recent_claim(key, terms));
+                if !is_owner && is_overtaken {
                     0
                 } else if let Some(other) = self.find_other_connection(key, owner).filter(|_| waits_for_release) {
                     self.send_to_edge(other.edge, ToEdge::RequestRelease { connection: other.connection });
@@ -130,6 +138,8 @@ impl Server<'_> {
                     self.create_group(name, &row)?;
                 }
                 let is_rejoin = matches!(action, DeviceAction::Rejoin { .. });
+                let recipient = self.state.find_live_group(name).and_then(|group| group.find_recipient(device));
+                require(!is_rejoin || recipient.is_none_or(Recipient::can_resume), OutsideLimits)?;
                 self.join_group(name, device, if is_rejoin { DeviceEntry::Rejoin } else { DeviceEntry::Join })?
             }
             DeviceAction::Suspend => {
@@ -140,6 +150,14 @@ impl Server<'_> {
                 0
             }
             DeviceAction::Mark => self.pass_fence(key, epoch).map(|()| self.get_last_sequence(name, &row) + 1)?,
+            DeviceAction::EndFilter => {
+                self.pass_fence(key, epoch)?;
+                self.service.restores.forget_absent_clock(name, device);
+                if self.state.find_live_group(name).is_some_and(|group| group.is_compact) {
+                    self.append_device_entry(DeviceEntry::EndFilter(name.clone(), device));
+                }
+                self.get_last_sequence(name, &row) + 1
+            }
             DeviceAction::Leave => {
                 self.pass_fence(key, epoch)?;
                 self.service.restores.forget_absent_clock(name, device);
@@ -209,6 +227,19 @@ impl Server<'_> {
     fn find_other_connection(&self, key: DeviceKey, owner: Owner) -> Option<Owner> {
         let session = self.state.devices.find_session(key).filter(|session| session.disconnect_clock.is_none())?;
         session.owner.filter(|&other| other != owner && self.context.directory.is_live(other.edge))
+    }
+
+    /// Returns whether the session was claimed within [`YIELD_PERIOD`], and a claim with `terms` would end that connection,
+    /// cancel its will, or shorten the life of its filters.
+    fn harms_recent_claim(&self, key: DeviceKey, terms: &SessionTerms) -> bool {
+        let Some(record) = self.state.devices.get_record(key) else { return false };
+        let is_recent = u128::from(self.get_age_millis(record.clock)) < YIELD_PERIOD.as_millis();
+        let Some(session) = record.session.as_deref().filter(|_| is_recent) else { return false };
+        let Some(disconnect_clock) = session.disconnect_clock else { return true };
+        let lapse = session.get_lapse(self.get_age_millis(disconnect_clock), false);
+        let has_filters = !lapse.is_expired && session.state.groups.values().any(|filters| !filters.is_empty());
+        (session.will.is_some() && !lapse.is_will_due)
+            || (has_filters && (terms.is_clean || terms.expiry_millis < session.expiry_millis))
     }
 
     /// Returns the epoch of `owner`.

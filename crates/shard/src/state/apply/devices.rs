@@ -60,6 +60,9 @@ impl ShardState {
             DeviceEntry::Rejoin(name, device) => {
                 self.update_group((storage, index), &name, |group, header| group.resume_device(device, index, header));
             }
+            DeviceEntry::EndFilter(name, device) => {
+                self.update_group((storage, index), &name, |group, _| group.end_filter(device));
+            }
             DeviceEntry::Leave(name, device) => {
                 self.update_group((storage, index), &name, |group, header| group.remove_device(device, header));
                 self.delete_unused_group((storage, index), &name);

@@ -82,6 +82,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         24 => DeviceEntry::DiscardWill(key),
         25 => DeviceEntry::Suspend(group, device),
         26 => DeviceEntry::Rejoin(group, device),
+        27 => DeviceEntry::EndFilter(group, device),
         _ => return None,
     })))
 }

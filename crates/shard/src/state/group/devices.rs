@@ -1,10 +1,12 @@
 //! The memberships of devices. A device is told of its join and its own leave by their answers, so it is owed no event.
 
+use super::backlog::SequenceRange;
 use super::{Group, Lifecycle};
 use crate::state::Header;
 use listcast_group::device::AUTOMATIC_ADMIN;
 use listcast_group::{Position, Sequence};
 use listcast_wire::PeerId;
+use std::collections::BTreeSet;
 
 impl Group {
     /// Starts a membership of `device` in place of any earlier one.
@@ -17,11 +19,40 @@ impl Group {
         }
     }
 
-    /// Ends the membership of `device`, and keeps what it is owed. It stays a member if no further interval would fit.
+    /// Ends the membership of `device`, and keeps what it is owed.
     pub(in crate::state) fn suspend_device(&mut self, device: PeerId, index: u64, header: &Header) {
-        if self.find_recipient(device).is_some_and(|recipient| recipient.can_rejoin()) {
+        if self.find_recipient(device).is_some() {
             self.remove_member(device, index);
             self.end_span(header);
+        }
+    }
+
+    /// Keeps the present values that `device` is owed like those of an ended membership, until it has acknowledged them.
+    pub(in crate::state) fn end_filter(&mut self, device: PeerId) {
+        let last_sequence = self.last_sequence;
+        if let Some(first) = self.find_recipient(device).and_then(|recipient| recipient.get_first_owed(last_sequence)) {
+            let extras = self.extras.get_or_insert_default();
+            extras.ended_filter_ranges.insert(device, (first, last_sequence));
+            extras.compaction.iter_mut().for_each(|compaction| compaction.last_leave_sequence = last_sequence);
+        }
+    }
+
+    /// Returns the ranges that devices are still owed for their ended filters. For an archived one, that is what is held.
+    pub(super) fn iter_ended_filter_ranges(&self) -> impl Iterator<Item = (PeerId, SequenceRange)> {
+        self.get_extras().ended_filter_ranges.iter().flat_map(move |(&device, &(first, last))| {
+            let recipient = self.find_recipient(device);
+            let owed = recipient.into_iter().flat_map(move |recipient| recipient.iter_owed_ranges(0, last));
+            let held = recipient.is_none().then(|| self.iter_held_ranges()).into_iter().flatten();
+            let ranges = owed.chain(held).map(move |range| (range.0.max(first), range.1.min(last)));
+            ranges.filter(|(first, last)| first <= last).map(move |range| (device, range))
+        })
+    }
+
+    /// Forgets the ended filters that are owed nothing more.
+    pub(super) fn trim_ended_filters(&mut self) {
+        if !self.get_extras().ended_filter_ranges.is_empty() {
+            let devices = BTreeSet::from_iter(self.iter_ended_filter_ranges().map(|(device, _)| device));
+            self.extras.get_or_insert_default().ended_filter_ranges.retain(|device, _| devices.contains(device));
         }
     }
 

@@ -196,7 +196,7 @@ impl Group {
     }
 
     /// Returns the ranges that the recipients in memory and in the archive are owed, and the part of them that retains
-    /// replaced values, because it belongs to ended memberships.
+    /// replaced values, because it belongs to ended memberships or filters.
     pub(super) fn compute_owed_ranges(&self) -> (SequenceRanges, SequenceRanges) {
         let (mut first_open, mut ended) = (Sequence::MAX, SequenceRanges::from_iter(self.iter_held_ended_ranges()));
         for range in self.iter_recipients().flat_map(|next| next.iter_owed_ranges(0, Sequence::MAX)) {
@@ -205,6 +205,7 @@ impl Group {
                 _ => ended.push(range),
             }
         }
+        ended.extend(self.iter_ended_filter_ranges().map(|(_, range)| range));
         let ended = compute_union(ended);
         let held = self.iter_held_ranges();
         (compute_union(ended.iter().copied().chain(held).chain([(first_open, Sequence::MAX)]).collect()), ended)
@@ -213,6 +214,7 @@ impl Group {
     /// Drops the messages that nobody is owed and that are outside the history.
     pub(in crate::state) fn trim_messages(&mut self, header: &Header) {
         self.untrimmed_count = 0;
+        self.trim_ended_filters();
         let (mut retained, owed_after_leave) = self.compute_owed_ranges();
         let history = self.update_history(&retained, header);
         if !history.is_empty() {

@@ -141,6 +141,9 @@ struct Extras {
     /// ended memberships that were added from then on. Only those retain replaced values.
     #[cbor(n(24), with = "as_positional", default)]
     held_ended_ranges: Option<(u64, range_counts::RangeCounts)>,
+    /// What each device was owed when its last filter in a compact group ended. Those ranges retain replaced values too.
+    #[cbor(n(25), with = "as_positional", default)]
+    ended_filter_ranges: BTreeMap<PeerId, SequenceRange>,
 }
 
 /// What a group adds to its shard's totals.
@@ -490,6 +493,7 @@ impl Group {
     /// A trim must follow.
     pub(super) fn drop_recipient(&mut self, peer: PeerId, header: &Header) -> bool {
         let Some(Recipient { intervals, acknowledged, .. }) = self.remove_recipient(peer) else { return false };
+        self.extras.iter_mut().for_each(|extras| _ = extras.ended_filter_ranges.remove(&peer));
         let find_last = |after| intervals.iter().rev().find_map(|next| next.get_overlap(after, self.last_sequence));
         match find_last(acknowledged.sequence) {
             _ if !header.has_version_6_rules() => {}

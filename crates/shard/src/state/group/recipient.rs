@@ -150,12 +150,17 @@ impl Recipient {
         self.intervals.len() < MAX_UNCONFIRMED_MEMBERSHIPS
     }
 
+    /// Returns whether a device is a member, or can become one after [`Self::make_room_for_interval`].
+    pub fn can_resume(&self) -> bool {
+        self.can_rejoin() || self.get_open_interval().is_some() || self.find_redundant_interval().is_some()
+    }
+
     /// Returns the index of an interval, other than the first, that is empty or has expired together with its predecessor.
     fn find_redundant_interval(&self) -> Option<usize> {
         (1..self.intervals.len()).find(|&index| !has_sequence_after(&self.intervals[index], self.expired_through))
     }
 
-    /// At the limit, removes one ended interval. Only format version 2 has logged a join that needs it.
+    /// At the limit, removes one ended interval. Only a device, and a join of format version 2, need that.
     pub(super) fn make_room_for_interval(&mut self) {
         if self.intervals.len() < MAX_UNCONFIRMED_MEMBERSHIPS {
             return;

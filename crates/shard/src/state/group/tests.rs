@@ -41,6 +41,22 @@ fn interval_outlives_leave_until_messages_and_leave_are_acknowledged() {
 }
 
 #[test]
+fn ended_filter_keeps_its_last_value_until_the_ack() {
+    let mut group = Group { is_compact: true, ..Group::default() };
+    group.add_member(PEER, 1, 0);
+    add_next_message(&mut group, Some(1), "owed");
+    group.end_filter(PEER);
+    ["skipped", "current"].into_iter().for_each(|payload| add_next_message(&mut group, Some(1), payload));
+    let mut group: Group = decode_tagged(&encode_tagged(&group)).unwrap();
+    for (sequence, expected) in [(0, &[1, 3][..]), (1, &[3])] {
+        apply_ack(&mut group, PEER, sequence, 0);
+        group.trim_messages(&Header::default());
+        assert_eq!(Vec::from_iter(list_retained(&group)), expected);
+    }
+    assert!(group.get_extras().ended_filter_ranges.is_empty());
+}
+
+#[test]
 fn purge_is_stored_once_per_group() {
     let (mut group, peers) = (Group::default(), (1..=1000u128).map(|number| PeerId(number.to_be_bytes())));
     for (join_index, peer) in (1..).zip(peers.clone()) {
