@@ -20,6 +20,10 @@ const PRIMARY_DIVISOR: u32 = 4;
 const BACKUP_DIVISOR: u32 = 8;
 /// A pause that collects nothing adds a wake-up, so an interval must be expected to collect this many inputs.
 const MIN_INPUT_COUNT: u32 = 2;
+/// The batch interval is the geometric mean of this time and the lasting run-queue delay, up to twice [`MAX_INTERVAL`].
+const BATCH_DELAY_SCALE: Duration = Duration::from_secs(1);
+/// The lasting delay is a mean over about this many samples.
+const LASTING_SAMPLE_COUNT: u32 = 32;
 /// A primary's batch waits for at most this many inputs. A larger one saves no measurable CPU: see `journal/dense-cluster.md`.
 const MAX_BATCH_INPUT_COUNT: u32 = 64;
 /// A sample spans at least this time and this many wake-ups.
@@ -96,6 +100,8 @@ impl Moderator {
 #[derive(Default)]
 struct LoadEstimate {
     mean_delay: Duration,
+    /// A slower mean of the part of `mean_delay` that exceeds [`IDLE_DELAY`].
+    lasting_delay: Duration,
     /// The mean time between inputs in the latest sample.
     input_spacing: Duration,
 }
@@ -103,6 +109,8 @@ struct LoadEstimate {
 impl LoadEstimate {
     fn add_sample(&mut self, delay: Duration, input_spacing: Duration) {
         self.mean_delay = (self.mean_delay * 7 + delay.min(MAX_DELAY_SAMPLE)) / 8;
+        let excess_delay = self.mean_delay.saturating_sub(IDLE_DELAY);
+        self.lasting_delay = (self.lasting_delay * (LASTING_SAMPLE_COUNT - 1) + excess_delay) / LASTING_SAMPLE_COUNT;
         self.input_spacing = input_spacing;
     }
 
@@ -110,9 +118,13 @@ impl LoadEstimate {
         (self.mean_delay.saturating_sub(IDLE_DELAY) * DELAY_MULTIPLE).min(MAX_INTERVAL)
     }
 
-    /// A batch costs datagrams and a sync on every replica, so it waits longer than a wake-up.
+    /// A batch costs datagrams and a sync on every replica, so it may wait longer than a wake-up. The interval changes slowly,
+    /// because equal intervals give the shortest mean wait for a number of batches. See `journal/send-stages.md`.
     fn get_batch_interval(&self) -> Duration {
-        (2 * self.get_interval(ShardActivity::Idle)).min(self.input_spacing * MAX_BATCH_INPUT_COUNT)
+        let interval =
+            Duration::from_nanos((self.lasting_delay.as_nanos() * BATCH_DELAY_SCALE.as_nanos()).isqrt() as u64);
+        let interval = interval.min(2 * MAX_INTERVAL).min(self.input_spacing * MAX_BATCH_INPUT_COUNT);
+        if interval >= self.input_spacing * MIN_INPUT_COUNT { interval } else { Duration::ZERO }
     }
 
     fn get_interval(&self, activity: ShardActivity) -> Duration {
@@ -155,6 +167,23 @@ mod tests {
         assert_eq!(load.get_batch_interval(), 2 * MAX_INTERVAL);
         add_samples(&mut load, 1, 2000, 100);
         assert_eq!(load.get_batch_interval(), Duration::from_micros(6400));
+    }
+
+    #[test]
+    fn batch_interval_is_steady_while_the_delay_alternates_and_ends_with_the_load() {
+        let mut load = LoadEstimate::default();
+        for round in 0..30 {
+            for delay_micros in [300, 30] {
+                add_samples(&mut load, 8, delay_micros, 1000);
+                let interval_millis = load.get_batch_interval().as_millis();
+                assert!(
+                    round < 10 || (5..8).contains(&interval_millis),
+                    "{interval_millis} ms after {delay_micros} us"
+                );
+            }
+        }
+        add_samples(&mut load, 100, 30, 1000);
+        assert_eq!(load.get_batch_interval(), Duration::ZERO);
     }
 
     #[test]
