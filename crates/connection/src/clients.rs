@@ -164,6 +164,10 @@ impl<S: Stream> EventSink for Dispatcher<S> {
         self.sessions.is_falling_behind()
     }
 
+    fn is_group_falling_behind(&self, group: &GroupName) -> bool {
+        self.sessions.is_group_falling_behind(group)
+    }
+
     fn accepts_other_groups(&self) -> bool {
         self.sessions.accepts_other_groups()
     }

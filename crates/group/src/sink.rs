@@ -93,9 +93,14 @@ pub trait EventSink {
         None
     }
 
-    /// Returns whether the subscribers read quickly, and events still wait for them.
+    /// Returns whether any subscriber reads quickly, and events still wait for it.
     fn is_falling_behind(&self) -> bool {
         false
+    }
+
+    /// Returns whether that holds for the subscriber that gets the events of `group`.
+    fn is_group_falling_behind(&self, _group: &GroupName) -> bool {
+        self.is_falling_behind()
     }
 
     /// Returns whether the last refusal holds only for that event's group. The member then pauses just that group.

@@ -127,8 +127,27 @@ impl Member {
 
     /// Ends the pauses of [`Member::pause_sends`] that are over. Must precede each [`Member::flush`].
     #[inline]
-    pub fn resume_sends(&mut self, context: &Context, has_backlog: impl Fn(Endpoint) -> bool) {
-        self.calls.resume_groups(context, &mut self.outbox, has_backlog);
+    pub fn resume_sends(&mut self, context: &Context, sink: &dyn EventSink, has_backlog: impl Fn(Endpoint) -> bool) {
+        self.calls.resume_groups(context, &mut self.outbox, |group, to| match to == context.local {
+            true => sink.is_group_falling_behind(group),
+            false => has_backlog(to),
+        });
+    }
+
+    /// Pauses the sends to each group that has a multicast among the outputs, and whose local subscriber falls behind.
+    #[cold]
+    pub fn pause_sends_for_sink(&mut self, context: &Context, sink: &dyn EventSink) {
+        for index in 0..self.outbox.outputs.len() {
+            if let MemberOutput::Multicast { destinations, body, .. } = &self.outbox.outputs[index]
+                && destinations.indexes().binary_search(&context.local.index).is_ok()
+                && let Ok(Broadcast::Message(message)) = listcast_wire::decode(body)
+                && let Ok(group) = message.group.parse()
+                && sink.is_group_falling_behind(&group)
+            {
+                let delivered_bytes = body.len() * destinations.indexes().len();
+                self.pause_sends(context.now, group, vec![context.local], delivered_bytes);
+            }
+        }
     }
 
     /// Ends a list of groups or a wait for receipts. A call of it that is in flight may still complete with `token`.

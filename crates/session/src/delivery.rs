@@ -58,6 +58,12 @@ impl Sessions {
         self.is_falling_behind
     }
 
+    /// Returns whether that holds for the worker that gets the events of `group`.
+    pub fn is_group_falling_behind(&self, group: &GroupName) -> bool {
+        let holder = self.is_falling_behind.then(|| self.find_holder(group)).flatten();
+        self.subscriptions.iter_workers().any(|worker| Some(worker.id) == holder && worker.lag.is_falling_behind())
+    }
+
     /// Returns the worker that gets the events of `group`.
     pub fn find_holder(&self, group: &GroupName) -> Option<CallerId> {
         let subscription = &self.subscriptions.0[self.subscriptions.find_index(group.as_str())?];

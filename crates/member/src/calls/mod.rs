@@ -245,7 +245,7 @@ impl Calls {
     }
 
     /// Transmits the calls of the groups that no longer wait for their fan-out.
-    pub fn resume_groups(&mut self, context: &Context, outbox: &mut Outbox, has_backlog: impl Fn(Endpoint) -> bool) {
+    pub fn resume_groups(&mut self, context: &Context, outbox: &mut Outbox, has_backlog: impl Fn(&GroupName, Endpoint) -> bool) {
         if self.fan_out_pauses.poll_timeout().is_none() {
             return;
         }

@@ -554,7 +554,7 @@ fn waiting_call_takes_its_counter_after_the_calls_that_pass_it() {
         assert_eq!(call.floor, call.counter);
         sender.acknowledge_send(1, call.counter, Credit::INITIAL);
     }
-    sender.calls.resume_groups(&create_context(1000), &mut sender.outbox, |_| false);
+    sender.calls.resume_groups(&create_context(1000), &mut sender.outbox, |_, _| false);
     let calls = Vec::from_iter(sender.take_calls(1000).into_iter().map(|call| (call.group, call.counter)));
     assert_eq!(calls, [(paused_group, 4)]);
 }

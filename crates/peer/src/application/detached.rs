@@ -97,7 +97,7 @@ impl Detached {
         let mut batches = self.mailbox.lock_batches();
         let needs_wake = batches.outputs.is_empty() && !outputs.is_empty();
         append_batch(&mut batches.outputs, outputs);
-        (batches.state, batches.is_sink_behind) = (roles.get_state(), sink.is_falling_behind());
+        batches.state = roles.get_state();
         let has_more_inputs = !(self.inputs.is_empty() && batches.inputs.inputs.is_empty());
         drop(batches);
         if needs_wake {

@@ -76,7 +76,6 @@ pub(crate) struct Batches {
     /// Its size is bounded by the member's windows.
     pub outputs: Vec<Output>,
     pub state: MemberState,
-    pub is_sink_behind: bool,
 }
 
 /// A side wakes the other when it has added to an empty queue, or has emptied a full one.

@@ -88,9 +88,11 @@ impl MemberRoles {
         sink: &mut dyn EventSink,
         has_backlog: impl Fn(Endpoint) -> bool,
     ) {
-        self.member
-            .resume_sends(context, |to| if to == context.local { sink.is_falling_behind() } else { has_backlog(to) });
+        self.member.resume_sends(context, sink, has_backlog);
         self.member.flush(context, sink);
+        if sink.is_falling_behind() {
+            self.member.pause_sends_for_sink(context, sink);
+        }
     }
 
     /// Must follow each flush of the member. The edge's calls go through the member, and share its order and flow control.

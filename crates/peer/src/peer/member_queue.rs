@@ -12,7 +12,7 @@ use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::ToMember;
 use listcast_member::MemberOutput;
 use listcast_transport::Transport;
-use listcast_wire::{DestinationSet, Endpoint, Time};
+use listcast_wire::{Endpoint, Time};
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -88,7 +88,7 @@ impl MemberLocation {
             }
             Self::Detached(queue) => {
                 queue.backlogged_hops.retain(|hop| !pause.next_hops.contains(hop));
-                queue.backlogged_hops.extend(pause.next_hops.iter().filter(|&&hop| hop != context.local));
+                queue.backlogged_hops.extend(&pause.next_hops);
                 queue.batch.inputs.push(Input::Pause(pause));
             }
         }
@@ -115,7 +115,6 @@ impl PeerCore {
             decommission_version: self.cluster.get_decommission_version(),
             outputs: Vec::new(),
             state,
-            is_sink_behind: false,
         };
         let mailbox = Arc::new(Mailbox { batches: batches.into(), worker_waker, peer_waker });
         let (batch, outputs, backlogged_hops) = Default::default();
@@ -142,14 +141,14 @@ impl PeerCore {
         };
         roles.flush_member(&context, sink, |to| self.network.transport.has_backlog(to));
         while let Some(output) = Output::poll(&mut self.member.get_roles_mut().member) {
-            self.route_member_output(now, output, || sink.is_falling_behind());
+            self.route_member_output(now, output);
         }
         let roles = self.member.get_roles_mut();
         if let Some(context) = self.cluster.get_context(now).filter(|_| roles.edge.is_some()) {
             let mut outputs = Vec::new();
             let is_draining = self.drain_phase != DrainPhase::Serving;
             self.unflushed.member |= roles.flush_edge(&context, is_draining, |output| outputs.push(output));
-            outputs.into_iter().for_each(|output| self.route_member_output(now, Output::Message(output), || false));
+            outputs.into_iter().for_each(|output| self.route_member_output(now, Output::Message(output)));
         }
     }
 
@@ -161,10 +160,9 @@ impl PeerCore {
         let mut outputs = std::mem::take(&mut queue.outputs);
         let mut batches = queue.mailbox.lock_batches();
         std::mem::swap(&mut batches.outputs, &mut outputs);
-        let is_sink_behind;
-        (queue.state, is_sink_behind) = (batches.state, batches.is_sink_behind);
+        queue.state = batches.state;
         drop(batches);
-        outputs.drain(..).for_each(|output| self.route_member_output(now, output, || is_sink_behind));
+        outputs.drain(..).for_each(|output| self.route_member_output(now, output));
         if let MemberLocation::Detached(queue) = &mut self.member {
             queue.outputs = outputs;
         }
@@ -189,7 +187,7 @@ impl PeerCore {
         }
     }
 
-    fn route_member_output(&mut self, now: Time, output: Output, is_sink_behind: impl FnOnce() -> bool) {
+    fn route_member_output(&mut self, now: Time, output: Output) {
         let Some(context) = self.cluster.get_context(now) else { return };
         match output {
             Output::Message(MemberOutput::ToShard { to, lane, message }) => {
@@ -202,7 +200,7 @@ impl PeerCore {
                 let first_index = self.forwarder.get_outputs().len();
                 self.network.send_multicast(&context, &mut self.forwarder, &destinations, lane, body.clone());
                 let (outputs, transport) = (self.forwarder.get_outputs().range(first_index..), &self.network.transport);
-                if let Some(next_hops) = find_backlogs(&context, transport, is_sink_behind(), &destinations, outputs)
+                if let Some(next_hops) = find_backlogs(transport, outputs)
                     && let Ok(Broadcast::Message(message)) = listcast_wire::decode(&body)
                     && let Ok(group) = message.group.parse()
                 {
@@ -220,18 +218,9 @@ impl PeerCore {
     }
 }
 
-/// Returns what a multicast with `outputs` waits for, if that must slow its sender: the local subscriber, or the backlogs among
-/// several next hops that are all congested.
-fn find_backlogs<'a>(
-    context: &Context,
-    transport: &Transport,
-    is_sink_behind: bool,
-    destinations: &DestinationSet,
-    outputs: impl Iterator<Item = &'a ForwardOutput>,
-) -> Option<Vec<Endpoint>> {
-    if is_sink_behind && destinations.indexes().binary_search(&context.local.index).is_ok() {
-        return Some(vec![context.local]);
-    }
+/// Returns what a multicast with `outputs` waits for, if that must slow its sender: the backlogs among several next hops that
+/// are all congested.
+fn find_backlogs<'a>(transport: &Transport, outputs: impl Iterator<Item = &'a ForwardOutput>) -> Option<Vec<Endpoint>> {
     let find_congested_hop = |output: &ForwardOutput| match *output {
         ForwardOutput::Send { to, .. } => transport.is_congested(to).then_some(to),
         _ => None,
