@@ -1,5 +1,6 @@
 //! Passes a connection's commands to the sessions, once its order, its window and their deadlines allow that.
 
+use crate::excess::ExcessRefusal;
 use crate::order::Presence;
 use crate::requests::{ConnectionCall, Recipient, create_lost_acks_error, is_change, is_wait};
 use crate::waiting::estimate_group_bytes;
@@ -234,6 +235,7 @@ impl<S: Stream> Dispatcher<S> {
         if let Some(request) = request.filter(|_| kind == Some(OperationKind::Send) && !connection.is_output_full())
             && let Err(error) = peer.check_admission(now, request)
         {
+            connection.excess_refusal.get_or_insert_with(|| ExcessRefusal::new(now, error.clone()).into());
             self.requests.observe_excess_send(&error);
             return Err(error);
         }

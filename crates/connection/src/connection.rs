@@ -1,5 +1,6 @@
 //! One WebSocket connection: its stream, its two buffers and its closing handshake.
 
+use crate::excess::ExcessRefusal;
 use crate::order::PresenceCheck;
 use crate::reader::{FramingError, Input, Reader};
 use crate::usage::Usage;
@@ -71,6 +72,7 @@ pub(crate) struct Connection<S> {
     /// Whether the client has said hello, and so repeats its unanswered reads too.
     pub has_session: bool,
     pub has_unflushed_acks: bool,
+    pub excess_refusal: Option<Box<ExcessRefusal>>,
     pub heartbeat_timeout: Option<Duration>,
     /// The last time at which input was read, or was not asked for although the client was reading.
     pub input_time: Time,
@@ -106,6 +108,7 @@ impl<S: Stream> Connection<S> {
             is_interrupted: false,
             has_session: false,
             has_unflushed_acks: false,
+            excess_refusal: None,
             heartbeat_timeout: None,
             input_time: now,
             is_queued_for_input: false,
@@ -120,6 +123,13 @@ impl<S: Stream> Connection<S> {
     /// Returns whether the client must read its answers before another request starts.
     pub fn is_output_full(&self) -> bool {
         self.writer.get_pending_bytes() >= MAX_OUTPUT_BYTES && !self.writer.is_closed()
+    }
+
+    /// Returns whether the next command of the input would start at once.
+    pub fn can_start_command(&self) -> bool {
+        self.waiting_commands.is_empty()
+            && !(self.is_output_full() || self.writer.is_closed() || self.is_close_received || self.is_input_invalid)
+            && !(self.is_interrupted || self.has_dropped_change)
     }
 
     pub fn can_read(&self, read_ahead_bytes: usize) -> bool {

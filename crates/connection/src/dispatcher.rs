@@ -2,6 +2,7 @@
 
 use crate::clients::{Clients, ConnectionQueue};
 use crate::connection::{Connection, Step};
+use crate::excess::refuse_excess_sends;
 use crate::order::PresenceCheck;
 use crate::requests::Requests;
 use crate::usage::Usage;
@@ -265,6 +266,9 @@ impl<S: Stream> Dispatcher<S> {
             if !is_blocked && mem::take(&mut connection.waiting_commands.has_close_frame) {
                 self.handle_close_frame(peer, now, id);
                 continue;
+            }
+            if connection.excess_refusal.is_some() {
+                refuse_excess_sends(peer, now, &self.requests, id, connection);
             }
             if !connection.can_read(read_ahead_bytes) {
                 // A client that reads nothing is the cause of this pause, so its heartbeat's timeout keeps running.

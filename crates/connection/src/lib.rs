@@ -17,6 +17,7 @@ mod clients;
 mod commands;
 mod connection;
 mod dispatcher;
+mod excess;
 mod local;
 mod order;
 mod reader;

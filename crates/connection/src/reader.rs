@@ -102,6 +102,16 @@ impl Reader {
         self.decode_command(local_id).map(Some)
     }
 
+    /// Removes the next command and returns its ID, if it is a new send in a complete binary message, and `is_excess`.
+    pub fn take_excess_send(&mut self, is_excess: impl FnOnce(&binary::SendSummary) -> bool) -> Option<u64> {
+        if self.protocol != Protocol::Binary || self.is_fragment_expected || self.message.is_empty() {
+            return None;
+        }
+        let send = binary::peek_new_send(&self.buffer[self.message.clone()]).filter(is_excess)?;
+        self.message.start += send.item_bytes;
+        Some(send.id)
+    }
+
     /// Returns the header and the unmasked payload of the next frame, once it is complete.
     fn parse_frame(&mut self) -> Result<Option<(FrameHeader, Range<usize>)>, FramingError> {
         let create_error = || FramingError(CloseCode::Protocol, "a frame header is invalid");

@@ -3,6 +3,7 @@
 use crate::usage::measure_buffer;
 use crate::{CommandResult, Protocol};
 use listcast_frames::{MessageItem, ServerItem, binary, json};
+use listcast_group::OperationError;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
@@ -77,6 +78,12 @@ impl Writer {
             Ok(reply) => ServerItem::Result { id, reply },
             Err(error) => ServerItem::Error { id, error },
         });
+    }
+
+    /// Does what [`Self::push_answer`] does for the binary protocol, without taking `error`.
+    pub fn push_binary_error(&mut self, id: u64, error: &OperationError) {
+        debug_assert_eq!(self.protocol, Protocol::Binary);
+        self.push_encoded(|_, buffer| binary::encode_error(id, error, buffer));
     }
 
     pub fn push_item(&mut self, item: ServerItem<CommandId>) {

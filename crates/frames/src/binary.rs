@@ -3,8 +3,9 @@
 
 use crate::{Command, MalformedCommand, MessageItem, ServerItem, refuse_invalid};
 use bytes::Buf;
-use listcast_group::OperationError;
+use listcast_group::{GroupName, OperationError, SessionTag};
 use serde::Serialize;
+use std::time::Duration;
 
 /// The value of `Sec-WebSocket-Protocol` that selects this codec.
 pub const SUBPROTOCOL: &str = "listcast.binary.v3";
@@ -16,7 +17,24 @@ const MAX_COMMAND_BYTES: usize = 8 << 20;
 const CURSORS_VARIANT_INDEX: u32 = 4;
 /// The variant indexes of `ServerItem::Event` and `Event::Message`.
 const MESSAGE_TAGS: (u8, u8) = (0, 0);
+/// The variant indexes of `Command::Request`, `Operation::Send` and `ServerItem::Error`.
+const REQUEST_TAG: u32 = 1;
+const SEND_TAG: u32 = 5;
+const ERROR_TAG: u32 = 2;
 const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// What the admission of an encoded `Operation::Send` depends on.
+#[derive(Debug, PartialEq)]
+pub struct SendSummary {
+    /// The command's ID.
+    pub id: u64,
+    /// The request's group.
+    pub group: GroupName,
+    /// The result of `Operation::get_heap_bytes`.
+    pub heap_bytes: usize,
+    /// The length of the item in its frame.
+    pub item_bytes: usize,
+}
 
 /// Appends a command to `frame`.
 pub fn encode_command(id: u64, command: &Command, frame: &mut Vec<u8>) {
@@ -35,6 +53,25 @@ pub fn encode_message(message: &MessageItem, frame: &mut Vec<u8>) {
         &(MESSAGE_TAGS, group, sequence, sender, key, serde_bytes::Bytes::new(payload), saved_at_ms, is_deleted),
         frame,
     );
+}
+
+/// Appends what [`encode_server_item`] does for an error.
+pub fn encode_error(id: u64, error: &OperationError, frame: &mut Vec<u8>) {
+    append_item(&(ERROR_TAG, id, error), frame);
+}
+
+/// Returns the summary of the first command of `frame`, if that is the first attempt of a plain send. It copies no payload.
+pub fn peek_new_send(mut frame: &[u8]) -> Option<SendSummary> {
+    let decode_item = |item: &[u8]| {
+        let ((id, REQUEST_TAG), rest) = postcard::take_from_bytes(item).ok()? else { return None };
+        let ((group, SEND_TAG), rest) = postcard::take_from_bytes(rest).ok()? else { return None };
+        let (payload, idempotency_key, session, _): (&[u8], Option<&str>, Option<SessionTag>, Duration) =
+            postcard::from_bytes(rest).ok()?;
+        let heap_bytes = payload.len() + idempotency_key.map_or(0, str::len);
+        let item_bytes = LENGTH_BYTES + item.len();
+        session.is_none_or(|tag| !tag.is_retry).then_some(SendSummary { id, group, heap_bytes, item_bytes })
+    };
+    take_item(&mut frame, decode_item).ok()?
 }
 
 /// Removes the first command from `frame`, which always becomes shorter unless it is empty.

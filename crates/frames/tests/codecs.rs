@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use listcast_frames::{Command, MessageItem, Reply, ServerItem, binary, json};
-use listcast_group::{ErrorCode, Event, GapReason, Operation, OperationError, Request, Response, SessionId};
+use listcast_group::{
+    ErrorCode, Event, GapReason, Operation, OperationError, Request, Response, SessionId, SessionTag,
+};
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::{Value, json, value::to_raw_value};
 
@@ -55,6 +57,36 @@ fn borrowed_message_has_the_encoding_of_its_event() {
     binary::encode_message(&message, &mut actual);
     binary::encode_server_item(&item, &mut expected);
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn borrowed_error_has_the_encoding_of_its_item() {
+    let (error, mut actual, mut expected) = (OperationError::refused(ErrorCode::Overloaded, "full"), vec![], vec![]);
+    binary::encode_error(300, &error, &mut actual);
+    binary::encode_server_item(&ServerItem::Error { id: 300, error }, &mut expected);
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn only_the_complete_first_attempt_of_a_send_has_a_summary() {
+    let send = Operation::Send { payload: vec![7; 200].into(), idempotency_key: Some("key".into()) };
+    let cases = [
+        (&send, None, true),
+        (&send, Some(false), true),
+        (&send, Some(true), false),
+        (&Operation::Delete, None, false),
+    ];
+    for (operation, is_retry, has_summary) in cases {
+        let (mut request, mut frame) = (Request::new("room".parse().unwrap(), operation.clone()), Vec::new());
+        request.session =
+            is_retry.map(|is_retry| SessionTag { id: SessionId::default(), counter: 9, floor: 1, is_retry });
+        binary::encode_command(300, &request.clone().into(), &mut frame);
+        let (heap_bytes, item_bytes) = (operation.get_heap_bytes(), frame.len());
+        assert!((0..item_bytes).all(|length| binary::peek_new_send(&frame[..length]).is_none()));
+        binary::encode_command(301, &Command::Hello, &mut frame);
+        let expected = binary::SendSummary { id: 300, group: request.group, heap_bytes, item_bytes };
+        assert_eq!(binary::peek_new_send(&frame), has_summary.then_some(expected));
+    }
 }
 
 #[test]

@@ -114,6 +114,17 @@ impl Member {
         self.calls.check_admission(context, request)
     }
 
+    /// Returns whether [`Member::check_admission`] fails for a new send of `caller` with `heap_bytes`, and counts that refusal.
+    pub fn try_refuse_send(
+        &mut self,
+        context: &Context,
+        caller: SubscriberId,
+        group: &GroupName,
+        heap_bytes: usize,
+    ) -> bool {
+        self.calls.try_refuse_send(context, caller, group, heap_bytes)
+    }
+
     /// Records that a multicast to `group`, which owes `delivered_bytes` in all, waits on the links to all its `next_hops`.
     pub fn pause_sends(&mut self, now: Time, group: GroupName, next_hops: Vec<Endpoint>, delivered_bytes: usize) {
         self.outbox.record_saturation(now);

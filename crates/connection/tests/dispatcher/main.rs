@@ -4,6 +4,7 @@ mod acks;
 mod harness;
 mod limits;
 mod order;
+mod overload;
 mod prefixes;
 mod sharing;
 mod sharing_properties;

@@ -65,8 +65,8 @@ impl Backlogs {
         self.0.get_mut(&caller).expect("the send was added").usual_rate.add_bytes(now, byte_count);
     }
 
-    /// Records that a send from `submission_time` is late.
-    pub fn record_late_send(&mut self, now: Time, caller: SubscriberId, submission_time: Time) {
+    /// Records that a send from `submission_time` is late. Returns whether that begins an overload.
+    pub fn record_late_send(&mut self, now: Time, caller: SubscriberId, submission_time: Time) -> bool {
         let backlog = self.0.get_mut(&caller).expect("the send was added");
         if backlog.late_time.replace(now) < Some(submission_time) {
             backlog.max_bytes = MAX_BOUNDED_BYTES.min(backlog.byte_count * 3 / 2);
@@ -83,8 +83,9 @@ impl Backlogs {
             && (backlog.send_count > backlog.max_send_count || backlog.byte_count > MAX_BOUNDED_BYTES)
             && !is_small
         {
-            backlog.overloaded_until = now + OVERLOAD_LIFETIME;
+            return std::mem::replace(&mut backlog.overloaded_until, now + OVERLOAD_LIFETIME) <= now;
         }
+        false
     }
 
     /// Returns whether the excess of `caller` must be refused.

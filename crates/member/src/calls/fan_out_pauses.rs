@@ -64,9 +64,14 @@ impl FanOutPauses {
     }
 
     /// Returns the groups whose pause has ended.
-    pub fn take_resumed_groups(&mut self, now: Time, has_backlog: impl Fn(&GroupName, Endpoint) -> bool) -> Vec<GroupName> {
-        let has_ended =
-            |pause: &mut Pause| pause.max_end_time <= now || !pause.next_hops.iter().all(|&hop| has_backlog(&pause.group, hop));
+    pub fn take_resumed_groups(
+        &mut self,
+        now: Time,
+        has_backlog: impl Fn(&GroupName, Endpoint) -> bool,
+    ) -> Vec<GroupName> {
+        let has_ended = |pause: &mut Pause| {
+            pause.max_end_time <= now || !pause.next_hops.iter().all(|&hop| has_backlog(&pause.group, hop))
+        };
         let groups = self.pauses.extract_if(.., has_ended).map(|pause| pause.group).collect();
         if self.pauses.is_empty() {
             self.unaffected_groups = FxHashMap::default();

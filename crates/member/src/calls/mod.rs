@@ -5,6 +5,7 @@ mod ack_barriers;
 mod backlogs;
 mod base_latency;
 mod errors;
+mod excess;
 mod fan_out_pauses;
 mod latency_window;
 mod overload_log;
@@ -35,7 +36,7 @@ use rustc_hash::FxHashMap;
 use silence::{MAX_PROBE_INTERVAL, MIN_SILENCE_TIMEOUT, Silence};
 use std::collections::VecDeque;
 use std::time::Duration;
-use window::{MAX_BURST_BYTES, MAX_OVERLOAD_WAIT, ShardWindow};
+use window::{MAX_BURST_BYTES, ShardWindow};
 
 /// A call is refused as `overloaded` if the sizes of the unresolved calls of its group, of its shard and of this peer add
 /// up to more. One group gets a third of this and one shard half, so neither causes a refusal elsewhere.
@@ -126,8 +127,7 @@ pub(crate) struct Calls {
     first_call_bytes: usize,
     windows: FxHashMap<ShardId, ShardWindow>,
     backlogs: backlogs::Backlogs,
-    /// When the sends of overloading callers are refused unless they have been transmitted, in order.
-    overdue_times: VecDeque<(Time, u64)>,
+    overdue_sends: excess::OverdueSends,
     retries: Timers<GroupName>,
     pauses: Timers<ShardId>,
     pub fan_out_pauses: fan_out_pauses::FanOutPauses,
@@ -179,7 +179,7 @@ impl Calls {
             return self.transmit_next_call(context, outbox, &group);
         }
         if self.backlogs.is_overloading(context.now, source) && is_send {
-            self.overdue_times.push_back((context.now + MAX_OVERLOAD_WAIT, self.last_id));
+            self.overdue_sends.add_send(context.now, self.last_id);
         }
         self.schedule_group(&group);
         self.fill_window(context, outbox, shard);
@@ -229,23 +229,13 @@ impl Calls {
         if is_new_load(request) { check_isolation(context, shard) } else { Ok(()) }
     }
 
-    /// Fails if `request` is a send of an overloading caller, and enough others wait before it.
-    pub fn check_admission(&mut self, context: &Context, request: &Request) -> Result<(), OperationError> {
-        if !self.backlogs.is_overloading(context.now, request.source) || !is_new_send(request) {
-            return Ok(());
-        }
-        let queue = self.queues.get(&request.group);
-        let shard = queue.map_or_else(|| context.directory.find_group_shard(&request.group), |queue| queue.shard);
-        if self.windows.get(&shard).is_some_and(|window| window.is_queue_full(queue, get_request_size(request))) {
-            self.backlogs.record_refusal(context.now, request.source);
-            self.log_refusal(context, shard, OverloadRule::GrowingBacklog);
-            return Err(OperationError::refused(ErrorCode::Overloaded, OVERLOAD_MESSAGE));
-        }
-        Ok(())
-    }
-
     /// Transmits the calls of the groups that no longer wait for their fan-out.
-    pub fn resume_groups(&mut self, context: &Context, outbox: &mut Outbox, has_backlog: impl Fn(&GroupName, Endpoint) -> bool) {
+    pub fn resume_groups(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        has_backlog: impl Fn(&GroupName, Endpoint) -> bool,
+    ) {
         if self.fan_out_pauses.poll_timeout().is_none() {
             return;
         }
@@ -294,8 +284,11 @@ impl Calls {
             let needed_time = (request.timeout / 2).min(2 * self.reply_latency.get_timeout());
             let is_too_late = context.now + needed_time > submission_time + request.timeout;
             let is_send = transmit_time.is_none() && is_new_send(request);
-            if is_send && window.is_late(context.now, submission_time, queue) {
-                self.backlogs.record_late_send(context.now, request.source, submission_time);
+            if is_send
+                && window.is_late(context.now, submission_time, queue)
+                && self.backlogs.record_late_send(context.now, request.source, submission_time)
+            {
+                self.overdue_sends.request_scan(context.now);
             }
             let is_excess = is_send
                 && window.is_overdue(context.now, submission_time)
@@ -540,11 +533,7 @@ impl Calls {
             self.fail_call(id, ErrorCode::Unavailable, describe_timeout(context, request));
             self.fill_window(context, outbox, shard);
         }
-        while let Some((_, id)) = self.overdue_times.pop_front_if(|(time, _)| *time <= context.now) {
-            if self.pending.get(id).is_some_and(|call| call.transmit_time.is_none()) {
-                self.refuse_excess(context, id);
-            }
-        }
+        self.refuse_overdue_sends(context);
         while let Some(group) = self.retries.pop_due(context.now) {
             self.repeat_oldest_calls(context, outbox, &group);
         }
@@ -555,14 +544,6 @@ impl Calls {
             self.repeat_probe(context, outbox, shard);
         }
         self.advance_transients(context, outbox);
-    }
-
-    /// Refuses a waiting send of an overloading caller.
-    fn refuse_excess(&mut self, context: &Context, id: u64) {
-        let request = &self.pending[id].request;
-        self.backlogs.record_refusal(context.now, request.source);
-        self.log_refusal(context, self.queues[&request.group].shard, OverloadRule::GrowingBacklog);
-        self.fail_call(id, ErrorCode::Overloaded, OVERLOAD_MESSAGE.into());
     }
 
     /// Ends a call that its shard has not answered.
@@ -621,7 +602,7 @@ impl Calls {
             self.probes.get_earliest(),
             self.transients.poll_timeout(),
             self.fan_out_pauses.poll_timeout(),
-            self.overdue_times.front().map(|&(time, _)| time),
+            self.overdue_sends.poll_timeout(),
         ]
         .into_iter()
         .flatten()

@@ -41,6 +41,11 @@ impl PendingCalls {
         self.calls.get_mut(&id).map(Box::as_mut)
     }
 
+    /// Iterates over the IDs and the calls, in no order.
+    pub fn iter_calls(&self) -> impl Iterator<Item = (u64, &PendingCall)> {
+        self.calls.iter().map(|(&id, call)| (id, call.as_ref()))
+    }
+
     pub fn find_id(&self, counter: u64) -> Option<u64> {
         self.ids.get(&counter).copied()
     }

@@ -70,6 +70,8 @@ impl Sender {
 /// One shard that commits its queue, repeated calls included, at a fixed rate.
 struct Model {
     sender_count: usize,
+    /// The numbers of the calls' groups follow a Zipf distribution up to this count.
+    group_count: usize,
     calls_per_second: u64,
     round_trip_ms: u64,
     stall_ms: Range<u64>,
@@ -84,6 +86,7 @@ struct Model {
 
 const MODEL: Model = Model {
     sender_count: 1,
+    group_count: 1,
     calls_per_second: 1000,
     round_trip_ms: 2,
     stall_ms: 0..0,
@@ -126,7 +129,10 @@ impl Model {
             for _ in 0..count_calls(time_ms, submitted_count - results.len()) {
                 submitted_count += 1;
                 let index = create_send(submitted_count, 0).group.get_hash() as usize % self.sender_count;
-                senders[index].submit_request(time_ms, Request { timeout: self.timeout, ..create_send(0, 8) });
+                let group_number =
+                    (self.group_count as f64).powf((submitted_count as f64 * 0.618_034).fract()) as usize;
+                let request = Request { timeout: self.timeout, ..create_send(group_number, 8) };
+                senders[index].submit_request(time_ms, request);
             }
             for (index, sender) in senders.iter_mut().enumerate() {
                 for call in sender.take_calls(time_ms) {
@@ -220,6 +226,16 @@ fn load_that_triples_is_refused_within_a_second() {
     let results = Model { calls_per_second: 2200, ..MODEL }.run_load(|time_ms, _| if time_ms < 25_000 { 2 } else { 6 });
     assert!(results.count_calls(25_000..25_700, Some(Outcome::Refused)) > 0);
     assert!(results.get_max_latency(25_000..29_000) < 1000, "{} ms", results.get_max_latency(25_000..29_000));
+}
+
+#[test]
+fn backlog_from_before_an_overload_is_refused_at_once() {
+    let model = Model { group_count: 20_000, calls_per_second: 5000, ..MODEL };
+    let results = model.run_load(|time_ms, _| if time_ms < 2000 { 50 } else { 0 });
+    let refusals = results.0.iter().filter(|result| result.2 == Some(Outcome::Refused));
+    let max_latency = refusals.map(|result| result.1).max().unwrap();
+    assert!(max_latency < 500, "a refusal took {max_latency} ms");
+    assert!(results.count_calls(0..2000, None) >= 10_000, "{} sends were saved", results.count_calls(0..2000, None));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::Peer;
 use crate::peer::DrainPhase;
-use listcast_group::{ErrorCode, GroupName, OperationError, Outcome, Request, Response, SessionId};
+use listcast_group::{ErrorCode, GroupName, OperationError, Outcome, Request, Response, SessionId, SubscriberId};
 use listcast_wire::Time;
 
 impl Peer {
@@ -42,6 +42,12 @@ impl Peer {
     pub fn check_admission(&mut self, now: Time, request: &Request) -> Result<(), OperationError> {
         let (roles, context) = self.open_roles(now);
         context.map_or(Ok(()), |context| roles.member.check_admission(&context, request))
+    }
+
+    /// Returns whether [`Self::check_admission`] fails for a new send of `caller` with `heap_bytes`, and counts that refusal.
+    pub fn try_refuse_send(&mut self, now: Time, caller: SubscriberId, group: &GroupName, heap_bytes: usize) -> bool {
+        let (roles, context) = self.open_roles(now);
+        context.is_some_and(|context| roles.member.try_refuse_send(&context, caller, group, heap_bytes))
     }
 
     /// Ends a list of groups or a wait for receipts. [`Self::poll_completion`] may still return `token`.
