@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use listcast_wire::Time;
 
-use crate::Simulation;
 use crate::history::PeerNumber;
 use crate::network::Datagram;
 use crate::usage::Usage;
+use crate::{Random, Simulation, draw_duration};
 
 /// The socket buffer of a node, which the kernel also charges for each datagram's overhead.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
@@ -50,6 +50,9 @@ pub(crate) struct HostCores(Vec<Time>);
 #[derive(Default)]
 pub(crate) struct Processor {
     cost: CpuCost,
+    /// The longest time for which an input leaves the process asleep, and the end of the latest such time.
+    max_wake_up_delay: Duration,
+    wake_time: Time,
     /// The earliest time for which the next iteration has been requested.
     pub ready_time: Option<Time>,
     pub busy_until: Time,
@@ -61,6 +64,14 @@ pub(crate) struct Processor {
 }
 
 impl Processor {
+    /// Returns when the process handles an input that has arrived at `now`, if it has a core.
+    pub fn draw_wake_time(&mut self, now: Time, random: &mut Random) -> Time {
+        if self.wake_time < now && !self.max_wake_up_delay.is_zero() {
+            self.wake_time = now + draw_duration(random, Duration::ZERO, self.max_wake_up_delay);
+        }
+        self.wake_time.max(now)
+    }
+
     /// Returns false if the socket buffer is full.
     pub fn push_datagram(&mut self, datagram: Datagram) -> bool {
         let has_room = self.buffered_bytes < SOCKET_BUFFER_BYTES;
@@ -113,6 +124,11 @@ impl Simulation {
     /// Makes the processes of `peer` take CPU time from now on. Otherwise they take none.
     pub fn set_cpu_cost(&mut self, peer: PeerNumber, cost: CpuCost) {
         self.cluster.machines[peer].interface.processor.get_or_insert_default().cost = cost;
+    }
+
+    /// Makes the processes of `peer` wait for a random time of up to `max_delay` after an input, as on a busy host.
+    pub fn set_wake_up_delay(&mut self, peer: PeerNumber, max_delay: Duration) {
+        self.cluster.machines[peer].interface.processor.get_or_insert_default().max_wake_up_delay = max_delay;
     }
 
     /// Makes the processes of the host of `peer` that have a CPU cost share `core_count` cores. Otherwise each has its own.

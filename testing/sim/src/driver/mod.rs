@@ -87,7 +87,10 @@ impl Driver<'_> {
             }
         };
         match has_input {
-            true if self.machine.interface.processor.is_some() => self.schedule_wake(self.now),
+            true if let Some(processor) = &mut self.machine.interface.processor => {
+                let wake_time = processor.draw_wake_time(self.now, self.random);
+                self.schedule_wake(wake_time)
+            }
             true if self.environment.configuration.max_scheduling_delay.is_zero() => self.flush_process()?,
             true => self.request_flush(),
             false => {}

@@ -38,6 +38,8 @@ enum Scenario {
     SaturatedHosts(SaturationOptions),
     /// The whole reference load on busy hosts, of which some lose a part of their CPU time.
     SlowedHosts(SlowedHostOptions),
+    /// Packet loss or a surge of the load, on busy hosts.
+    Disturbance(DisturbanceOptions),
     /// A rolling restart and the loss of hosts, on busy hosts.
     MovingRoles(MovingRoleOptions),
     /// The first seconds of a busy shard's new primary.
@@ -78,6 +80,7 @@ impl FleetCommand {
             Scenario::LargeFaults(options) => run_large_faults(&fleet, options),
             Scenario::SaturatedHosts(options) => run_saturated_hosts(&fleet, options),
             Scenario::SlowedHosts(options) => run_slowed_hosts(&fleet, options),
+            Scenario::Disturbance(options) => run_disturbance(&fleet, options),
             Scenario::MovingRoles(options) => run_moving_roles(&fleet, options),
             Scenario::NewPrimary(options) => run_new_primary(&fleet, options),
             Scenario::Joins(options) => run_joins(&fleet, options),

@@ -3,6 +3,7 @@
 mod catch_up;
 mod churn;
 mod decommissions;
+mod disturbances;
 mod durability;
 mod footprint;
 mod growth;
@@ -20,6 +21,7 @@ mod traffic;
 pub use catch_up::{BacklogOptions, ManyGroupsOptions, RestartOptions, run_backlog, run_many_groups, run_restarts};
 pub use churn::{ChurnOptions, run_churn};
 pub use decommissions::{DecommissionOptions, run_decommissions};
+pub use disturbances::{DisturbanceOptions, run_disturbance};
 pub use durability::{DurabilityOptions, run_durability};
 pub use footprint::run_footprint;
 pub use growth::{GrowthOptions, run_growth};
