@@ -395,12 +395,15 @@ impl Calls {
             self.backlogs.record_answer(context.now, source, size);
         }
         self.has_seen_overload = credit.overload_pause_millis.is_some();
-        // An earlier call that is still unresolved has lost its reply, so its timer keeps running.
-        if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.sent_count > 0)
-            && queue.ids[0] > id
+        // After a redirect, the timer restarts the queue, which must not wait for a reply timeout.
+        if let Some(queue) = self.queues.get_mut(&group).filter(|queue| queue.sent_count > 0 && queue.primary.is_some())
         {
-            queue.backoff.reset();
-            self.retries.set(group.clone(), context.now + self.get_reply_timeout(context));
+            if queue.ids[0] > id {
+                queue.backoff.reset();
+                self.retries.set(group.clone(), context.now + self.get_reply_timeout(context));
+            } else if operation.as_send().is_some() {
+                repeat_overtaken_sends(context, &mut self.pending, outbox, queue, id);
+            }
         }
         let window = self.windows.entry(shard).or_default();
         window.set_credit(context.now, credit);
@@ -639,6 +642,24 @@ fn send_call(
         operation,
     });
     outbox.send_to_shard(queue.primary.expect("only a queue with a primary transmits"), lane, message);
+}
+
+/// Repeats the sends of `queue` that precede the answered `id`. A primary answers them in order, so their replies are lost.
+/// The queue's timer keeps running for a second loss.
+fn repeat_overtaken_sends(
+    context: &Context,
+    pending: &mut PendingCalls,
+    outbox: &mut Outbox,
+    queue: &GroupQueue,
+    id: u64,
+) {
+    for index in (0..queue.sent_count).take_while(|&index| queue.ids[index] < id) {
+        let call = pending.get_mut(queue.ids[index]).expect("a queued call is pending");
+        if call.request.operation.as_send().is_some() && !std::mem::replace(&mut call.is_repeated, true) {
+            outbox.statistics.call_retry_count += 1;
+            send_call(context, pending, outbox, (queue, index), Lane::Recoverable);
+        }
+    }
 }
 
 /// Fails if this peer cannot reach a quorum of `shard`.

@@ -339,6 +339,29 @@ fn call_whose_reply_was_lost_is_repeated_while_later_calls_are_answered() {
 }
 
 #[test]
+fn send_whose_reply_is_overtaken_is_repeated_at_once_and_only_once() {
+    let mut sender = Sender::default();
+    (0..4).for_each(|_| sender.submit_request(0, create_send(0, 8)));
+    sender.take_calls(0);
+    let repeated_counters = [2, 3].map(|counter| {
+        sender.acknowledge_send(1, counter, Credit::INITIAL);
+        Vec::from_iter(sender.take_calls(1).iter().map(|call| call.counter))
+    });
+    assert_eq!(repeated_counters, [vec![1], vec![]]);
+}
+
+#[test]
+fn reply_to_an_earlier_call_does_not_postpone_the_repetition_of_a_lost_one() {
+    let mut sender = Sender::default();
+    (0..3).for_each(|_| sender.submit_request(0, create_send(0, 8)));
+    sender.take_calls(0);
+    // The second call is lost, so the primary redirects the third before it has committed the first.
+    sender.calls.handle_redirect(&create_context(1), &create_send(0, 0).group);
+    sender.acknowledge_send(1, 1, Credit { overload_pause_millis: Some(0), ..Credit::INITIAL });
+    assert!(sender.take_calls(2).iter().map(|call| call.counter).eq([2, 3]));
+}
+
+#[test]
 fn long_pipeline_is_transmitted_in_order_and_a_redirect_repeats_a_bounded_part() {
     const CALL_COUNT: u64 = 5000;
     let mut sender = Sender::default();
