@@ -4,8 +4,6 @@ import contextlib
 import sys
 import time
 
-import pytest
-
 from harness import Stream, encode_payload, require
 
 PAYLOAD_BYTES = 4000
@@ -27,7 +25,6 @@ asyncio.run(main())
 """
 
 
-@pytest.mark.known_issue(1711, is_intermittent=True)
 def test_sends_of_another_prefix_keep_their_rate(start_cluster):
     cluster = start_cluster(3, 1)
     (node,) = cluster.member_nodes

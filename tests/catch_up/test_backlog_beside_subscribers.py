@@ -5,8 +5,6 @@ import subprocess
 import sys
 import time
 
-import pytest
-
 from harness import Stream, Subscription, require
 
 GROUP_COUNT = 8000
@@ -31,7 +29,6 @@ asyncio.run(main())
 """
 
 
-@pytest.mark.known_issue(1711, is_intermittent=True)
 def test_live_messages_overtake_the_backlog(start_cluster):
     """The subscriber of the other prefix has no group and gets no event."""
     cluster = start_cluster(3, 1)

@@ -172,6 +172,10 @@ impl<S: Stream> EventSink for Dispatcher<S> {
         self.sessions.accepts_other_groups()
     }
 
+    fn expedite_group(&mut self, group: &GroupName) {
+        self.sessions.expedite_group(group);
+    }
+
     fn find_holder(&self, group: &GroupName) -> Option<ConnectionId> {
         self.sessions.find_holder(group)
     }

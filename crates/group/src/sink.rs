@@ -108,6 +108,9 @@ pub trait EventSink {
         false
     }
 
+    /// Notes that a paused group has a live message, which must not wait for the backlog of other groups.
+    fn expedite_group(&mut self, _group: &GroupName) {}
+
     /// Returns the shared subscriber that gets the events of `group`.
     fn find_holder(&self, _group: &GroupName) -> Option<SubscriberId> {
         None

@@ -64,6 +64,15 @@ impl Sessions {
         self.subscriptions.iter_workers().any(|worker| Some(worker.id) == holder && worker.lag.is_falling_behind())
     }
 
+    /// Lets the paused `group` resume ahead of its worker's backlog.
+    pub fn expedite_group(&mut self, group: &GroupName) {
+        let holder = self.find_holder(group);
+        let is_awaited = |worker: &&mut Worker| Some(worker.id) == holder && !worker.paused_groups.is_empty();
+        if let Some(worker) = self.subscriptions.iter_workers_mut().find(is_awaited) {
+            worker.paused_groups.expedite_group(group);
+        }
+    }
+
     /// Returns the worker that gets the events of `group`.
     pub fn find_holder(&self, group: &GroupName) -> Option<CallerId> {
         let subscription = &self.subscriptions.0[self.subscriptions.find_index(group.as_str())?];
@@ -88,8 +97,10 @@ impl Sessions {
         if worker.credit <= 0 || !adapter.write_event(worker.id, event) {
             worker.is_blocked = true;
             self.refuse_event(adapter);
-            if self.accepts_other_groups {
-                self.subscriptions.0[index].workers[worker_index].paused_groups.extend(get_group(&event).parse());
+            if self.accepts_other_groups
+                && let Ok(group) = get_group(&event).parse()
+            {
+                self.subscriptions.0[index].workers[worker_index].paused_groups.push_group(group);
             }
             return false;
         }
@@ -168,9 +179,10 @@ impl Sessions {
             if (worker.is_blocked || !worker.paused_groups.is_empty()) && worker.has_room(adapter) {
                 worker.is_blocked = false;
                 peer.resume_subscriber(SINK_ID);
-                let group_count =
-                    if can_resume_groups { RESUMED_GROUP_COUNT.min(worker.paused_groups.len()) } else { 0 };
-                for group in worker.paused_groups.drain(..group_count) {
+                if !can_resume_groups {
+                    continue;
+                }
+                for group in worker.paused_groups.take_turn(RESUMED_GROUP_COUNT) {
                     peer.resume_group(&group);
                     self.group_resume_time = now + RESUME_INTERVAL;
                 }

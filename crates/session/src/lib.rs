@@ -17,6 +17,7 @@ mod handover;
 mod holds;
 mod identity;
 mod lag;
+mod paused_groups;
 mod sessions;
 mod sharing;
 mod subscriptions;

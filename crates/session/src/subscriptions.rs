@@ -2,6 +2,7 @@
 
 use crate::handover::format_cluster_id;
 use crate::lag::LagDetector;
+use crate::paused_groups::PausedGroups;
 use crate::sessions::Lifecycle;
 use crate::sharing::Sharing;
 use crate::{Adapter, Caller, CallerId, Output, Sessions};
@@ -10,7 +11,6 @@ use listcast_group::{ErrorCode, GroupName, OperationError, SessionId, Subscriber
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use smallvec::SmallVec;
-use std::collections::VecDeque;
 
 /// The one subscriber that the member knows.
 pub(crate) const SINK_ID: SubscriberId = SubscriberId(0);
@@ -26,7 +26,7 @@ pub(crate) struct Worker {
     /// Whether the member has an event that did not fit.
     pub is_blocked: bool,
     /// The groups that had an event for which only this worker had no room.
-    pub paused_groups: VecDeque<GroupName>,
+    pub paused_groups: PausedGroups,
     pub lag: LagDetector,
 }
 

@@ -195,3 +195,26 @@ fn long_absence_reaches_each_service_until_that_one_confirms_it() {
         node.run_step();
     }
 }
+
+#[test]
+fn live_message_overtakes_the_backlog_beside_an_idle_service() {
+    let mut node = Node::start();
+    let (sender, peer_id) = (node.connect(), node.peer.peer_id());
+    for group in (0..600).map(|index| format!("a/{index}")) {
+        sender.write_command(json!({"op": "create", "group": group, "members": [peer_id]}));
+        (0..4).for_each(|_| sender.write_command(create_send(&group)));
+    }
+    node.run_for(SECOND);
+    node.create_group("a/live", 0);
+    let _idle = node.subscribe(json!({"prefix": "b/"}));
+    let service = node.subscribe(json!({"prefix": "a/", "credit": 1}));
+    for _ in 0..3 {
+        node.call_ok(create_send("a/live"));
+        let is_delivered = (0..4).any(|_| {
+            service.write_command(json!({"op": "credit", "credit": 1000}));
+            node.run_for(SECOND / 50);
+            take_messages(&service).iter().any(|message| message.starts_with("a/live"))
+        });
+        assert!(is_delivered, "the live message has waited for four grants of credit");
+    }
+}

@@ -121,9 +121,13 @@ impl Inbox {
             self.wait_start_times.remove(&key);
             return self.table.remove_membership(context.directory, key);
         }
+        let sequence = membership.delivered.max(membership.acknowledged).sequence;
+        let is_live = membership.announced_sequence.max(sequence) < membership.head;
+        if is_live && membership.get_rare_fields().is_paused && !membership.get_rare_fields().is_expedited {
+            membership.update_rare_fields(|fields| fields.is_expedited = true);
+            sink.expedite_group(&membership.name);
+        }
         if has_event {
-            let sequence = membership.delivered.max(membership.acknowledged).sequence;
-            let is_live = membership.announced_sequence.max(sequence) < membership.head;
             let queue = match is_live {
                 true => BlockedQueue::Live,
                 false if self.blocked.has_initial_groups || membership.find_owed_range(0).is_some() => {
@@ -178,7 +182,8 @@ impl Inbox {
         let Some(key) = self.table.find_key(group) else { return };
         self.keep_holder_progress(key);
         self.table.entries[key].update_rare_fields(|fields| {
-            (fields.is_paused, fields.awaited_holder, fields.is_resumed) = (false, None, true)
+            (fields.is_paused, fields.is_expedited, fields.awaited_holder, fields.is_resumed) =
+                (false, false, None, true)
         });
         if should_rewind {
             self.read_progress.rewind_membership(&mut self.table.entries[key], None);

@@ -60,6 +60,8 @@ pub(super) struct RareFields {
     pub needs_status: bool,
     /// Whether the sink has refused an event of this group alone, which then neither delivers nor fetches messages.
     pub is_paused: bool,
+    /// Whether the sink has been told during this pause that the group has a live message.
+    pub is_expedited: bool,
     /// The shared subscriber for whose room it is paused.
     pub awaited_holder: Option<SubscriberId>,
     /// Whether the pause has ended since the last flush.
@@ -279,7 +281,9 @@ impl Membership {
         self.delivered = Position::from_sequence(cursor.unwrap_or(0));
         self.cursor_state = cursor.map_or(CursorState::Absent, |_| CursorState::Unverified);
         self.announced_sequence = self.head;
-        self.update_rare_fields(|fields| (fields.is_paused, fields.awaited_holder, fields.cursor) = (false, None, 0));
+        self.update_rare_fields(|fields| {
+            (fields.is_paused, fields.is_expedited, fields.awaited_holder, fields.cursor) = (false, false, None, 0)
+        });
         self.verify_cursor(false);
     }
 
