@@ -162,7 +162,8 @@ impl CreditController {
             && self.latest_latency.saturating_sub(self.idle_latency) >= SATURATION_DELAY
     }
 
-    fn is_overloaded(&self) -> bool {
+    /// Returns whether a standing queue has taken the window under the initial one.
+    pub fn is_overloaded(&self) -> bool {
         self.window_bytes < INITIAL_WINDOW_BYTES
     }
 

@@ -1,5 +1,6 @@
 //! Packet loss and a surge of the load, on busy hosts under the regular traffic. See `journal/loss-and-surges.md`.
 
+use super::new_primary::KEY_AGREEMENT_COST;
 use crate::CpuCost;
 use crate::fleet::experiment::Experiment;
 use crate::fleet::peers::WORKER_COUNT;
@@ -8,7 +9,8 @@ use anyhow::Result;
 use std::time::Duration;
 
 /// The counters that are reported for each send of a phase.
-const REPORTED_COUNTERS: [&str; 5] = [
+const REPORTED_COUNTERS: [&str; 6] = [
+    "transport_key_agreements",
     "transport_datagrams_sent",
     "member_call_retry_count",
     "shard_notification_count",
@@ -44,7 +46,9 @@ pub fn run_disturbance(fleet_options: &FleetOptions, options: &DisturbanceOption
     let host_count = fleet_options.get_host_count().next_multiple_of(WORKER_COUNT as u32);
     let fleet_options = &FleetOptions { host_count: Some(host_count), ..fleet_options.clone() };
     let (mut experiment, mut report) = (Experiment::set_up(fleet_options, Vec::new(), 0)?, Report::default());
-    let (simulation, cost) = (&mut experiment.fleet.simulation, CpuCost::from_core_divisor(options.core_divisor));
+    let per_key_agreement = KEY_AGREEMENT_COST * options.core_divisor;
+    let cost = CpuCost { per_key_agreement, ..CpuCost::from_core_divisor(options.core_divisor) };
+    let simulation = &mut experiment.fleet.simulation;
     (0..host_count as usize).for_each(|peer| simulation.share_cores(peer, options.core_count));
     for peer in 0..fleet_options.peer_count as usize {
         simulation.set_cpu_cost(peer, cost);

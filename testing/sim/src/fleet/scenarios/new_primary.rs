@@ -14,7 +14,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const SAMPLES_PER_SECOND: usize = 5;
 const PHASE_SECONDS: usize = 5;
 /// About the time of X25519 and the key derivation on an idle machine.
-const KEY_AGREEMENT_COST: Duration = Duration::from_micros(35);
+pub(super) const KEY_AGREEMENT_COST: Duration = Duration::from_micros(35);
 const SAMPLED_COUNTERS: [&str; 7] = [
     "shard_send_count",
     "transport_key_agreements",
