@@ -275,7 +275,7 @@ impl Admission {
     pub fn poll_request(
         &mut self,
         now: Time,
-        directory: Option<&Directory>,
+        (directory, local_id): (Option<&Directory>, PeerId),
         random: &mut SmallRng,
     ) -> Option<(u32, ToController)> {
         let peer_count = directory.map(Directory::index_limit).or(self.reported_peer_count);
@@ -294,7 +294,20 @@ impl Admission {
         }
         let inherited_directory =
             self.inherited_directory.as_ref().map(|directory| InheritedDirectory::new(directory, is_requested));
-        let request = AdmissionRequest { position, inherited_removals, inherited_directory, ..self.request.clone() };
+        // Knowing the incarnation shows that this process has run after its admission. That saves the leader a commit.
+        let find_incarnation =
+            |directory: &Directory| Some(directory.get_peer(directory.find_index(&local_id)?)?.incarnation);
+        let replaced_incarnation = self
+            .request
+            .replaced_incarnation
+            .or_else(|| directory.filter(|_| may_be_overloaded).and_then(find_incarnation));
+        let request = AdmissionRequest {
+            position,
+            inherited_removals,
+            inherited_directory,
+            replaced_incarnation,
+            ..self.request.clone()
+        };
         Some((attempt, ToController::Admit(request)))
     }
 

@@ -9,6 +9,7 @@
 //! - A timeout that elapsed while this process was not running is no evidence against another peer.
 
 mod admission;
+mod ancestors;
 mod catch_up;
 mod cluster;
 mod condition;

@@ -59,6 +59,10 @@ pub enum ClusterMessage {
         /// being sent a large snapshot, because the receiver's history may be unusually short.
         #[n(2)]
         is_repeated: bool,
+        /// The version that the sender waits for, if the receiver is its ancestor in the tree of sources. A receiver that
+        /// lacks that version fetches it, and the sender asks again.
+        #[n(3)]
+        needed_version: Option<DirectoryVersion>,
     },
     /// The deltas after the requested version, possibly none or only the first ones.
     #[n(3)]

@@ -22,6 +22,8 @@ const MAX_DOWNLOAD_COUNT: usize = 2;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// Other answers are limited to 25,000 changes or peer records a second, which is about 2 MB/s.
 const TIME_PER_RECORD: Duration = Duration::from_micros(40);
+/// The same for descendants, which are few and mostly on the same host.
+const TIME_PER_DESCENDANT_RECORD: Duration = Duration::from_micros(5);
 const MAX_BURST_TIME: Duration = Duration::from_millis(200);
 const MAX_RECENT_CLIENT_COUNT: usize = 16;
 
@@ -39,6 +41,7 @@ pub(crate) struct SnapshotServer {
     /// Each client with the time of its last request.
     downloads: Vec<(SocketAddr, Time)>,
     answer_budget: RateBudget,
+    descendant_budget: RateBudget,
     /// Whether this peer leads the controllers. Everybody asks it first, and its link has more urgent work.
     pub is_leader: bool,
     /// When the last download has been paid for, at [`TIME_PER_RECORD`]. Only the leader waits for that.
@@ -48,18 +51,20 @@ pub(crate) struct SnapshotServer {
 }
 
 impl SnapshotServer {
-    /// Returns the answer to `client`, whose directory is at `version`.
+    /// Returns the answer to `client`, whose directory is at `version`. A descendant names its `needed_version`.
     pub fn answer_request(
         &mut self,
         now: Time,
         follower: &Follower,
         (client, version, is_repeated): (SocketAddr, Option<DirectoryVersion>, bool),
+        needed_version: Option<DirectoryVersion>,
         random: &mut SmallRng,
     ) -> Option<ClusterMessage> {
         let Some(directory) = follower.directory() else {
             return Some(ClusterMessage::Deltas { deltas: Vec::new(), latest_version: 0 });
         };
-        if self.answer_budget.is_exhausted(now, MAX_BURST_TIME) {
+        let budget = if needed_version.is_some() { &self.descendant_budget } else { &self.answer_budget };
+        if budget.is_exhausted(now, MAX_BURST_TIME) {
             return Some(self.create_referral(directory, client, random));
         }
         let history = follower.history();
@@ -67,8 +72,18 @@ impl SnapshotServer {
         let is_usable = |deltas: &Vec<Delta>| !(is_repeated && deltas.iter().any(Delta::is_activation));
         if let Some(deltas) = version.and_then(|version| history.get_deltas_after(directory, version)).filter(is_usable)
         {
-            self.record_answer(now, client, deltas.iter().map(|delta| delta.changes.len()).sum());
+            let change_count = deltas.iter().map(|delta| delta.changes.len()).sum();
+            match needed_version {
+                Some(_) => self.descendant_budget.charge_cost(now, TIME_PER_DESCENDANT_RECORD * change_count as u32),
+                None => self.record_answer(now, client, change_count),
+            }
             return Some(ClusterMessage::Deltas { deltas, latest_version: directory.version() });
+        }
+        // The descendant would need a second snapshot if this peer's own catch-up is one.
+        if needed_version > Some(directory.version())
+            && !history.covers_version(directory, directory.version().saturating_sub(1))
+        {
+            return Some(ClusterMessage::Deltas { deltas: Vec::new(), latest_version: directory.version() });
         }
         if directory.get_snapshot_chunk_count() == 1 {
             self.record_answer(now, client, directory.peer_count());

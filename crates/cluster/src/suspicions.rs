@@ -21,6 +21,10 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_secs(3);
 /// A suspicion and its backoff are forgotten after this time without evidence.
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(10);
 
+fn get_report_interval(directory: &Directory) -> Duration {
+    MAX_REPORT_INTERVAL.min(REPORT_INTERVAL_PER_PEER * directory.live_peer_count() as u32)
+}
+
 struct Suspicion {
     endpoint: Endpoint,
     answer_delay: Duration,
@@ -55,6 +59,13 @@ impl Suspicions {
         }
     }
 
+    /// Leaves a new process no burst, and its first report after a random `share` of the interval. All peers may have
+    /// restarted, and would each report the predecessors of the others.
+    pub fn exhaust_budget(&mut self, now: Time, directory: &Directory, share: f32) {
+        let interval = get_report_interval(directory);
+        self.report_budget.charge_cost(now, interval * REPORT_BURST_COUNT + interval.mul_f32(share));
+    }
+
     pub fn clear_suspicion(&mut self, endpoint: Endpoint) {
         self.entries.retain(|entry| entry.endpoint != endpoint);
     }
@@ -71,7 +82,7 @@ impl Suspicions {
         self.entries
             .retain(|entry| directory.is_live(entry.endpoint) && now - entry.evidence_time < SUSPICION_LIFETIME);
         self.poll_timeout().filter(|&time| time <= now)?;
-        let interval = (REPORT_INTERVAL_PER_PEER * directory.live_peer_count() as u32).min(MAX_REPORT_INTERVAL);
+        let interval = get_report_interval(directory);
         let burst = (interval * REPORT_BURST_COUNT).max(MIN_BATCH_INTERVAL * REPORT_BURST_COUNT);
         self.next_batch_time =
             now + MIN_BATCH_INTERVAL.max(BATCH_INTERVAL_PER_PEER * directory.live_peer_count() as u32);

@@ -6,6 +6,7 @@ use listcast_directory::{
     Assignment, Change, ClusterSettings, Delta, Directory, HostId, PeerState, ShardDirective, ShardId, ShardReport,
 };
 use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -271,7 +272,12 @@ fn directive_waits_for_its_directory_version() {
     };
     let directive = ShardDirective { assignments: vec![assignment], ..Default::default() };
     cluster.handle_controller_message(Time(0), create_sender(0), FromController::Shards(directive.clone()));
-    let message = ClusterMessage::RequestDirectory { cluster_id: CLUSTER_ID, version: Some(1), is_repeated: false };
+    let message = ClusterMessage::RequestDirectory {
+        cluster_id: CLUSTER_ID,
+        version: Some(1),
+        is_repeated: false,
+        needed_version: None,
+    };
     assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToPeer { to: create_sender(0).into(), message }]);
     cluster.handle_spread_deltas(Time(0), vec![create_delta(5, 2)]);
     assert_eq!(take_outputs(&mut cluster, Time(0)), [ClusterOutput::ToShards(directive)]);
@@ -547,4 +553,70 @@ fn peer_without_a_live_controller_or_primary_becomes_isolated_and_asks_for_a_new
     list_address_messages(&mut cluster, &directory);
     assert!(!cluster.is_ready());
     assert!(cluster.statistics().catch_up_requests > 0);
+}
+
+/// Returns peer `index` after a restart with the stored `directory`.
+fn restart_peer(index: u32, directory: &Directory) -> Cluster {
+    let mut cluster = create_peer(index);
+    cluster.restore_directory(Time(0), directory);
+    cluster
+}
+
+#[test]
+fn first_request_of_a_restarted_peer_names_its_predecessor_and_its_repetition_has_one_remote_recipient() {
+    let mut cluster = restart_peer(42, &create_directory(1000));
+    cluster.set_seeds(vec![create_sender(1).address, create_sender(2).address]);
+    for now in [Time(0), Time(900_000)] {
+        let mut requests = list_requests(take_outputs(&mut cluster, now));
+        requests.retain(|(address, _)| *address != create_sender(42).address);
+        let [(_, ToController::Admit(request))] = &requests[..] else { panic!("{requests:?}") };
+        assert_eq!(request.replaced_incarnation, Some(1));
+    }
+}
+
+/// Admits peer 99 of 1,000 in version 3, lets the leader refer it, and runs the peers at `running_indexes` for `duration`.
+/// Returns whether peer 99 has that version, and the links that have carried a request for the directory.
+fn catch_up_through_ancestors(running_indexes: &[u32], duration: Duration) -> (bool, Vec<(u32, u32)>) {
+    let directory = create_directory(1000);
+    let mut peers = BTreeMap::from_iter(running_indexes.iter().map(|&index| (index, restart_peer(index, &directory))));
+    let mut leader = admit_peer(0, Some(&directory));
+    leader.handle_spread_deltas(Time(0), create_deltas(1000, 2..=3));
+    let mut client = restart_peer(99, &directory);
+    let mut admitted = create_admission(99);
+    if let FromController::Admitted { endpoint, .. } = &mut admitted {
+        endpoint.incarnation = 3;
+    }
+    client.handle_controller_message(Time(0), create_sender(0), admitted);
+    take_outputs(&mut client, Time(0));
+    client.handle_peer_message(Time(0), create_sender(0), ClusterMessage::Referral { sources: Vec::new() });
+    peers.extend([(0, leader), (99, client)]);
+    let mut links = Vec::new();
+    for now in (0..duration.as_millis() as u64).step_by(10).map(|millis| Time(millis * 1000)) {
+        for index in Vec::from_iter(peers.keys().copied()) {
+            for output in take_outputs(peers.get_mut(&index).unwrap(), now) {
+                let ClusterOutput::ToPeer { to, message } = output else { continue };
+                let receiver = (0..1000).find(|&other| create_sender(other).address == to.address).unwrap();
+                if matches!(message, ClusterMessage::RequestDirectory { .. }) && !links.contains(&(index, receiver)) {
+                    links.push((index, receiver));
+                }
+                peers
+                    .get_mut(&receiver)
+                    .into_iter()
+                    .for_each(|peer| peer.handle_peer_message(now, create_sender(index), message.clone()));
+            }
+        }
+    }
+    (peers[&99].get_latest_directory().unwrap().version() == 3, links)
+}
+
+#[test]
+fn referred_peer_gets_its_admission_through_ancestors_that_are_behind_too() {
+    let links = vec![(99, 92), (92, 90), (90, 10), (10, 0)];
+    assert_eq!(catch_up_through_ancestors(&[92, 90, 10], Duration::from_secs(1)), (true, links));
+}
+
+#[test]
+fn silent_ancestors_are_passed_over() {
+    let links = vec![(99, 92), (99, 90), (90, 10), (90, 0)];
+    assert_eq!(catch_up_through_ancestors(&[90], Duration::from_secs(4)), (true, links));
 }

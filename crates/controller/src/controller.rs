@@ -388,6 +388,15 @@ impl Controller {
         self.consensus.get_committed_state().into_iter().for_each(State::check_lifecycle_invariants);
     }
 
+    /// Returns whether this controller knows `peer_id` as another one or, if it leads, as the holder of a replica.
+    pub fn has_role(&self, peer_id: &PeerId) -> bool {
+        let Some(State { directory, .. }) = self.consensus.get_stored_state() else { return false };
+        directory.find_index(peer_id).is_some_and(|index| {
+            directory.controllers().contains(&index)
+                || self.leader.as_ref().is_some_and(|leader| leader.has_replica(index))
+        })
+    }
+
     /// Returns whether this peer holds a controller's log.
     pub fn is_controller(&self) -> bool {
         self.consensus.has_log()

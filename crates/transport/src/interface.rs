@@ -156,7 +156,7 @@ pub struct TransportStatistics {
     pub wrong_secret_datagrams: u64,
     /// Addresses that answered no handshake for seconds: nothing listens there, or it has another secret.
     pub handshake_timeouts: u64,
-    /// Handshakes left unanswered because more than 4,000 new processes a second began one. They try again.
+    /// Hellos that were queued or dropped, because too many new processes began a handshake at once.
     pub handshakes_shed: u64,
     /// X25519 agreements.
     pub key_agreements: u64,

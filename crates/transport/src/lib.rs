@@ -23,6 +23,7 @@ mod fragments;
 mod golden;
 mod held;
 mod hello;
+mod hello_queue;
 mod interface;
 mod late_acks;
 mod link;

@@ -6,6 +6,9 @@ import type { Limits } from "./options.js";
 
 /** The delay before an admission probe or an ack that the node has refused is repeated. */
 export const RETRY_DELAY_MS = 50;
+/** Probes then wait for this fraction of the time so far. Each wakes a node whose host may be starting hundreds. */
+export const PROBE_DELAY_DIVISOR = 8;
+export const MAX_PROBE_DELAY_MS = 1000;
 export const MAX_TIMEOUT_MS = 3_600_000;
 /** The node's timeout ends this much before the client's, because the node knows more about the outcome. */
 const MAX_TIMEOUT_MARGIN_MS = 100;

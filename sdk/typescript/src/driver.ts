@@ -1,6 +1,6 @@
 import { setTimeout as sleep, setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { AckTable } from "./acks.js";
-import { type CallRequest, CallTable, RETRY_DELAY_MS } from "./calls.js";
+import { type CallRequest, CallTable, MAX_PROBE_DELAY_MS, PROBE_DELAY_DIVISOR, RETRY_DELAY_MS } from "./calls.js";
 import { HELLO_ID } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { describeError, type OperationError, RefusedError, UnknownOutcomeError } from "./errors.js";
@@ -42,6 +42,7 @@ export class Driver {
   #session: string | undefined;
   #lastId = HELLO_ID;
   #probeTimer: NodeJS.Timeout | undefined;
+  #firstRefusalTime: number | undefined;
   #ackTimer: NodeJS.Timeout | undefined;
   #closeTimer: NodeJS.Timeout | undefined;
   /** Counts the changes of `state`, and the failed attempts that leave it at `connecting`. */
@@ -275,6 +276,7 @@ export class Driver {
         () => this.scheduleFlush(),
         () => this.#listTimeouts(),
       );
+      this.#firstRefusalTime = undefined;
       this.#writeProbe();
       this.scheduleFlush();
       const cause = await connection.closed;
@@ -327,7 +329,9 @@ export class Driver {
       // The node is stopping.
       if (this.state === "connected") this.#connection?.abort(frame.message);
       this.#setState("connecting", frame.message);
-      this.#probeTimer = setTimeout(() => this.#writeProbe(), RETRY_DELAY_MS);
+      this.#firstRefusalTime ??= performance.now();
+      const delayMs = Math.min((performance.now() - this.#firstRefusalTime) / PROBE_DELAY_DIVISOR, MAX_PROBE_DELAY_MS);
+      this.#probeTimer = setTimeout(() => this.#writeProbe(), Math.max(delayMs, RETRY_DELAY_MS));
       return;
     }
     this.clusterId ??= frame.cluster_id as string;

@@ -276,3 +276,26 @@ fn peers_that_expire_at_50_a_second_leave_their_groups_within_15_seconds() {
     let report = run_decommissions(&create_fleet(300, 1), &options).unwrap();
     assert_figure(&report, "the last one is forgotten after, s", 5.0..=20.0);
 }
+
+fn create_recovery_options(fault: CorrelatedFault, fault_seconds: u32, recovery_seconds: u32) -> RecoveryOptions {
+    let (percentage, start_seconds, core_count, core_divisor) = (100, 1, 1, 8);
+    RecoveryOptions { fault, percentage, fault_seconds, start_seconds, recovery_seconds, core_count, core_divisor }
+}
+
+#[test]
+fn busy_fleet_serves_soon_after_a_restart_of_all_peers() {
+    let report =
+        run_recovery(&create_fleet(1200, 1), &create_recovery_options(CorrelatedFault::Restart, 1, 8)).unwrap();
+    assert_figure(&report, "recovery: all peers ready, s", 1.0..=6.0);
+    assert_figure(&report, "recovery: 99.9% acknowledged, s", 1.0..=6.0);
+}
+
+#[test]
+fn datagrams_of_a_peer_in_an_outage_do_not_grow_with_the_shards() {
+    let rates = [100, 25].map(|peers_per_shard| {
+        let fleet = FleetOptions { peers_per_shard, group_count: 2000, ..create_fleet(800, 1) };
+        let report = run_recovery(&fleet, &create_recovery_options(CorrelatedFault::Outage, 8, 6)).unwrap();
+        report.get_figure("fault: datagrams per peer and second")
+    });
+    assert!(rates[1] < 1.5 * rates[0] && rates[1] < 20.0, "{rates:?} datagrams per peer and second");
+}

@@ -2,12 +2,14 @@
 
 use super::Cluster;
 use crate::ClusterMessage;
+use crate::admission::MIN_OVERLOAD_PEER_COUNT;
+use crate::ancestors::Ancestors;
 use crate::condition::Condition;
 use crate::outbox::{create_address_recipient, find_recipient};
 use crate::spreader::get_spread_interval;
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender, ToController};
-use listcast_directory::{Context, Delta, Directory, DirectoryUpdate};
-use listcast_wire::{DirectoryVersion, Endpoint, Time};
+use listcast_directory::{Context, Delta, Directory, DirectoryUpdate, HostId};
+use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex, Time};
 use rand::RngExt;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -42,15 +44,20 @@ impl Cluster {
                 self.handle_pong(now, from, now - Time(timestamp), is_listed, has_quorum || self.has_quorum);
                 self.expect_spread_version(now, version, Some(source));
             }
-            ClusterMessage::RequestDirectory { cluster_id, version, is_repeated } => {
+            ClusterMessage::RequestDirectory { cluster_id, version, is_repeated, needed_version } => {
                 if self.follower.cluster_id() == Some(cluster_id) {
                     let answer = self.snapshot_server.answer_request(
                         now,
                         &self.follower,
                         (from.address, version, is_repeated),
+                        needed_version,
                         &mut self.outbox.random,
                     );
                     self.send_directory_answer(source, answer);
+                    if let Some(version) = needed_version.filter(|&version| version > self.follower.version()) {
+                        self.catch_up.forward_request(version);
+                        self.start_asking_ancestors(now);
+                    }
                 }
             }
             ClusterMessage::RequestChunk { version, chunk_index } => {
@@ -65,7 +72,13 @@ impl Cluster {
                 let has_advanced = self.follower.version() > previous_version;
                 self.catch_up.handle_deltas(now, &self.follower, source, latest_version, has_advanced);
             }
-            ClusterMessage::Referral { sources } => self.catch_up.handle_referral(now, sources),
+            ClusterMessage::Referral { sources } => {
+                if self.catch_up.handle_referral(now, &self.follower, from.address, sources)
+                    && self.admission.endpoint().is_some()
+                {
+                    self.start_asking_ancestors(now);
+                }
+            }
             ClusterMessage::Chunk { version, chunk_index, bytes } => {
                 let chunk = (version, chunk_index, &bytes[..]);
                 self.catch_up.handle_chunk(now, &mut self.follower, source, chunk, &mut self.outbox);
@@ -200,6 +213,7 @@ impl Cluster {
     pub fn restore_directory(&mut self, now: Time, directory: &Directory) {
         self.offer_directory(now, directory);
         self.is_directory_stale = self.follower.directory().is_some();
+        self.follower.directory().into_iter().for_each(|directory| self.leader.handle_stored_directory(directory));
     }
 
     /// Records the `position` that an earlier run has reached, if the restored directory is absent or ends before it.
@@ -289,7 +303,7 @@ impl Cluster {
             let is_anchor = self.prober.handle_pong(&context, endpoint, round_trip, &mut self.outbox);
             self.suspicions.clear_suspicion(endpoint);
             if is_listed {
-                self.reachability.handle_pong(now, endpoint, has_quorum);
+                self.reachability.handle_pong(now, directory, endpoint, has_quorum);
             }
             if is_anchor && !(is_listed && has_quorum) {
                 self.reachability.start_check(now);
@@ -317,6 +331,20 @@ impl Cluster {
         {
             self.catch_up.request_refresh(now, Some(source));
         }
+    }
+
+    /// Has no effect in a small cluster, whose leader can serve every peer.
+    fn start_asking_ancestors(&mut self, now: Time) {
+        let request = self.admission.request();
+        let directory =
+            self.follower.directory().filter(|directory| directory.index_limit() >= MIN_OVERLOAD_PEER_COUNT);
+        let leader = self.leader.get_leader(now).filter(|leader| leader.address != request.address);
+        let Some((directory, leader)) = directory.zip(leader) else { return };
+        self.catch_up.start_asking_ancestors(now, || {
+            let index = directory.find_index(&self.peer_id).unwrap_or(PeerIndex(directory.index_limit()));
+            let host = directory.get_peer(index).map_or_else(|| HostId::from_name(&request.host), |record| record.host);
+            Ancestors::new(directory, (index, host), leader.address)
+        });
     }
 
     fn send_directory_answer(&mut self, to: Recipient, answer: Option<ClusterMessage>) {
@@ -356,6 +384,12 @@ impl Cluster {
             return;
         };
         self.admission.check_entry(directory, local, self.peer_id);
+        if directory.is_live(local) && directory.index_limit() >= MIN_OVERLOAD_PEER_COUNT {
+            self.reachability.handle_new_version(now, directory);
+        }
+        if self.local.is_none() {
+            self.suspicions.exhaust_budget(now, directory, self.outbox.random.random());
+        }
         // An update that was not taken is merged with this one into a reset.
         let is_reset = self.local.replace(local).is_none() || self.update.is_some();
         self.update = if is_reset { Some(DirectoryUpdate::new_reset()) } else { update };

@@ -56,7 +56,7 @@ use group::GroupPlanner;
 use listcast_consensus::{Consensus, FinalId, Generation, MAX_DISK_DELAY, Member, MemberHealth};
 use listcast_directory::control::{AdmissionRequest, FromController, OperatorCommand, Sender, ToController};
 use listcast_directory::{Change, DeltaError, PeerState, ProposalOutcome, Release, ShardReport};
-use listcast_wire::{Endpoint, PeerId, Time};
+use listcast_wire::{Endpoint, PeerId, PeerIndex, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -210,7 +210,11 @@ impl Leader {
             {
                 return push_bounded(&mut self.inheriting_admissions, (sender, request));
             }
-            (ToController::Admit(request), _) => {
+            (ToController::Admit(mut request), _) => {
+                // After a restart of all nodes, no other source has a newer directory, and the predecessor is as silent.
+                let predecessor = self.draft.directory.find_live_endpoint(&sender.peer_id);
+                request.has_directory |= request.position.is_some()
+                    && predecessor.is_some_and(|predecessor| !self.roll_call.is_confirmed(predecessor));
                 // This answer reveals no change, so it waits for no commit.
                 let Some(message) =
                     self.roster.request_download(&self.draft.directory, &mut self.random, &sender, &request)
@@ -292,6 +296,10 @@ impl Leader {
         if let Some(local) = self.get_local_endpoint().filter(|_| !self.detector.is_busy()) {
             self.connectivity.start_check(&self.draft.directory, &self.shards, local, primary, outputs);
         }
+    }
+
+    pub fn has_replica(&self, index: PeerIndex) -> bool {
+        self.shards.loads.is_named(index)
     }
 
     /// Returns the time by which absences are measured.

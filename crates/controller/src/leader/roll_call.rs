@@ -82,7 +82,10 @@ impl RollCall {
             self.remaining = self.unconfirmed.iter().copied().collect();
             self.remaining.sort_by_key(|endpoint| shards.loads.is_named(endpoint.index));
         }
-        let ping_count = std::mem::take(&mut self.ping_count).clamp(MIN_PING_COUNT, MAX_PING_COUNT);
+        // An answer costs the leader as much as an admission, for which a process waits.
+        let is_admitting = self.restart_time.is_some_and(|time| now - time < RESTART_TIMEOUT);
+        let max_count = if is_admitting { FIRST_PING_COUNT } else { MAX_PING_COUNT };
+        let ping_count = std::mem::take(&mut self.ping_count).clamp(MIN_PING_COUNT, max_count);
         let targets = std::iter::from_fn(|| self.remaining.pop());
         let targets = targets.filter(|&target| self.unconfirmed.contains(&target) && directory.is_live(target));
         let recipients = targets.filter_map(|target| find_recipient(directory, target.index)).take(ping_count);

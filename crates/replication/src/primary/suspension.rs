@@ -120,7 +120,13 @@ impl Primary {
     ) {
         let (context, now) = (environment.context, environment.context.now);
         let floor_latency = self.get_floor_latency(context);
-        let mut sample_interval = self.latency_check.is_outlier(context.local).then_some(MIN_SAMPLE_INTERVAL);
+        // A handover waits while its successor is slow, and an idle shard would never learn that this has ended.
+        let preferred = self.assignment.target.first().and_then(|&first| self.find_follower(first));
+        let is_handover_deferred = preferred.is_some_and(|follower| {
+            follower.is_streaming() && follower.waiting_since.is_none() && self.is_slow(context, follower)
+        });
+        let needs_samples = is_handover_deferred || self.latency_check.is_outlier(context.local);
+        let mut sample_interval = needs_samples.then_some(MIN_SAMPLE_INTERVAL);
         let mut deadlines = SmallVec::<[Time; 8]>::new();
         for follower in &mut self.followers {
             let was_suspended = follower.suspension.is_active();

@@ -15,6 +15,9 @@ from ._options import Limits
 
 # The delay before an admission probe or an ack that the node has refused is repeated.
 RETRY_DELAY = 0.05
+# Probes then wait for this fraction of the time so far. Each wakes a node whose host may be starting hundreds.
+PROBE_DELAY_DIVISOR = 8
+MAX_PROBE_DELAY = 1.0
 MIN_TIMEOUT = 0.001
 MAX_TIMEOUT = 3600.0
 # The node's timeout ends this much before the client's, because the node knows more about the outcome.

@@ -12,7 +12,7 @@ from typing import Any
 from msgspec import json
 
 from ._acks import LOGGER, AckTable
-from ._calls import RETRY_DELAY, Call, CallKind, CallTable
+from ._calls import MAX_PROBE_DELAY, PROBE_DELAY_DIVISOR, RETRY_DELAY, Call, CallKind, CallTable
 from ._clock import HELLO_ID
 from ._connection import Connection
 from ._errors import OperationError, RefusedError, UnknownOutcomeError
@@ -63,6 +63,7 @@ class Driver:
         self._flush_time = self.loop.time()
         self._is_ack_scheduled = False
         self._is_probe_due = True
+        self._first_refusal_time: float | None = None
         self._is_unsubscribe_due = False
         # Why new operations are refused: the client is closing, or has failed permanently.
         self._refusal: RefusedError | None = None
@@ -399,6 +400,7 @@ class Driver:
                 self._fail_permanently(error)
                 return
             self._is_probe_due = True
+            self._first_refusal_time = None
             self.schedule_flush()
             try:
                 await self._connection.run(self._handle_frame, self.schedule_flush, self._list_timeouts)
@@ -455,7 +457,9 @@ class Driver:
                 # The node is stopping.
                 self._connection.abort(error.message)
             self._set_state("connecting", error.message)
-            self.loop.call_later(RETRY_DELAY, self._handle_probe_timer, self._connection)
+            self._first_refusal_time = self._first_refusal_time or self.loop.time()
+            delay = min((self.loop.time() - self._first_refusal_time) / PROBE_DELAY_DIVISOR, MAX_PROBE_DELAY)
+            self.loop.call_later(max(delay, RETRY_DELAY), self._handle_probe_timer, self._connection)
             return
         self.cluster_id = self.cluster_id or result.cluster_id
         if result.cluster_id != self.cluster_id:

@@ -66,6 +66,8 @@ enum Scenario {
     ManyGroups(ManyGroupsOptions),
     /// A part of the fleet that restarts under load.
     Restarts(RestartOptions),
+    /// A restart of many peers, a partition or an outage, on busy hosts.
+    Recovery(RecoveryOptions),
 }
 
 impl FleetCommand {
@@ -93,6 +95,7 @@ impl FleetCommand {
             Scenario::HotShard(options) => run_hot_shard(&fleet, options),
             Scenario::Backlog(options) => run_backlog(&fleet, options),
             Scenario::ManyGroups(options) => run_many_groups(&fleet, options),
+            Scenario::Recovery(options) => run_recovery(&fleet, options),
             Scenario::Restarts(options) => run_restarts(&fleet, options),
         })?;
         print!("{report}");

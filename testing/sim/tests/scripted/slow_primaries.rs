@@ -126,3 +126,21 @@ fn shard_that_makes_each_of_its_primaries_slow_stops_moving() -> TestResult {
     assert_eq!(move_count, 2);
     Ok(())
 }
+
+#[test]
+fn idle_shards_hand_over_to_successors_that_were_slow_while_they_joined() -> TestResult {
+    let mut configuration = listcast_sim::RunConfiguration::new(1, 5, 0);
+    configuration.settings.initial_shard_count = 16;
+    let mut simulation = Simulation::start(configuration)?;
+    simulation.wait_until_healthy()?;
+    let mut new_peers = Vec::new();
+    for _ in 0..8 {
+        new_peers.push(simulation.add_peer(true)?);
+    }
+    apply_faults(&mut simulation, new_peers.iter().map(|&peer| Fault::SetDelay(peer, 150 * MILLISECOND)))?;
+    simulation.advance_time(4 * SECOND)?;
+    apply_faults(&mut simulation, new_peers.iter().map(|&peer| Fault::SetDelay(peer, Duration::ZERO)))?;
+    simulation.advance_time(8 * SECOND)?;
+    assert_eq!(simulation.query_cluster_status(0)?.unwrap().moving_shard_count, 0);
+    Ok(())
+}
