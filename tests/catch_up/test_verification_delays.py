@@ -3,8 +3,6 @@
 import asyncio
 import time
 
-import pytest
-
 from harness import Stream, poll_until, require
 from harness.links import delay_nodes
 from harness.networks import Router
@@ -31,7 +29,6 @@ async def measure_distant_member(member):
         return await asyncio.to_thread(measure_gaps, member)
 
 
-@pytest.mark.known_issue(1024, is_intermittent=True)
 def test_paced_verification_delays_no_gap(start_cluster):
     """The member's round trip is 100 ms. The cluster has more peers than shards."""
     arguments = ["--shards=8"]

@@ -3,8 +3,6 @@
 import asyncio
 import time
 
-import pytest
-
 from harness import Stream, poll_until, require
 from harness.links import delay_nodes
 from harness.networks import Router
@@ -31,7 +29,6 @@ def measure_gaps(cluster, member, sender):
     return sorted({delays_s.get(group, 60) for group in healthy_groups})
 
 
-@pytest.mark.known_issue(1025, is_intermittent=True)
 def test_silent_primaries_delay_no_gap(start_cluster):
     """The member's round trip is 100 ms. It also passes cursors of unavailable shards."""
     arguments = ["--shards=14", "--replicas=3"]

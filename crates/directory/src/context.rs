@@ -28,6 +28,13 @@ impl Context<'_> {
         let location = self.directory.get_live_location(endpoint.index);
         location.map_or(RoundTripEstimator::INITIAL, |location| self.network.get_round_trip(location.site))
     }
+
+    /// Returns the part of [`Self::get_round_trip`] that queues cause. Half of the shortest round trip is left for its jitter.
+    pub fn get_excess_round_trip(&self, endpoint: Endpoint) -> Duration {
+        let site = self.directory.get_live_location(endpoint.index).map(|location| usize::from(location.site.0));
+        let min_micros = site.map_or(0, |site| self.network.min_round_trip_micros[site % SITE_ESTIMATE_COUNT]);
+        self.get_round_trip(endpoint).smoothed_time().saturating_sub(Duration::from_micros(min_micros.into()) * 3 / 2)
+    }
 }
 
 /// What one process has measured of the network.
@@ -46,6 +53,8 @@ pub struct NetworkConditions {
     /// The size of all datagrams with copies or backlogs that this process has transmitted.
     pub transferred_bytes: u64,
     site_round_trips: [RoundTripEstimator; SITE_ESTIMATE_COUNT],
+    /// The shortest sample of each site, or 0 without one.
+    min_round_trip_micros: [u32; SITE_ESTIMATE_COUNT],
 }
 
 impl NetworkConditions {
@@ -58,6 +67,7 @@ impl NetworkConditions {
         lossy_until: Time(0),
         transferred_bytes: 0,
         site_round_trips: [RoundTripEstimator::INITIAL; SITE_ESTIMATE_COUNT],
+        min_round_trip_micros: [0; SITE_ESTIMATE_COUNT],
     };
 
     /// Returns the round trip to the peers of `site`.
@@ -68,5 +78,8 @@ impl NetworkConditions {
     /// Adds the measured round-trip time to a peer of `site`.
     pub fn add_round_trip_sample(&mut self, site: SiteId, sample: Duration) {
         self.site_round_trips[usize::from(site.0) % SITE_ESTIMATE_COUNT].add_sample(sample);
+        let min_micros = &mut self.min_round_trip_micros[usize::from(site.0) % SITE_ESTIMATE_COUNT];
+        let micros = u32::try_from(sample.as_micros()).unwrap_or(u32::MAX).max(1);
+        *min_micros = if *min_micros == 0 { micros } else { micros.min(*min_micros) };
     }
 }

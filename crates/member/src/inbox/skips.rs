@@ -103,6 +103,20 @@ impl Inbox {
         }
     }
 
+    /// Returns whether only [`Self::follow_recoveries`] needs the status of the group `key`, and the application waits for nothing.
+    pub(super) fn is_idle_after_recovery(&self, key: Key) -> bool {
+        let membership = &self.table.entries[key];
+        let (fields, acknowledged) = (membership.get_rare_fields(), membership.acknowledged);
+        let last_sequence = membership.head.max(membership.announced_sequence);
+        fields.unchecked_start.is_some()
+            && fields.read_position.is_none()
+            && membership.cursor_state != CursorState::Unverified
+            && membership.delivered >= acknowledged
+            && acknowledged.advance(membership.get_intervals(), last_sequence, membership.status_index) == acknowledged
+            && self.acks.is_verified(key)
+            && !self.buffers.has_messages(key)
+    }
+
     /// Raises `long_absence` if the group's new status lacks a membership that the application has had.
     pub(super) fn check_join(&mut self, context: &Context, key: Key) {
         if self.table.entries[key].take_undone_join() {

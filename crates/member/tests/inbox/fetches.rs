@@ -271,11 +271,14 @@ fn answer_after_a_long_silence_does_not_lengthen_the_timeout_of_later_fetches() 
     assert!(!harness.fetches.is_empty());
 }
 
-/// Returns a member of 256 that has verified the idle group 0 with a latency of 1 ms, and has yet to verify group 1.
+/// Returns a member of 256 that has verified the idle group 0 with 0.4 ms of queueing, and has yet to verify group 1.
 fn create_member_with_unverified_group() -> Harness {
     let mut harness = Harness::new();
     harness.admit_peers();
     harness.checks_invariants = true;
+    for micros in [1, 1000, 1000, 1000, 1000] {
+        harness.network.add_round_trip_sample(listcast_directory::SiteId(0), std::time::Duration::from_micros(micros));
+    }
     (0..2).for_each(|number| harness.set_status(number, 0, &[Interval::open(1, 1)]).acknowledged.event_id = 1);
     harness.subscribe(Some(0));
     harness.advance_time(SECOND / 1000);
@@ -300,5 +303,19 @@ fn announced_message_does_not_wait_for_the_paced_verification() {
     harness.set_status(1, 1, &[Interval::open(1, 1)]);
     harness.push_statuses();
     harness.answer_fetches();
+    assert_eq!(harness.read_events(), ["1"]);
+}
+
+#[test]
+fn recovery_of_the_controllers_verifies_an_idle_group_at_the_same_pace_and_a_live_one_at_once() {
+    let mut harness = create_member_with_unverified_group();
+    harness.advance_time(SECOND * 2);
+    harness.answer_fetches();
+    harness.directory.apply_changes(vec![listcast_directory::Change::StartGeneration { generation_id: 1 }]).unwrap();
+    harness.publish_directory();
+    assert!(harness.fetches.is_empty());
+    harness.set_status(1, 1, &[Interval::open(1, 1)]).acknowledged.event_id = 1;
+    harness.push_statuses();
+    while harness.answer_fetches() > 0 {}
     assert_eq!(harness.read_events(), ["1"]);
 }

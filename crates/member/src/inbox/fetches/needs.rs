@@ -145,7 +145,7 @@ impl Inbox {
             _ if target.needs_commit && self.needs_confirmation(key) => Rank::Confirmation,
             _ if fetch.is_live => Rank::Live(size),
             Some(_) => Rank::Idle(size),
-            None if self.table.entries[key].has_status() => Rank::Status,
+            None if self.table.entries[key].has_status() && !self.is_idle_after_recovery(key) => Rank::Status,
             None => Rank::Verification,
         }
     }
