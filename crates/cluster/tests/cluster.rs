@@ -50,6 +50,10 @@ fn take_outputs(cluster: &mut Cluster, now: Time) -> Vec<ClusterOutput> {
 }
 
 fn create_peer(index: u32) -> Cluster {
+    create_peer_of_cluster(index, None)
+}
+
+fn create_peer_of_cluster(index: u32, expected_cluster_id: Option<[u8; 16]>) -> Cluster {
     let Sender { peer_id, address, .. } = create_sender(index);
     let (site, host) = ("main".into(), "host".into());
     let admission = AdmissionRequest {
@@ -62,7 +66,7 @@ fn create_peer(index: u32) -> Cluster {
         site,
         host,
         is_storage: true,
-        expected_cluster_id: None,
+        expected_cluster_id,
         replaced_incarnation: None,
         release: listcast_directory::Release::CURRENT,
         lease: None,
@@ -557,7 +561,7 @@ fn peer_without_a_live_controller_or_primary_becomes_isolated_and_asks_for_a_new
 
 /// Returns peer `index` after a restart with the stored `directory`.
 fn restart_peer(index: u32, directory: &Directory) -> Cluster {
-    let mut cluster = create_peer(index);
+    let mut cluster = create_peer_of_cluster(index, Some(CLUSTER_ID));
     cluster.restore_directory(Time(0), directory);
     cluster
 }
