@@ -29,11 +29,17 @@ impl Context<'_> {
         location.map_or(RoundTripEstimator::INITIAL, |location| self.network.get_round_trip(location.site))
     }
 
-    /// Returns the part of [`Self::get_round_trip`] that queues cause. Half of the shortest round trip is left for its jitter.
+    /// Returns the part of [`Self::get_round_trip`] that queues cause, or 0 without a sample.
+    /// Half of the shortest round trip is left for its jitter.
     pub fn get_excess_round_trip(&self, endpoint: Endpoint) -> Duration {
         let site = self.directory.get_live_location(endpoint.index).map(|location| usize::from(location.site.0));
-        let min_micros = site.map_or(0, |site| self.network.min_round_trip_micros[site % SITE_ESTIMATE_COUNT]);
-        self.get_round_trip(endpoint).smoothed_time().saturating_sub(Duration::from_micros(min_micros.into()) * 3 / 2)
+        match site.map_or(0, |site| self.network.min_round_trip_micros[site % SITE_ESTIMATE_COUNT]) {
+            0 => Duration::ZERO,
+            micros => self
+                .get_round_trip(endpoint)
+                .smoothed_time()
+                .saturating_sub(Duration::from_micros(micros.into()) * 3 / 2),
+        }
     }
 }
 
