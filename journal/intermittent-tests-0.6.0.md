@@ -65,3 +65,14 @@ The upgraded backups must log a snapshot of each shard and the first acks. Their
 Without any space, no write quorum can store an ack. [Bug 302](bugs/bug-302-full-backups.md) states that limit, and the changelog says to add space. Punching holes into the unused part of the controllers' log would free about 250 KiB, but was not built: it would serve only this upgrade with its step left out.
 
 So the test now enlarges one disk if neither frees 128 KiB, by the difference. A new test covers a start that frees nothing, and requires the recovery after the changelog's step.
+
+## Two time limits that need spare CPU
+
+Neither the tests nor the product were changed.
+
+**`test_partial_partition_stalls_no_node_for_long[bridge]`** allows 3 s for a round of 720 sends. It passed 8 of 8 runs. In a shorter copy, the slowest of three rounds took 0.7 to 1.4 s in 11 runs. It took 2.4 s in the twelfth, in which the sends of all nodes paused together.
+When three such clusters shared the same CPU time, a round took 0.4 to 2.2 s before the partition, and 9 of 24 runs exceeded 3 s in it. Four more failed without a result, for a reason that was not kept. The start of the partition also gets one or two live peers marked down in half of the runs, because the witnesses give up before they have found the bridge. Those runs were no slower than 1.5 s.
+
+**`test_backlog_arrives_after_route_has_become_longer`** allows 40 s. It passed 17 of 17 runs. With three copies on two busy cores, the backlog took 6 to 42 s, and the slow runs stayed near the lane's least rate for 16 to 34 s. The one failure had that rate too.
+[The backlog lane](backlog-lane.md) accepts a longer route at once only if its delay varies by less than 2 ms. The test's delay runs in Python, so a lack of CPU makes it vary, and the lane then takes it for a queue until its estimate has followed: 28 s for 80 ms (calculated). A real route with jitter has the same effect.
+A tolerance in proportion to the rise was not built. It would have to exceed 10 ms here, which is what a real queue varies by.
