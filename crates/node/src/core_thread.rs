@@ -1,5 +1,6 @@
 //! The thread that runs a loaded node's UDP socket and the core of its peer. See `journal/worker-threads.md`.
 
+use crate::load::Work;
 use crate::poller::{Poller, Readiness};
 use crate::receive_batch::{RECEIVE_BATCH, ReceiveBatch};
 use crate::socket::Socket;
@@ -8,7 +9,7 @@ use listcast_peer::{CoreWorker, Peer, WorkerProgress};
 use listcast_wire::Time;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::sync_channel;
 use std::task::Waker;
 use std::thread::JoinHandle;
@@ -19,6 +20,7 @@ use std::time::Duration;
 struct Usage {
     busy_microseconds: AtomicU64,
     datagram_count: AtomicUsize,
+    round_count: AtomicU32,
 }
 
 pub(crate) struct CoreThread {
@@ -60,10 +62,13 @@ impl CoreThread {
         supervisor.poller.set_socket_interest(&supervisor.socket, true);
     }
 
-    /// Returns the time for which the thread has worked since the last call, and the number of its datagrams.
-    pub(crate) fn take_usage(&self) -> (Duration, usize) {
-        let busy_time = Duration::from_micros(self.usage.busy_microseconds.swap(0, Ordering::Relaxed));
-        (busy_time, self.usage.datagram_count.swap(0, Ordering::Relaxed))
+    /// Returns what the thread has done since the last call.
+    pub(crate) fn take_usage(&self) -> Work {
+        Work {
+            busy_time: Duration::from_micros(self.usage.busy_microseconds.swap(0, Ordering::Relaxed)),
+            input_count: self.usage.datagram_count.swap(0, Ordering::Relaxed),
+            round_count: self.usage.round_count.swap(0, Ordering::Relaxed),
+        }
     }
 }
 
@@ -93,6 +98,7 @@ fn run_worker(
             }
             usage.busy_microseconds.fetch_add((poller.get_time() - now).as_micros() as u64, Ordering::Relaxed);
             usage.datagram_count.fetch_add(datagram_count, Ordering::Relaxed);
+            usage.round_count.fetch_add(u32::from(!has_more_work), Ordering::Relaxed);
         });
         if progress == WorkerProgress::Ended {
             return socket;

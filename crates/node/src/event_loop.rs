@@ -126,7 +126,7 @@ impl<'a> EventLoop<'a> {
                 return Ok(exit);
             }
             self.core_thread.iter().for_each(|thread| load.record_delegated_work(thread.take_usage()));
-            if let Some(is_threaded) = load.record_iteration(self.iteration_time, self.input_count)
+            if let Some(is_threaded) = load.record_iteration(self.iteration_time, self.input_count, self.has_more_work)
                 && (is_threaded || self.is_threaded)
             {
                 if is_threaded != self.is_threaded {
