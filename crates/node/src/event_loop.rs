@@ -153,6 +153,7 @@ impl<'a> EventLoop<'a> {
         tracing::debug!(is_threaded, "the use of further threads changed");
         (self.is_threaded, self.has_more_work) = (is_threaded, true);
         self.counters.thread_start_count += u64::from(is_threaded);
+        self.supervisor.is_threaded.send_replace(is_threaded);
         self.stop_core_thread();
         if let Err(error) = self.supervisor.socket.set_threaded(is_threaded) {
             tracing::warn!(%error, "cannot start a thread for the UDP socket");

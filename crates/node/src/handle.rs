@@ -31,6 +31,7 @@ struct SharedHandle {
     secret_file: PathBuf,
     inbox: Arc<Inbox>,
     lifecycle: watch::Receiver<Lifecycle>,
+    is_threaded: watch::Receiver<bool>,
     evacuation: OnceCell<()>,
     is_shutting_down: watch::Sender<bool>,
 }
@@ -82,6 +83,7 @@ impl Node {
             secret_file,
             inbox: supervisor.inbox.clone(),
             lifecycle: supervisor.lifecycle.subscribe(),
+            is_threaded: supervisor.is_threaded.subscribe(),
             evacuation: OnceCell::new(),
             is_shutting_down: watch::Sender::new(false),
         };
@@ -109,6 +111,12 @@ impl Node {
     /// Returns the address at which other peers reach this one.
     pub fn advertised_address(&self) -> SocketAddr {
         *self.0.advertised_address.borrow()
+    }
+
+    /// Returns a channel that tells whether the node is so loaded that it uses further threads.
+    #[doc(hidden)]
+    pub fn watch_threads(&self) -> watch::Receiver<bool> {
+        self.0.is_threaded.clone()
     }
 
     /// Returns the path of the data directory.

@@ -59,6 +59,8 @@ pub(crate) struct Supervisor {
     pub(crate) query_handler: Option<QueryHandler>,
     pub(crate) has_own_thread: bool,
     pub(crate) thread_mode: crate::ThreadMode,
+    /// The handles' copy of whether the event loop uses further threads.
+    pub(crate) is_threaded: watch::Sender<bool>,
     pub(crate) seeds: Seeds,
     /// The [`ResolvedSeeds::given_count`] of the seeds in `peer_options`.
     given_seed_count: usize,
@@ -123,6 +125,7 @@ impl Supervisor {
             query_handler: None,
             has_own_thread: false,
             thread_mode: options.thread_mode,
+            is_threaded: watch::Sender::new(false),
             seeds,
             given_seed_count,
             advertise: options.advertise,

@@ -16,7 +16,6 @@ use tokio::net::TcpListener;
 
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const MAX_WARNING_INTERVAL: Duration = Duration::from_secs(60);
-const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 /// A stop takes at most 9 s unless it waits for the disk. Exiting during a write is as safe as a crash.
 const STOP_TIMEOUT: Duration = Duration::from_millis(9500);
 
@@ -113,7 +112,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot notify the service manager at NOTIFY_SOCKET");
     }
-    tokio::spawn(release_free_memory());
+    tokio::spawn(crate::heap::manage_heap(&node));
     tokio::select! {
         _ = node.wait_until_stopped() => {}
         () = node.wait_for_shutdown_start() => {}
@@ -144,16 +143,6 @@ async fn log_admission_delay(node: &Node) {
         interval = MAX_WARNING_INTERVAL.min(interval * 2);
     }
     std::future::pending().await
-}
-
-/// Returns the free pages of the heap to the system at intervals. It never returns.
-///
-/// The allocator does that only during later allocations, so an idle node would stay as large as after its last snapshot.
-async fn release_free_memory() {
-    loop {
-        tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
-        mimalloc::collect(true);
-    }
 }
 
 impl NodeArguments {
