@@ -1,56 +1,50 @@
-//! Returns a node's free memory to the system, and gives a loaded node huge pages. See `journal/loaded-heap.md`.
+//! Returns a node's free memory to the system. See `journal/loaded-heap.md`.
 
-use listcast_node::Node;
 use mimalloc::sys::mi_option_purge_delay;
+use std::ffi::c_long;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
 
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
-const COLLAPSE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the free pages of the heap to the system at intervals, until the node stops.
+/// Returns the free pages of the heap at intervals, and whenever `is_threaded` changes, until the node stops.
 ///
 /// The allocator does that only during later allocations, so an idle node would stay as large as after its last snapshot.
-pub fn manage_heap(node: &Node) -> impl Future<Output = ()> + use<> {
-    let mut is_threaded = node.watch_threads();
-    async move {
-        loop {
-            match timeout(RELEASE_INTERVAL, is_threaded.wait_for(|&value| value)).await.map(|next| next.is_ok()) {
-                Ok(true) => manage_loaded_heap(&mut is_threaded).await,
-                Ok(false) => return,
-                Err(_) => mimalloc::collect(true),
-            }
-        }
+/// In a loaded node it would stall the allocating thread for up to 30 ms every few seconds, so it must wait for this task.
+pub async fn release_free_memory(mut is_threaded: watch::Receiver<bool>) {
+    let usual_delay = mimalloc::option_get(mi_option_purge_delay);
+    while !matches!(tokio::time::timeout(RELEASE_INTERVAL, is_threaded.changed()).await, Ok(Err(_))) {
+        let is_loaded = *is_threaded.borrow_and_update();
+        mimalloc::option_set(mi_option_purge_delay, select_purge_delay(usual_delay, is_loaded));
+        // This also cancels the release that the allocator has scheduled with the previous delay.
+        mimalloc::collect(true);
     }
 }
 
-/// Returns when the node's further threads have stopped. Until then, those never return pages themselves, which would stall
-/// one for up to 30 ms every few seconds.
-async fn manage_loaded_heap(is_threaded: &mut watch::Receiver<bool>) {
-    let purge_delay = mimalloc::option_get(mi_option_purge_delay);
-    // A negative delay is the operator's choice never to return memory.
-    if purge_delay >= 0 {
-        mimalloc::option_set(mi_option_purge_delay, RELEASE_INTERVAL.as_millis() as _);
+/// Returns the delay in milliseconds. A negative `usual_delay` is the operator's choice never to return memory.
+fn select_purge_delay(usual_delay: c_long, is_loaded: bool) -> c_long {
+    if is_loaded && usual_delay >= 0 {
+        usual_delay.max(2 * RELEASE_INTERVAL.as_millis() as c_long)
+    } else {
+        usual_delay
     }
-    // The first release cancels the one that the allocator has scheduled.
-    let mut release_time = Instant::now();
-    loop {
-        let is_release_due = release_time <= Instant::now();
-        if is_release_due {
-            release_time = Instant::now() + RELEASE_INTERVAL;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn allocator_waits_for_the_task_only_while_the_node_is_loaded() {
+        let (sender, receiver) = watch::channel(false);
+        let usual_delay = mimalloc::option_get(mi_option_purge_delay);
+        let mut release = std::pin::pin!(release_free_memory(receiver));
+        for (is_loaded, expected_delay) in [(true, 60_000), (false, usual_delay)] {
+            sender.send_replace(is_loaded);
+            assert!(futures_util::FutureExt::now_or_never(&mut release).is_none());
+            assert_eq!(mimalloc::option_get(mi_option_purge_delay), expected_delay);
         }
-        let maintain_pages = move || {
-            if is_release_due {
-                mimalloc::collect(true);
-            }
-            crate::huge_pages::collapse_resident_ranges();
-        };
-        let _ = tokio::task::spawn_blocking(maintain_pages).await;
-        if timeout(COLLAPSE_INTERVAL, is_threaded.wait_for(|&value| !value)).await.is_ok() {
-            break;
-        }
+        drop(sender);
+        release.await;
     }
-    mimalloc::option_set(mi_option_purge_delay, purge_delay);
-    let _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
 }

@@ -13,7 +13,6 @@ mod expected_settings;
 mod file_modes;
 mod heap;
 mod http_client;
-mod huge_pages;
 mod line_printer;
 mod log_queue;
 mod member_list;

@@ -112,7 +112,7 @@ pub async fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot notify the service manager at NOTIFY_SOCKET");
     }
-    tokio::spawn(crate::heap::manage_heap(&node));
+    tokio::spawn(crate::heap::release_free_memory(node.watch_threads()));
     tokio::select! {
         _ = node.wait_until_stopped() => {}
         () = node.wait_for_shutdown_start() => {}
