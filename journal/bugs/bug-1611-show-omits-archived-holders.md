@@ -1,13 +1,7 @@
-# 1611: `show` omitted long-absent holders of a backlog
+# 1611: `show` omitted the long-absent holders of a backlog
 
-**Found by.** A tester, which was a model.
-
-**How it showed.** A group retained five messages for a member that had been down for a retention period, and `backlog_holders` was empty.
-
-**Cause.** Only `backlog` restored the archived recipients.
-
-**Fix.** `show` restores them too, if some are owed a message and they are at most 4,096. If more former members than that are archived, it restores only the members.
-
-**Cost.** Such a `show` reads the disk. Beyond 4,096, only `backlog` names those holders: restoring up to 200,000 would make each `show` of a large group take seconds, and an exact summary without a restore needs the index that [1107](bug-1107-former-members-stall-shard.md) lacks too.
-
-**Test.** `summary_names_an_archived_holder` in crates/shard/tests/host/lag.rs. What stays open has `test_show_names_the_holders_among_many_archived_former_members` in tests/large_groups/test_former_members.py.
+- **Found by** a tester (a model), with real nodes. With over 4,096 archived recipients, `backlog_holders` named none of them.
+- **Cause:** A summary knew only the recipients in memory, and restored at most 4,096 for that.
+- **Fix:** It takes the archived holders from the [view of the archive](../old-shard.md#reads-of-the-archive), and restores nobody.
+- **Test:** `test_show_names_the_holders_among_many_archived_former_members` in tests/large_groups/test_former_members.py, and the tests of summaries in crates/shard/tests/host/archive_views.rs.
+- **Cost:** The first `show` of such a group after a minute waits for a scan of its archived rows.

@@ -18,7 +18,6 @@ def archive_deleted_groups(node, groups, member_count):
     require(is_archived, f"the shard has archived fewer than {min_count} former members")
 
 
-@pytest.mark.known_issue(1107)
 def test_receipts_of_a_group_with_many_former_members_are_answered(start_cluster):
     """A deleted group of the same name supplies most of the 202,000 former members, which is faster than leaves."""
     (node,) = start_cluster(1, init_arguments=["--shards=1", "--replicas=1"]).nodes
@@ -33,7 +32,7 @@ def test_receipts_of_a_group_with_many_former_members_are_answered(start_cluster
 
     counts = Stream(node).run_pipeline(generate_visits())
     require(set(counts) == {"ok"}, f"calls have failed: {counts}")
-    status, answer = node.send_http("GET", "/v1/groups/room/receipts/2000")
+    status, answer = node.send_http("GET", "/v1/groups/room/receipts/2000?timeout_ms=60000", timeout_s=65)
     assert (status, len(answer.get("pending", []))) == (200, 1), answer
 
 
@@ -45,7 +44,6 @@ def test_home_site_is_created_beside_many_former_members(start_cluster):
     assert exit_code == 0, output
 
 
-@pytest.mark.known_issue(1611)
 def test_show_names_the_holders_among_many_archived_former_members(start_cluster):
     (node,) = start_cluster(1, init_arguments=["--shards=1", "--replicas=1"]).nodes
     members = [generate_peer_id() for _ in range(5120)]

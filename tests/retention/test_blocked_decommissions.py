@@ -42,7 +42,6 @@ def cluster(start_cluster):
     return cluster
 
 
-@pytest.mark.known_issue(1122, is_intermittent=True)
 def test_expired_peer_is_admitted_again(cluster):
     """The worker has no group."""
     storage, absentee, _ = cluster.nodes

@@ -109,22 +109,25 @@ impl<M: StateMachine> Partition for ShardCopy<M> {
 
     fn stage_change(&mut self, storage: &mut dyn Storage) -> bool {
         let key = self.pop_dirty_record(storage).or_else(|| self.restaging.deferred_keys.pop_first());
-        key.map(|key| storage.put_state(&key, &self.state.encode_record(&key))).is_some()
+        key.map(|key| storage.put_owned_state(&key, self.state.encode_record(&key))).is_some()
     }
 
     fn stage_or_defer_change(&mut self, storage: &mut dyn Storage) -> bool {
         let Some(key) = self.pop_dirty_record(storage) else { return false };
         if !self.restaging.defer_record(&key) {
             let value = self.state.encode_record(&key);
-            storage.put_state(&key, &value);
-            self.restaging.count_copy(key, value.len());
+            self.restaging.count_copy(key.clone(), value.len());
+            storage.put_owned_state(&key, value);
         }
         true
     }
 
     fn stage_header(&mut self, storage: &mut dyn Storage) {
-        for key in std::mem::take(&mut self.restaging).deferred_keys {
-            storage.put_state(&key, &self.state.encode_record(&key));
+        let finished = std::mem::take(&mut self.restaging);
+        for key in &finished.deferred_keys {
+            let value = self.state.encode_record(key);
+            self.restaging.record_last_copy(&finished, key, value.len());
+            storage.put_owned_state(key, value);
         }
         self.seal_batch(storage);
         self.mark_staged();

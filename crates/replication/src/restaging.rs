@@ -11,10 +11,15 @@ const MIN_TRACKED_BYTES: usize = 1 << 10;
 const MAX_EARLY_COPY_COUNT: u8 = 2;
 const MIN_LARGE_BYTES: usize = 128 << 10;
 
+/// A large record that has changed after its early copy gets none in this many checkpoints, if each has to store it.
+const SKIPPED_COPY_COUNT: u8 = 8;
+
 #[derive(Default)]
 pub(crate) struct Restaging {
     /// The early copies of each tracked record since the last checkpoint started.
     copy_counts: FxHashMap<Bytes, u8>,
+    /// The records that get no early copy, each with the number of checkpoints for which that lasts.
+    busy_records: FxHashMap<Bytes, u8>,
     /// The records that have changed since their last copy, and are no longer dirty.
     pub deferred_keys: BTreeSet<Bytes>,
 }
@@ -22,7 +27,8 @@ pub(crate) struct Restaging {
 impl Restaging {
     /// Returns whether the changed record `key` is left to the last step.
     pub fn defer_record(&mut self, key: &Bytes) -> bool {
-        let is_deferred = self.copy_counts.get(key).is_some_and(|&count| count >= MAX_EARLY_COPY_COUNT);
+        let is_deferred = self.copy_counts.get(key).is_some_and(|&count| count >= MAX_EARLY_COPY_COUNT)
+            || self.busy_records.contains_key(key);
         self.deferred_keys.extend(is_deferred.then(|| key.clone()));
         is_deferred
     }
@@ -33,6 +39,12 @@ impl Restaging {
             *self.copy_counts.entry(key).or_default() +=
                 if value_bytes < MIN_LARGE_BYTES { 1 } else { MAX_EARLY_COPY_COUNT };
         }
+    }
+
+    /// Must accompany the last step's copy of the deferred record `key`, in the checkpoint of `finished`.
+    pub fn record_last_copy(&mut self, finished: &Self, key: &Bytes, value_bytes: usize) {
+        let count = finished.busy_records.get(key).map_or(SKIPPED_COPY_COUNT, |count| count - 1);
+        self.busy_records.extend((value_bytes >= MIN_LARGE_BYTES && count > 0).then(|| (key.clone(), count)));
     }
 
     /// Removes and returns the deferred records of `keys`, the upper half of a split.

@@ -199,6 +199,11 @@ pub trait Storage: Send {
     /// Stages a record of the state for the next checkpoint. An empty `value` deletes the record.
     fn put_state(&mut self, key: &[u8], value: &[u8]);
 
+    /// Like [`Storage::put_state`], but may leave the copying of a large `value` to another thread.
+    fn put_owned_state(&mut self, key: &[u8], value: Bytes) {
+        self.put_state(key, &value);
+    }
+
     /// Stages the deletion of the state's records in `keys`, in order with [`Storage::put_state`].
     fn delete_state(&mut self, keys: KeyRange);
 

@@ -241,6 +241,13 @@ impl<B: Backend> Storage for Store<B> {
         self.staged.state_bytes += self.stage_row(Table::State, key, 0, value, Bytes::new());
     }
 
+    fn put_owned_state(&mut self, key: &[u8], value: Bytes) {
+        match value.len() < BATCH_BYTES {
+            true => self.put_state(key, &value),
+            false => self.staged.state_bytes += self.stage_row(Table::State, key, 0, &[], value),
+        }
+    }
+
     fn delete_state(&mut self, keys: KeyRange) {
         self.staged.state_bytes += ROW_OVERHEAD_BYTES as u64;
         self.send_in_order(Command::Discard(Table::State, keys.into()));

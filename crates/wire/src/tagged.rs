@@ -10,6 +10,9 @@ use serde::de::DeserializeOwned;
 /// a tagged value from one of an earlier format that starts with either.
 const TAGGED_MAGIC: [u8; 2] = [0x80, 0];
 
+/// A shorter result is copied out of its buffer, which takes fewer allocations.
+const MIN_UNCOPIED_BYTES: usize = 64 << 10;
+
 fn append_cbor<T: Encode<()> + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     minicbor::encode(value, buffer).expect("writing to a Vec cannot fail");
 }
@@ -24,7 +27,7 @@ pub fn encode_tagged_into<T: Encode<()> + ?Sized>(value: &T, buffer: &mut Vec<u8
 pub fn encode_tagged<T: Encode<()> + ?Sized>(value: &T) -> Bytes {
     let mut buffer = Vec::with_capacity(512);
     encode_tagged_into(value, &mut buffer);
-    Bytes::copy_from_slice(&buffer)
+    if buffer.len() < MIN_UNCOPIED_BYTES { Bytes::copy_from_slice(&buffer) } else { buffer.into_boxed_slice().into() }
 }
 
 /// Returns whether `bytes` start with a tagged value.
@@ -66,36 +69,8 @@ pub mod as_positional {
     use minicbor::{Decoder, Encoder};
     use serde::{Deserialize, Serialize};
 
-    /// Keeps the writer's error, which postcard's own cannot hold.
-    struct WriterFlavor<'a, W: Write>(&'a mut W, &'a mut Result<(), W::Error>);
-
-    impl<W: Write> postcard::ser_flavors::Flavor for WriterFlavor<'_, W> {
-        type Output = ();
-
-        #[inline]
-        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-            self.0.write_all(&[byte]).map_err(|error| self.record_error(error))
-        }
-
-        #[inline]
-        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-            match *bytes {
-                [byte] => self.try_push(byte),
-                _ => self.0.write_all(bytes).map_err(|error| self.record_error(error)),
-            }
-        }
-
-        fn finalize(self) -> postcard::Result<()> {
-            Ok(())
-        }
-    }
-
-    impl<W: Write> WriterFlavor<'_, W> {
-        fn record_error(&mut self, error: W::Error) -> postcard::Error {
-            *self.1 = Err(error);
-            postcard::Error::SerializeBufferFull
-        }
-    }
+    /// A longer value is encoded on the heap.
+    const STACK_BUFFER_BYTES: usize = 256;
 
     /// Writes the positional encoding of `value` as a byte string.
     pub fn encode<T: Serialize, C, W: Write>(
@@ -103,11 +78,12 @@ pub mod as_positional {
         encoder: &mut Encoder<W>,
         _: &mut C,
     ) -> Result<(), minicbor::encode::Error<W::Error>> {
-        encoder.bytes_len(crate::get_encoded_length(value) as u64)?;
-        let mut write_result = Ok(());
-        let result = postcard::serialize_with_flavor(value, WriterFlavor(encoder.writer_mut(), &mut write_result));
-        write_result.map_err(minicbor::encode::Error::write)?;
-        result.map_err(minicbor::encode::Error::custom)
+        if let Ok(bytes) = postcard::to_slice(value, &mut [0; STACK_BUFFER_BYTES]) {
+            return encoder.bytes(bytes)?.ok();
+        }
+        let mut buffer = Vec::new();
+        crate::encode_into(value, &mut buffer);
+        encoder.bytes(&buffer)?.ok()
     }
 
     /// Reads what [`encode()`] has written.

@@ -62,9 +62,9 @@ pub struct Holder {
 impl Holder {
     /// Takes over the copies in `store`.
     pub fn open(mut store: Box<dyn SegmentStore>) -> Self {
-        let load_copy = |(id, is_damaged)| (id, Copy { is_damaged, releases: Vec::new() });
+        let initial_copies = store.take_initial_copies();
         let mut holder = Self {
-            copies: store.take_initial_copies().into_iter().map(load_copy).collect(),
+            copies: BTreeMap::new(),
             store,
             health: Default::default(),
             shedding: Default::default(),
@@ -77,7 +77,9 @@ impl Holder {
             outputs: VecDeque::new(),
             statistics: HolderStatistics::default(),
         };
-        holder.update_sizes();
+        for (id, is_damaged) in initial_copies {
+            holder.insert_copy(id, Copy { is_damaged, releases: Vec::new() });
+        }
         holder
     }
 

@@ -248,8 +248,7 @@ impl Holder {
                 self.pulls.commit = None;
                 self.health.record_read(true, false);
                 self.review_health(context);
-                self.copies.insert(copy, Copy::default());
-                self.update_sizes();
+                self.insert_copy(copy, Copy::default());
                 self.report_order(copy, primary);
             }
             None if result.is_err() => self.fail_pull(context.now, "a write has failed"),

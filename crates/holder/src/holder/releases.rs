@@ -50,7 +50,6 @@ impl Holder {
         let is_first_release = |id: &CopyId| self.copies.get(id).is_some_and(|copy| copy.releases.is_empty());
         let mut shared_ids = Vec::from_iter(ids.iter().copied().filter(is_first_release));
         ids.iter().for_each(|id| self.release_copy(context.now, id, shard, quarantine));
-        self.update_sizes();
         if quarantine.is_zero() {
             self.send_message(primary, Body::Report(ids.into_iter().map(|id| (id, CopyState::Absent)).collect()));
             // The other half of a split may never have listed such a copy, and then releases it only after a report.
@@ -59,9 +58,8 @@ impl Holder {
         }
     }
 
-    /// [`Self::update_sizes`] must follow.
     pub(super) fn remove_copy(&mut self, id: &CopyId) {
-        self.copies.remove(id);
+        self.forget_copy(id);
         let operation_id = self.start_operation(Operation::Remove(*id));
         self.removals.running.insert(operation_id, *id);
     }

@@ -22,7 +22,7 @@ const MAX_REPORT_LENGTH: usize = 1024;
 #[derive(Default)]
 pub(super) struct Reports {
     /// The shards that have placed the copies.
-    placing_shards: BTreeSet<ShardId>,
+    placing_shards: BTreeMap<ShardId, usize>,
     /// The current shards that overlap those.
     schedules: BTreeMap<ShardId, Schedule>,
     /// The version of the directory that `schedules` follow, unless `placing_shards` have changed since.
@@ -39,9 +39,17 @@ struct Schedule {
 }
 
 impl Reports {
-    pub fn set_placing_shards(&mut self, shards: BTreeSet<ShardId>) {
-        self.version.take_if(|_| self.placing_shards != shards);
-        self.placing_shards = shards;
+    pub fn add_placement(&mut self, shard: ShardId) {
+        let copy_count = self.placing_shards.entry(shard).or_default();
+        self.version.take_if(|_| *copy_count == 0);
+        *copy_count += 1;
+    }
+
+    pub fn remove_placement(&mut self, shard: ShardId) {
+        match self.placing_shards.remove(&shard) {
+            Some(copy_count @ 2..) => _ = self.placing_shards.insert(shard, copy_count - 1),
+            _ => self.version = None,
+        }
     }
 
     fn follow_directory(&mut self, context: &Context) {
@@ -52,7 +60,7 @@ impl Reports {
         let (is_new_process, mut previous) =
             (self.local.replace(local) != Some(local), std::mem::take(&mut self.schedules));
         let delay = SPREAD_DURATION.get() / 1024 * (local.index.0.wrapping_mul(633) % 1024);
-        for shard in self.placing_shards.iter().flat_map(|&shard| iter_current_shards(directory, shard)) {
+        for shard in self.placing_shards.keys().flat_map(|&shard| iter_current_shards(directory, shard)) {
             let primary = directory.get_primary(shard);
             self.schedules.entry(shard).or_insert_with(|| match previous.remove(&shard) {
                 _ if is_new_process => Schedule { primary, next_time: now, interval: FIRST_REPORT_INTERVAL },

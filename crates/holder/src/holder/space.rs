@@ -2,7 +2,7 @@
 //!
 //! The copies and the shards' storage share one capacity. The holder never deletes a copy to make room.
 
-use super::Holder;
+use super::{Copy, Holder};
 use crate::{Body, CopyId};
 use listcast_directory::Context;
 use listcast_storage::Space;
@@ -31,11 +31,23 @@ impl Holder {
         ids.chunk_by(|first, second| first.segment == second.segment).map(|ids| ids[0].segment.get_file_bytes()).sum()
     }
 
-    /// Must follow every change of the copies.
-    pub(super) fn update_sizes(&mut self) {
-        (self.statistics.stored_bytes, self.statistics.copies) =
-            (self.measure_stored_bytes(), self.copies.len() as u64);
-        self.reports.set_placing_shards(self.copies.keys().map(|id| id.placement.shard).collect());
+    pub(super) fn insert_copy(&mut self, id: CopyId, copy: Copy) {
+        let is_first_copy = self.iter_segment_copies(id.segment).next().is_none();
+        if self.copies.insert(id, copy).is_none() {
+            self.statistics.copies += 1;
+            self.statistics.stored_bytes += if is_first_copy { id.segment.get_file_bytes() } else { 0 };
+            self.reports.add_placement(id.placement.shard);
+        }
+    }
+
+    /// Leaves the file of `id` to the caller.
+    pub(super) fn forget_copy(&mut self, id: &CopyId) {
+        if self.copies.remove(id).is_some() {
+            let is_last_copy = self.iter_segment_copies(id.segment).next().is_none();
+            self.statistics.copies -= 1;
+            self.statistics.stored_bytes -= if is_last_copy { id.segment.get_file_bytes() } else { 0 };
+            self.reports.remove_placement(id.placement.shard);
+        }
     }
 
     /// Returns whether `added_bytes` more fill at most `percent` of `space` and the copies together.

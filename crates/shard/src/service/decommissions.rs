@@ -102,8 +102,13 @@ impl Server<'_> {
         let mut removal = Removal { peers: peers.collect(), version: removals.end_version };
         let archived_count = removal.peers.iter().sorted_unstable().filter(|&&peer| !self.restore_peer(peer)).count();
         removal.version = if archived_count == 0 { removal.version } else { 0 };
-        if !self.is_backlogged() {
-            self.request_scan(Scan::RemovePeers(removal));
+        self.start_removal(removal);
+    }
+
+    fn start_removal(&mut self, removal: Removal) {
+        if !self.is_backlogged() && !self.service.scans.iter().any(|scan| matches!(scan, Scan::RemovePeers(_))) {
+            self.restore_removed_peers(removal.peers.iter().copied().sorted_unstable());
+            self.start_scan(Scan::RemovePeers(removal));
         }
     }
 
@@ -137,9 +142,9 @@ impl Server<'_> {
         let restored_flags = peers.iter().map(|&peer| self.restore_peer(peer)).collect_vec();
         let blocked_version = restored_flags.iter().position(|is_restored| !is_restored).map(|index| versions[index]);
         let ready_count = versions.partition_point(|&version| blocked_version.is_none_or(|blocked| version < blocked));
-        if !peers.is_empty() && !self.is_backlogged() {
+        if !peers.is_empty() {
             let (peers, version) = (peers.into_iter().collect(), versions[..ready_count].last().copied().unwrap_or(0));
-            self.request_scan(Scan::RemovePeers(Removal { peers, version }));
+            self.start_removal(Removal { peers, version });
         }
         let (shard, version) = (self.state.shard, self.state.header.decommission_version);
         if self.context.directory.iter_decommissioned_after(0).next().is_some_and(|(first, _)| first <= version) {

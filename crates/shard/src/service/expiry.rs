@@ -8,19 +8,20 @@ use super::scans::Scan;
 use crate::state::archive::Locator;
 use crate::state::devices::DeviceEntry;
 use crate::state::entry::{CallEntry, ClockMillis, Effect, Entry};
-use crate::state::group::{Group, Lifecycle, Recipient, get_tick_millis};
+use crate::state::group::{Group, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::HashPrefix;
 use crate::state::member_page::{MAX_PAGE_MEMBER_COUNT, PAGE_MEMBER_COUNT};
 use itertools::Itertools;
-use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
-use listcast_wire::{Threshold, ThresholdKind};
-use std::cell::LazyCell;
+use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation};
+use listcast_wire::{PeerId, Threshold, ThresholdKind};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 /// The delay of the review after a change, and of the next question to a live peer whether it has stalled.
 const SHORT_DELAY_MILLIS: u64 = 250;
+/// A review takes about 100 ns per recipient, so a large group's reviews after changes take 0.2% of the time.
+const RECIPIENTS_PER_DELAY_MILLISECOND: u64 = 20;
 /// The recipients that the reviews of one step look at, unless one group has more. A group counts as 16.
 const STEP_RECIPIENT_COUNT: Threshold<u64> = Threshold::new(ThresholdKind::Scan, 4096, 1);
 const MAX_ARCHIVED_COUNT: usize = 64 * MAX_PAGE_MEMBER_COUNT;
@@ -83,11 +84,6 @@ fn get_retry_millis(period_millis: u64) -> u64 {
 /// Returns whether `recipient` will be archived once its peer is absent, or forgotten in time.
 fn is_owed_notice(recipient: &Recipient) -> bool {
     !recipient.intervals.first().is_some_and(|first| first.is_open()) || recipient.has_gap()
-}
-
-/// Returns whether the former member `recipient` may have been owed a message of `group` itself.
-fn is_own_former_member(group: &Group, recipient: &Recipient) -> bool {
-    recipient.intervals.iter().any(|next| next.get_overlap(group.get_inherited_sequence(), Sequence::MAX).is_some())
 }
 
 impl Server<'_> {
@@ -184,7 +180,16 @@ impl Server<'_> {
             _ => group.needs_trim(),
         };
         if needs_review {
-            self.schedule_review(name, SHORT_DELAY_MILLIS, group.get_shortest_period(&self.state.header));
+            let period_millis = group.get_shortest_period(&self.state.header);
+            let paced_millis = match operation {
+                Operation::Delete | Operation::Purge | Operation::Update(_) => 0,
+                _ => group.get_sizes().recipient_count / RECIPIENTS_PER_DELAY_MILLISECOND,
+            };
+            self.schedule_review(
+                name,
+                paced_millis.clamp(SHORT_DELAY_MILLIS, get_retry_millis(period_millis)),
+                period_millis,
+            );
         }
     }
 
@@ -248,10 +253,11 @@ impl Server<'_> {
         self.evict_history(name);
         let (Some(group), header) = (self.state.groups.get(name), &self.state.header) else { return recipient_count };
         let (period_millis, cluster_millis) = (group.get_shortest_period(header), header.retention_millis);
-        let expiry_clocks = group.iter_recipients().filter_map(|recipient| group.get_expiry_clock(recipient, header));
+        let expiry_clock = group.find_first_expiry_clock(header);
         // What is overdue waits for the confirmation of a live peer.
         let retry_millis = get_retry_millis(period_millis);
-        let delays = expiry_clocks.chain(group.get_release_clock(header)).map(|due| due.checked_sub(header.clock));
+        let delays =
+            expiry_clock.into_iter().chain(group.get_release_clock(header)).map(|due| due.checked_sub(header.clock));
         let delay_millis = delays.map(|delay| delay.unwrap_or(retry_millis)).min();
         let has_notice = group.has_deferred_purge() || group.iter_recipients().any(is_owed_notice);
         if let Some(delay_millis) = is_archiving_unfinished.then_some(SHORT_DELAY_MILLIS).or(delay_millis) {
@@ -266,12 +272,11 @@ impl Server<'_> {
     fn expire_messages(&mut self, name: &GroupName) {
         let (group, header) = (&self.state.groups[name], &self.state.header);
         let is_past = |clock: ClockMillis| clock < header.clock;
-        let list_peers = |is_listed: &dyn Fn(&Recipient) -> bool| {
-            group.iter_recipients().filter(|next| is_listed(next)).map(|next| next.peer).collect_vec()
-        };
-        let mut stalled_peers = list_peers(&|next| group.get_expiry_clock(next, header).is_some_and(is_past));
-        let outdated_peers = list_peers(&|next| group.is_outdated(next, header));
-        let unaware_peers = list_peers(&|next| !next.intervals.is_empty() && group.is_outdated(next, header));
+        let mut stalled_peers = group.iter_stalled(header).map(|next| next.peer).collect_vec();
+        let outdated_peers =
+            group.iter_recipients().filter(|next| group.is_outdated(next, header)).map(|next| next.peer).collect_vec();
+        let is_unaware = |&peer: &PeerId| group.find_recipient(peer).is_some_and(|next| !next.intervals.is_empty());
+        let unaware_peers = outdated_peers.iter().copied().filter(is_unaware).collect_vec();
         let can_release = group.needs_trim()
             || group.has_outdated_purge(header)
             || group.get_release_clock(header).is_some_and(is_past);
@@ -288,17 +293,6 @@ impl Server<'_> {
             }
             self.request_notice_folding(false);
         }
-    }
-
-    /// Returns whether the former members of the live `group` must stay in memory for its receipts. With one of them in the
-    /// archive, those would need all archived recipients of `name`, which its deleted groups have made too many.
-    fn must_keep_own_former_members(&self, name: &GroupName, group: &Group) -> bool {
-        let is_excessive = |archived_count| archived_count + group.get_former_member_count() > MAX_GROUP_MEMBERS;
-        group.lifecycle == Lifecycle::Live
-            && is_excessive(self.state.archive.len())
-            && !group.has_archived_former_members(group.get_inherited_sequence() + 1)
-            && is_excessive(self.state.list_all_archived(name).len())
-            && group.iter_former_members().filter(|next| is_own_former_member(group, next)).count() <= MAX_GROUP_MEMBERS
     }
 
     /// Returns whether it has left recipients that could be archived.
@@ -328,10 +322,8 @@ impl Server<'_> {
         if first_absent_clock.is_some_and(|clock| !group.is_partial_page_due(clock, &self.state.header)) {
             peers.truncate(peers.len() - peers.len() % PAGE_MEMBER_COUNT.get());
         }
-        let is_kept = LazyCell::new(|| self.must_keep_own_former_members(name, group));
         let has_space = self.has_archive_space() || group.get_former_member_count() > MAX_DEFERRED_COUNT;
-        let former_members = group.iter_former_members().take_while(|_| has_space).filter(can_archive);
-        peers.extend(list_peers(&mut former_members.filter(|next| !(is_own_former_member(group, next) && *is_kept))));
+        peers.extend(list_peers(&mut group.iter_former_members().take_while(|_| has_space)));
         let Some(&(first_peer, _)) = peers.first() else { return false };
         if self.is_call_restoring() || self.iter_listings().any(Listing::has_member_filter) {
             return true;

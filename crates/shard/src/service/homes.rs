@@ -6,6 +6,7 @@
 //! shard back to before that check, so each new primary drops the groups whose prefixes have moved.
 
 use super::Server;
+use super::row_scan::RowScan;
 use crate::outbox::ShardOutput;
 use crate::state::archive::Locator;
 use crate::state::entry::Entry;
@@ -15,7 +16,7 @@ use listcast_directory::{NameFloor, Namespace, ShardReport};
 use listcast_group::protocol::{Call, ToShard};
 use listcast_group::{GroupName, Sequence, SessionId};
 use listcast_storage::{Read, ReadId, ReadResult};
-use listcast_wire::{HomeIndex, Time, hash_name};
+use listcast_wire::{HomeIndex, Threshold, ThresholdKind, Time, hash_name};
 use rustc_hash::FxHashMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -24,6 +25,23 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The limit on the reads in flight.
 const MAX_READ_COUNT: usize = 256;
 
+/// The rows of this many former members at one address are scanned instead of looked up.
+const MIN_SCANNED_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 64, 2);
+/// The size of the result of one read of a scan, which counts as this many lookups.
+const SCAN_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 64 << 10, 1);
+const LOOKUPS_PER_SCAN: usize = 64;
+
+enum UnreadRows {
+    Single(Locator),
+    Adjacent(Box<RowScan>),
+}
+
+impl UnreadRows {
+    fn count_lookups(&self) -> usize {
+        if let Self::Single(_) = self { 1 } else { LOOKUPS_PER_SCAN }
+    }
+}
+
 /// The search for a name with the prefix of a proposed namespace.
 pub(super) struct PrefixCheck {
     namespace: Namespace,
@@ -31,8 +49,8 @@ pub(super) struct PrefixCheck {
     restored_home: Option<HomeIndex>,
     is_in_use: bool,
     /// The archived former members whose rows have yet to be read. Only those rows have the names of deleted groups.
-    unread_locators: Vec<Locator>,
-    reads: FxHashMap<ReadId, Locator>,
+    unread_rows: Vec<UnreadRows>,
+    reads: FxHashMap<ReadId, UnreadRows>,
     pub deadline: Time,
 }
 
@@ -69,7 +87,7 @@ impl Server<'_> {
                 namespace,
                 restored_home: site.and_then(|site| directory.homes().find_index(site)),
                 is_in_use: false,
-                unread_locators: self.state.archive.list_generation_locators(u64::MAX),
+                unread_rows: self.list_former_member_rows(),
                 reads: FxHashMap::default(),
                 deadline: self.context.now,
             });
@@ -78,6 +96,22 @@ impl Server<'_> {
             names.for_each(|name| check.record_name(name));
             check
         });
+    }
+
+    fn list_former_member_rows(&self) -> Vec<UnreadRows> {
+        let (mut locators, mut counts) = (self.state.archive.list_generation_locators(u64::MAX), FxHashMap::default());
+        let mut scans = Vec::new();
+        locators.retain(|&locator| {
+            let count: &mut usize = counts.entry(locator.get_row_hash()).or_default();
+            *count += 1;
+            if *count == MIN_SCANNED_COUNT.get() {
+                let region = rows::get_archive_region(locator, self.log.get_last_index());
+                scans.push(UnreadRows::Adjacent(RowScan::new(region).into()));
+            }
+            *count < MIN_SCANNED_COUNT.get()
+        });
+        locators.retain(|locator| counts[&locator.get_row_hash()] < MIN_SCANNED_COUNT.get());
+        locators.into_iter().map(UnreadRows::Single).chain(scans).collect()
     }
 
     /// Returns whether `name` may have another home than the one that it got when it arrived.
@@ -157,13 +191,22 @@ impl Server<'_> {
     /// Returns `result` unless the check has started that read.
     pub(super) fn handle_prefix_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
         let Some(check) = &mut self.service.prefix_check else { return Some(result) };
-        let Some(locator) = check.reads.remove(&id) else { return Some(result) };
-        let recipients = result.rows.iter().flat_map(|row| rows::decode_archive_row(locator, &row.value));
-        if self.state.archive.contains(locator) {
-            recipients.for_each(|(_, archived)| check.record_name(&archived.group));
-            check.unread_locators.extend((!result.is_complete).then_some(locator));
+        let Some(unread) = check.reads.remove(&id) else { return Some(result) };
+        let (is_complete, archive) = (result.is_complete, &self.state.archive);
+        let (rows, remainder) = match unread {
+            UnreadRows::Single(locator) => (result.rows, (!is_complete && archive.contains(locator)).then_some(unread)),
+            UnreadRows::Adjacent(_) if !is_complete => (Vec::new(), Some(unread)),
+            UnreadRows::Adjacent(mut scan) => {
+                scan.add_result(result);
+                let rows = Vec::from_iter(std::iter::from_fn(|| scan.pop_row()));
+                (rows, scan.get_next_read().is_some().then_some(UnreadRows::Adjacent(scan)))
+            }
+        };
+        check.unread_rows.extend(remainder);
+        for (locator, archived) in rows.iter().flat_map(rows::decode_scanned_archive_row) {
+            check.is_in_use |= check.would_move(&archived.group) && archive.contains(locator);
         }
-        if check.reads.is_empty() && result.is_complete {
+        if check.reads.is_empty() && is_complete {
             check.deadline = self.context.now;
         }
         None
@@ -174,12 +217,19 @@ impl Server<'_> {
             return;
         };
         check.deadline = self.context.now + REPORT_INTERVAL;
+        let mut lookup_count = check.reads.values().map(UnreadRows::count_lookups).sum::<usize>();
         while !check.is_in_use
-            && check.reads.len() < MAX_READ_COUNT
-            && let Some(locator) = check.unread_locators.pop()
+            && lookup_count < MAX_READ_COUNT
+            && let Some(unread) = check.unread_rows.pop()
         {
-            let id = self.environment.storage.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
-            check.reads.insert(id, locator);
+            lookup_count += unread.count_lookups();
+            let (read, max_bytes) = match &unread {
+                &UnreadRows::Single(locator) => (Read::from_key(rows::get_archive_key(locator)), 1),
+                UnreadRows::Adjacent(scan) => {
+                    (Read::Scan(scan.get_next_read().expect("the scan is unfinished").clone()), SCAN_BYTES.get())
+                }
+            };
+            check.reads.insert(self.environment.storage.start_read(read, max_bytes), unread);
         }
         if check.is_in_use || check.reads.is_empty() {
             let sequence = self.state.header.generations.get_max_retired_sequence();

@@ -1,6 +1,7 @@
 //! What an activated primary does for members: validates calls, serves fetches and notifies those that are behind.
 
 mod absent_backlog;
+mod archive_views;
 mod calls;
 mod clock;
 mod decommissions;
@@ -16,6 +17,8 @@ mod quorum;
 mod reconciler;
 mod restore_space;
 mod restores;
+mod result_limit;
+mod row_scan;
 mod scans;
 mod segments;
 mod sessions;
@@ -53,8 +56,11 @@ pub(crate) struct Service {
     calls: calls::Calls,
     pub member_queries: transients::MemberQueries,
     clock: clock::Clock,
+    /// The calls with a session that may be logged before the sessions' results are counted again.
+    result_allowance: usize,
     reviews: expiry::Reviews,
     restores: restores::Restores,
+    archive_views: archive_views::ArchiveViews,
     notices: notices::NoticeSchedule,
     decommissions: decommissions::Decommissions,
     absent_backlog: absent_backlog::AbsentBacklog,
@@ -84,6 +90,7 @@ impl Service {
             self.prefix_check.as_ref().map(|check| check.deadline),
             self.calls.paced.poll_time,
             self.restores.retry_time,
+            self.archive_views.expiry_time,
             self.key_counter.retry_time,
             self.decommissions.deadline,
             self.absent_backlog.deadline,
@@ -180,6 +187,7 @@ impl Server<'_> {
     pub fn run_timers(&mut self) {
         self.run_tick();
         self.resume_paced_sends();
+        self.limit_session_results();
         self.run_decommissions();
         self.run_absent_backlog();
         self.run_scans();
@@ -192,7 +200,9 @@ impl Server<'_> {
         self.report_namespace_usage();
         self.run_prefix_check();
         self.run_reconciler();
+        self.run_archive_views();
         self.run_restores();
+        self.run_archive_views();
     }
 
     fn start_read(&mut self, read: Read, max_bytes: usize) -> ReadId {
@@ -211,6 +221,7 @@ impl Server<'_> {
         self.handle_batch_read(id, result)
             .and_then(|result| self.handle_call_read(id, result))
             .and_then(|result| self.handle_prefix_read(id, result))
+            .and_then(|result| self.handle_view_read(id, result))
             .and_then(|result| self.handle_key_read(id, result))
             .and_then(|result| self.handle_restore_read(id, result));
     }

@@ -76,6 +76,7 @@ impl Server<'_> {
             return [entry, second_half].into_iter().for_each(|half| self.append_untimed_entry(half));
         }
         let (delay, released_groups) = (self.get_lazy_delay(), self.list_released_groups(&entry));
+        let archived_recipients = self.update_archive_views(&entry);
         let storage = &mut *self.environment.storage;
         let index = self.log.append_entry(storage, &bytes, self.context.now + delay);
         if let Entry::Call(CallEntry {
@@ -95,9 +96,15 @@ impl Server<'_> {
         {
             self.log.record_new_data();
         }
+        if let Entry::Call(CallEntry { session: Some(_), .. })
+        | Entry::DeviceSend(_, CallEntry { session: Some(_), .. }) = entry
+        {
+            self.service.result_allowance = self.service.result_allowance.saturating_sub(1);
+        }
         self.service.member_queries.record_entry(index, &entry);
         self.state.apply_entry(storage, index, entry);
         self.environment.statistics.entry_count += 1;
+        archived_recipients.into_iter().for_each(|recipients| self.record_archived_recipients(recipients, index));
         released_groups.iter().for_each(|(name, was_successor)| self.review_released_group(name, *was_successor));
     }
 

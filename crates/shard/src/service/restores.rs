@@ -35,6 +35,10 @@ pub(super) struct Restores {
     returned: LocatorSet,
     /// The former members of dropped generations. They fill the batches up.
     outdated: Vec<Locator>,
+    /// Recipients of decommissioned peers that a full disk has no room for. They stay in memory only until the next removal.
+    removed: Vec<Locator>,
+    /// Whether the batch is from `removed`, and must bring back nobody else.
+    is_removal_batch: bool,
     /// The absent clocks of the restored members whose peers have not returned. A new primary counts from a later one.
     absent_clocks: BTreeMap<PeerId, FxHashMap<GroupName, ClockMillis>>,
     pub retry_time: Option<Time>,
@@ -95,6 +99,14 @@ impl Server<'_> {
         locators.is_empty()
     }
 
+    /// Lets one batch of the recipients of `peers` exceed the overdraft. Must accompany the start of their removal.
+    pub(super) fn restore_removed_peers(&mut self, peers: impl Iterator<Item = PeerId>) {
+        if self.update_restore_allowance() == 0 {
+            let locators = peers.flat_map(|peer| self.state.archive.iter_peer_locators(peer));
+            self.service.restores.removed = locators.take(BATCH_LOCATOR_COUNT.get()).collect();
+        }
+    }
+
     pub(super) fn restore_arrivals(&mut self, update: &DirectoryUpdate) {
         if update.is_reset {
             self.service.restores.absent_clocks.clear();
@@ -130,7 +142,7 @@ impl Server<'_> {
             let stored_count = recipients.len();
             recipients.retain(|(locator, _)| self.state.archive.contains(*locator));
             // A page that would be over half obsolete is restored whole, and its members get a new one.
-            if 2 * recipients.len() >= stored_count + 2 * locators.len() {
+            if 2 * recipients.len() >= stored_count + 2 * locators.len() || self.service.restores.is_removal_batch {
                 recipients.retain(|(locator, _)| locators.contains(locator));
             }
             locators.retain(|locator| recipients.iter().all(|found| found.0 != *locator));
@@ -167,12 +179,15 @@ impl Server<'_> {
         let needs_allowance = has_work || self.service.restores.full_recipient_count.is_some();
         let max_count = if needs_allowance { self.update_restore_allowance() as usize } else { 0 };
         let is_blocked = has_work && (max_count == 0 || self.is_backlogged());
-        let retry_time = &mut self.service.restores.retry_time;
-        if is_blocked || retry_time.is_some() {
+        let Restores { retry_time, removed, is_removal_batch, .. } = &mut self.service.restores;
+        removed.retain(|&locator| self.state.archive.contains(locator));
+        *is_removal_batch = !removed.is_empty();
+        if !*is_removal_batch && (is_blocked || retry_time.is_some()) {
             retry_time.get_or_insert(self.context.now + RETRY_DELAY);
             return;
         }
-        let mut batch = Vec::new();
+        let max_count = if *is_removal_batch { 0 } else { max_count };
+        let mut batch = Vec::from_iter(removed.drain(..).map(|locator| (rows::get_archive_key(locator), locator)));
         while batch.len() < max_count.min(BATCH_LOCATOR_COUNT.get())
             && let Some(locator) = self.pop_queued_locator()
         {

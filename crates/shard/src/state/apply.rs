@@ -93,6 +93,10 @@ impl ShardState {
                 forgotten.for_each(|(peer, incarnation)| self.header.record_forgotten_caller(peer, incarnation));
                 self.dirty_keys.extend(peers.into_iter().map(RecordKey::Caller));
             }
+            Entry::ForgetSessions(peers) => {
+                let changed_peers = peers.into_iter().filter(|&peer| self.history.forget_session(peer));
+                self.dirty_keys.extend(changed_peers.map(RecordKey::Caller));
+            }
             Entry::AddSpanBoundary(..) => self.add_span_boundary(),
             Entry::RecordIdleness { group: name, peer, incarnation, idle_millis } => {
                 self.update_group((storage, index), &name, |group, header| {

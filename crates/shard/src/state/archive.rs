@@ -84,6 +84,11 @@ impl Locator {
         Self(u64::from(hash_peer(peer)) << PEER_SHIFT | MEMBER_FLAG | get_page_address(name, page_number))
     }
 
+    /// Returns a locator in the page whose key starts with `row_hash`.
+    pub(super) fn for_page(row_hash: u64) -> Self {
+        Self(MEMBER_FLAG | get_address(row_hash))
+    }
+
     /// Returns the locator of a former member.
     pub(super) fn from_hashes(group_hash: u64, peer_hash: u32) -> Self {
         Self(u64::from(peer_hash) << PEER_SHIFT | get_address(group_hash) & !GENERATION_MASK)
@@ -277,7 +282,7 @@ impl Archive {
     }
 
     /// Returns the locators of the members of `name`, or of all its recipients, and of the few groups with a similar
-    /// hash, by address. It scans the archive, at about a nanosecond per locator.
+    /// hash, in ascending order. It scans the archive, at about a nanosecond per locator.
     pub(super) fn list_group_locators(
         &self,
         name: &GroupName,
@@ -285,9 +290,9 @@ impl Archive {
         has_former_members: bool,
     ) -> Vec<Locator> {
         let (hash, locators) = (name.get_hash(), self.slots.iter().map(Slot::get_key));
-        let locators =
-            locators.filter(|next| next.matches_group(hash, page_count) && (has_former_members || next.is_member()));
-        locators.sorted_unstable_by_key(|next| next.get_address()).collect()
+        locators
+            .filter(|next| next.matches_group(hash, page_count) && (has_former_members || next.is_member()))
+            .collect()
     }
 
     /// `generation` is 0 for a member.

@@ -23,7 +23,7 @@ use std::ops::Range;
 const MAX_WINDOW_CALL_COUNT: usize = MAX_SESSION_CALL_COUNT;
 /// The results of all sessions of one peer, which take about 60 MB of its record. Past it, the sessions that have been
 /// idle longest are forgotten. Only floors that do not rise can reach it.
-const MAX_CALLER_CALL_COUNT: usize = 1 << 21;
+pub(crate) const MAX_CALLER_CALL_COUNT: usize = 1 << 21;
 /// The calls at the end of a window, which are probably in the cache.
 const NEWEST_CALL_COUNT: usize = 16;
 /// Fits a caller with one session and no pipeline.
@@ -212,6 +212,12 @@ impl StoredCaller {
         }
     }
 
+    /// Returns the number of results of each session, least recently used first. An encoded caller's few do not count.
+    pub fn list_result_counts(&self) -> Vec<usize> {
+        let Self::Decoded { caller, .. } = self else { return Vec::new() };
+        caller.sessions.iter().map(|session| session.window.calls.len()).collect()
+    }
+
     /// Returns the previous value.
     pub fn set_dirty(&mut self, value: bool) -> bool {
         let (Self::Encoded { is_dirty, .. } | Self::Decoded { is_dirty, .. }) = self;
@@ -252,6 +258,14 @@ impl Caller {
         self.forgotten_sessions.as_deref().filter(|forgotten| id <= forgotten.highest_id)
     }
 
+    fn forget_oldest_session(&mut self) {
+        let (Session { id, window, .. }, forgotten) =
+            (self.sessions.remove(0), self.forgotten_sessions.get_or_insert_default());
+        let end_counter = window.calls.last().map_or(0, |last| last.counter.saturating_add(1));
+        forgotten.highest_id = forgotten.highest_id.max(id);
+        forgotten.end_counter = forgotten.end_counter.max(end_counter).max(window.floor);
+    }
+
     fn use_session(&mut self, tag: SessionTag) -> &mut Window {
         match self.sessions.iter().rposition(|session| session.id == tag.id) {
             Some(index) => self.sessions[index..].rotate_left(1),
@@ -266,11 +280,7 @@ impl Caller {
         while self.sessions.len() > MAX_SESSION_COUNT
             || (self.sessions.len() > 1 && count_calls(&self.sessions) >= MAX_CALLER_CALL_COUNT)
         {
-            let (Session { id, window, .. }, forgotten) =
-                (self.sessions.remove(0), self.forgotten_sessions.get_or_insert_default());
-            let end_counter = window.calls.last().map_or(0, |last| last.counter.saturating_add(1));
-            forgotten.highest_id = forgotten.highest_id.max(id);
-            forgotten.end_counter = forgotten.end_counter.max(end_counter).max(window.floor);
+            self.forget_oldest_session();
         }
         let last_index = self.sessions.len() - 1;
         &mut self.sessions[last_index].window
@@ -376,10 +386,16 @@ impl CallHistory {
         idle_callers.map(|(peer, _)| *peer)
     }
 
+    /// Forgets the least recently used session of `peer`. Returns whether the caller's record has become dirty.
+    pub(super) fn forget_session(&mut self, peer: PeerId) -> bool {
+        let caller = self.callers.get_mut(&peer).filter(|caller| !caller.load_caller().sessions.is_empty());
+        caller.is_some_and(|caller| caller.update_caller(Caller::forget_oldest_session))
+    }
+
     /// Returns the caller's incarnation if it had a session.
     pub(super) fn forget_caller(&mut self, peer: PeerId) -> Option<Incarnation> {
         let caller = self.callers.remove(&peer)?.load_caller().into_owned();
-        (!caller.sessions.is_empty()).then_some(caller.incarnation)
+        (!caller.sessions.is_empty() || caller.forgotten_sessions.is_some()).then_some(caller.incarnation)
     }
 }
 

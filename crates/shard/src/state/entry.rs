@@ -122,6 +122,8 @@ pub(crate) enum Entry {
     DropGroup(GroupName),
     /// Ends the rules of protocol version 5. See [`Header::has_version_6_rules`](super::Header::has_version_6_rules).
     AdoptVersion6Rules,
+    /// Forgets the least recently used session of each element. It needs protocol version 6.
+    ForgetSessions(Vec<PeerId>),
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.

@@ -46,6 +46,7 @@ impl Entry {
             )?),
             Self::Restore(recipients) => Self::Restore(take_second_half(recipients)?),
             Self::ClearNotices(notices) => Self::ClearNotices(take_second_half(notices)?),
+            Self::ForgetSessions(peers) => Self::ForgetSessions(take_second_half(peers)?),
             _ => return None,
         })
     }

@@ -180,27 +180,28 @@ impl ShardState {
         self.archive.iter_nearby_locators(hash, peer).find(|locator| locator.matches_group(hash, page_count))
     }
 
-    /// Returns the locators of all archived recipients of `name`, if it is in memory.
+    /// Returns the locators of all archived recipients of `name` in ascending order, if it is in memory.
     pub fn list_all_archived(&self, name: &GroupName) -> Vec<Locator> {
         self.groups
             .get(name)
             .map_or_else(Vec::new, |group| self.archive.list_group_locators(name, group.get_page_count(), true))
     }
 
-    /// Returns the locators of the archived members of `name`, and of its former members that may be owed `sequence`.
-    pub fn list_archived(&self, name: &GroupName, sequence: Sequence) -> Vec<Locator> {
+    /// Returns the locators of the archived members of the live group `name`, page by page.
+    pub fn list_archived_members(&self, name: &GroupName) -> Vec<Locator> {
+        let group = self.find_live_group(name).filter(|group| group.get_archived_member_count() > 0);
+        let mut locators =
+            group.map_or_else(Vec::new, |group| self.archive.list_group_locators(name, group.get_page_count(), false));
+        locators.sort_unstable_by_key(|locator| locator.get_row_hash());
+        locators
+    }
+
+    /// Returns whether an archived recipient of `group` may have been owed `sequence`.
+    pub fn may_have_archived_recipient(&self, group: &Group, sequence: Sequence) -> bool {
         // Format version 2 archived a former member that had acknowledged everything without telling its group.
         let has_earlier_rows = Some(self.header.generations.get_first_notice_index()) < self.header.upgrade_index;
-        let may_have_earlier_row =
-            |group: &Group| has_earlier_rows && group.predates_upgrade() && sequence <= group.last_sequence;
-        match self.find_live_group(name) {
-            Some(group) if group.has_archived_former_members(sequence) || may_have_earlier_row(group) => {
-                self.archive.list_group_locators(name, group.get_page_count(), true)
-            }
-            Some(group) if group.get_archived_member_count() > 0 => {
-                self.archive.list_group_locators(name, group.get_page_count(), false)
-            }
-            _ => Vec::new(),
-        }
+        group.get_archived_member_count() > 0
+            || group.has_archived_former_members(sequence)
+            || (has_earlier_rows && group.predates_upgrade() && sequence <= group.last_sequence)
     }
 }

@@ -127,6 +127,21 @@ pub(crate) fn get_archive_key(locator: Locator) -> Vec<u8> {
     }
 }
 
+/// Returns the page of `locator`, or the rows of all former members at its address, up to `last_index`.
+pub(crate) fn get_archive_region(locator: Locator, last_index: u64) -> Region {
+    let row_kind = if locator.is_member() { kind::MEMBER_PAGE } else { kind::FORMER_MEMBER };
+    Region { keys: KeyRange::from_prefix(&create_key(locator.get_row_hash(), row_kind, &[])), indexes: 0..=last_index }
+}
+
+/// Like [`decode_archive_row`], for a row of [`get_archive_region`].
+pub(crate) fn decode_scanned_archive_row(row: &Row) -> Vec<(Locator, ArchivedRecipient)> {
+    let locator = parse_key(&row.key).and_then(|(hash, row_kind, suffix)| match row_kind {
+        kind::MEMBER_PAGE => Some(Locator::for_page(hash)),
+        _ => parse_locator(hash, suffix),
+    });
+    locator.map_or_else(Vec::new, |locator| decode_archive_row(locator, &row.value))
+}
+
 pub(super) fn encode_former_member(archived: &ArchivedRecipient) -> bytes::Bytes {
     encode_tagged(archived)
 }

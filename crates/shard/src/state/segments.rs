@@ -144,6 +144,8 @@ pub(super) type SegmentKey = (u64, SegmentIndex);
 pub(crate) struct SegmentTable {
     segments: BTreeMap<SegmentIndex, Segment>,
     indexes: BTreeMap<SegmentId, SegmentIndex>,
+    /// The segments with `needs_erasure`.
+    marked_indexes: BTreeSet<SegmentIndex>,
     /// The segments that were added or removed in this run of the process.
     pub change_count: u64,
     /// Whether rows were dropped while messages were in memory that have yet to be staged.
@@ -178,9 +180,14 @@ impl Sealing {
         self.is_dropped(&segment.region.keys.start, *segment.region.indexes.start())
     }
 
+    /// Returns the index up to which all sealed rows are dropped. A segment's index exceeds those of its rows.
+    pub fn get_dropped_index(&self) -> u64 {
+        self.dropped.as_ref().map_or(0, |dropped| dropped.sealed_index)
+    }
+
     /// Returns whether a run has ended whose rows are not all dropped.
     pub fn has_undropped_run(&self) -> bool {
-        self.sealed_index > self.dropped.as_ref().map_or(0, |dropped| dropped.sealed_index)
+        self.sealed_index > self.get_dropped_index()
     }
 
     /// Counts a saved idempotency key.
@@ -250,6 +257,11 @@ impl SegmentTable {
         self.segments.range(first..).map(|(index, segment)| (*index, segment))
     }
 
+    /// Returns the segments with `needs_erasure`, in the order in which they were added.
+    pub fn iter_marked_segments(&self) -> impl Iterator<Item = (SegmentIndex, &Segment)> + Clone {
+        self.marked_indexes.iter().map(|index| (*index, &self.segments[index]))
+    }
+
     /// Returns the segments that may have messages or idempotency keys of `name`, in the order in which they were added.
     pub fn iter_group_segments(&self, name: &GroupName) -> impl Iterator<Item = SegmentIndex> + use<'_> {
         let first_key = rows::get_key_region(name, 0..=0).keys.start;
@@ -271,6 +283,8 @@ impl SegmentTable {
         let previous = self.segments.remove(&index).inspect(|previous| _ = self.indexes.remove(&previous.id));
         self.list_bytes += segment.as_ref().map_or(0, Segment::get_list_bytes);
         self.list_bytes -= previous.as_ref().map_or(0, Segment::get_list_bytes);
+        self.marked_indexes.remove(&index);
+        self.marked_indexes.extend(segment.as_ref().filter(|segment| segment.needs_erasure).map(|_| index));
         self.indexes.extend(segment.as_ref().map(|segment| (segment.id, index)));
         self.segments.extend(segment.map(|segment| (index, segment)));
         self.change_count += 1;
@@ -281,6 +295,7 @@ impl SegmentTable {
     pub(super) fn mark_for_erasure(&mut self, shard: ShardId, key: &[u8], row_index: u64) {
         for (&index, segment) in self.segments.iter_mut().filter(|(_, next)| next.region.contains(key, row_index)) {
             segment.needs_erasure = true;
+            self.marked_indexes.insert(index);
             self.dirty_keys.insert((segment.get_record_hash(shard), index));
         }
     }
@@ -292,6 +307,8 @@ impl SegmentTable {
 
     pub fn check_invariants(&self, shard: ShardId) {
         assert_eq!(self.indexes.len(), self.segments.len(), "two segments of shard {shard} have one ID");
+        let marked = self.iter_segments().filter(|(_, segment)| segment.needs_erasure);
+        assert!(marked.map(|(index, _)| index).eq(self.marked_indexes.iter().copied()));
         assert_eq!(self.list_bytes, self.segments.values().map(Segment::get_list_bytes).sum::<u64>());
         for (index, segment) in self.iter_segments() {
             assert!(segment.overlaps_shard(shard), "segment {index} has no key of shard {shard}");

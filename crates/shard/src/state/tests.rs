@@ -263,7 +263,8 @@ fn page_is_dead_once_a_later_page_has_its_address() {
 #[test]
 fn receipts_restore_a_reader_that_was_archived_before_the_upgrade() {
     let (state, name) = create_upgraded_state(vec![Effect::Leave(PeerId([2; 16]))]);
-    assert_eq!([1, Sequence::MAX].map(|sequence| state.list_archived(&name, sequence).len()), [1, 0]);
+    let has_recipient = |sequence| state.may_have_archived_recipient(&state.groups[&name], sequence);
+    assert_eq!(([1, Sequence::MAX].map(has_recipient), state.list_all_archived(&name).len()), ([true, false], 1));
 }
 
 #[test]
@@ -346,7 +347,7 @@ if let Some(bytes) = target {
                 _ = group.get_release_clock(&state.header);
                 _ = group.iter_releasable_history(None).count() + group.iter_retained(0, Sequence::MAX).count();
                 for recipient in group.iter_recipients() {
-                    _ = (group.get_expiry_clock(recipient, &state.header), group.can_archive(recipient, &state.header));
+                    _ = (group.find_first_expiry_clock(&state.header), group.can_archive(recipient, &state.header));
                 }
             }
         }

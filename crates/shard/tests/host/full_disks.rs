@@ -4,7 +4,7 @@ use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_send};
 use crate::operations::{CALLER_ID, PERIOD, SECOND, create_absent_peer, create_ack};
 use crate::quotas::QUOTA_BYTES;
 use listcast_directory::Change;
-use listcast_group::{ErrorCode, GroupSettings, Operation};
+use listcast_group::{ErrorCode, GroupSettings, Operation, Response};
 
 const OFFLINE: u8 = OFFLINE_PEER.0[0];
 const MEMBER_COUNT: u64 = 4096;
@@ -70,9 +70,11 @@ fn full_disk_refuses_the_calls_that_would_restore_a_whole_group() {
     let mut harness = create_archived_members();
     take_free_space(&mut harness);
     let receipts = Operation::GetReceipts { sequence: 1, after: None, limit: 10, wait: Default::default() };
-    for operation in [Operation::Delete, Operation::ListMembers { after: None, limit: 10 }, receipts] {
+    for operation in [Operation::Delete, Operation::ListMembers { after: None, limit: 10 }] {
         assert_eq!(harness.call_group("chat", operation), Err(ErrorCode::StorageFull));
     }
+    let Ok(Response::Receipts(receipts)) = harness.call_group("chat", receipts) else { panic!("expected receipts") };
+    assert_eq!((receipts.owed_count, receipts.acknowledged_count), (MEMBER_COUNT as u32, 0));
     harness.call_group("chat", Operation::DescribeBacklog).unwrap();
     assert_eq!(harness.host.statistics().archived_recipients, MEMBER_COUNT);
     harness.announce_arrival(OFFLINE);
@@ -121,6 +123,26 @@ fn decommission_on_a_full_disk_removes_more_archived_memberships_than_fit_into_t
     assert_eq!(harness.host.statistics().archived_recipients, 0);
     harness.announce_arrival(CALLER);
     assert_eq!(["room", "chat-0", "chat-1999"].map(|name| harness.describe_group(name).member_count), [0; 3]);
+}
+
+#[test]
+fn decommission_on_a_full_disk_ends_although_a_returned_peer_has_taken_the_overdraft() {
+    let (mut harness, removed_peer) = (Harness::new(PERIOD), create_absent_peer(1));
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    for name in (0..2000).map(|next| format!("chat-{next}")) {
+        harness.create_group(&name, &[OFFLINE_PEER, removed_peer], GroupSettings::default());
+        harness.send_text(&name, "x");
+    }
+    harness.advance_time(2 * PERIOD);
+    take_free_space(&mut harness);
+    harness.announce_arrival(OFFLINE);
+    harness.advance_time(SECOND);
+    let old = harness.host.statistics();
+    assert!((3000..4000).contains(&old.archived_recipients), "{} are archived", old.archived_recipients);
+    harness.announce_change(Change::Decommission { peer_id: removed_peer });
+    harness.advance_time(10 * SECOND);
+    let new = harness.host.statistics();
+    assert_eq!((new.recipients, new.archived_recipients), (old.recipients, old.archived_recipients - 2000));
 }
 
 #[test]

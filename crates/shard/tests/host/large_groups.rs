@@ -2,7 +2,7 @@
 
 use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, OFFLINE_PEER, create_send};
 use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
-use listcast_group::protocol::ToMember;
+use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{CreateOptions, GroupSettings, GroupUpdate, Operation, SendOptions};
 use listcast_shard::ShardOutput;
 use listcast_wire::PeerId;
@@ -187,4 +187,40 @@ fn purge_of_former_members_with_adjacent_messages_takes_linear_time() {
     });
     let purge_time = measure_cpu_time(|| _ = harness.call_group("chat", Operation::Purge).unwrap());
     assert!(4 * purge_time < visit_time, "the visits took {visit_time:?}, and the purge {purge_time:?}");
+}
+
+#[test]
+fn summary_visits_no_span_per_member() {
+    let measure_summary = |span_count: u64| {
+        let mut harness = create_group_with_offline_members(10_000);
+        for peer in (0..span_count).map(create_absent_peer).map(Some) {
+            harness.call_group("chat", Operation::Leave { peer }).unwrap();
+            harness.send_text("chat", "x");
+        }
+        measure_cpu_time(|| _ = harness.describe_group("chat"))
+    };
+    let [small_time, large_time] = [2, 3000].map(measure_summary);
+    assert!(large_time < 3 * MAX_TIME_RATIO * small_time, "{large_time:?} with many spans, {small_time:?} without");
+}
+
+#[test]
+fn pipelined_leaves_of_archived_members_share_their_restores() {
+    const LEAVE_COUNT: u64 = 100;
+    let mut harness = create_group_with_offline_members(64 * LEAVE_COUNT);
+    harness.advance_time(2 * DAY);
+    harness.restart_intact_host();
+    let old = harness.host.statistics();
+    assert_eq!(old.archived_recipients, 64 * LEAVE_COUNT);
+    harness.disk.set_reads_deferred(true);
+    harness.outputs.clear();
+    for number in 0..LEAVE_COUNT {
+        let call = harness.create_call("chat", Operation::Leave { peer: Some(create_absent_peer(64 * number)) });
+        harness.send_message(ToShard::Call(call));
+    }
+    for _ in 0..2 {
+        harness.disk.complete_reads();
+        harness.call_host(|_, _| {});
+    }
+    harness.advance_time(Duration::from_millis(50));
+    assert_eq!(harness.take_results().iter().flatten().count() as u64, LEAVE_COUNT);
 }

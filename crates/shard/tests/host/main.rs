@@ -1,6 +1,7 @@
 //! The only replica of a shard against scripted members and controllers.
 
 mod absences;
+mod archive_views;
 mod backlogs;
 mod calls;
 mod deletions;

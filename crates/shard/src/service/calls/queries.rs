@@ -2,18 +2,16 @@
 
 use crate::service::Server;
 use crate::state::entry::Entry;
-use crate::state::group::{Group, Lifecycle, Recipient};
+use crate::state::group::{Group, Lifecycle, MAX_BACKLOG_HOLDER_COUNT, Recipient};
 use itertools::Itertools;
 use listcast_group::RefusalReason::{
-    GroupNotFound, ReceiptsDropped, SequenceBeforeFirst, SequenceNotFound, SequenceUndone, TooManyAbsentPeers,
+    GroupNotFound, ReceiptsDropped, SequenceBeforeFirst, SequenceNotFound, SequenceUndone,
 };
 use listcast_group::{
     BacklogHolder, GroupInfo, GroupName, MemberInfo, MemberPage, Receipts, Refusal, Response, Sequence,
 };
 use listcast_wire::PeerId;
 use std::cmp::Reverse;
-
-const MAX_BACKLOG_HOLDER_COUNT: usize = 16;
 
 /// Returns the first `limit` items, and whether there are more.
 pub(super) fn take_page<T>(mut items: impl Iterator<Item = T>, limit: usize) -> (Vec<T>, bool) {
@@ -29,27 +27,30 @@ impl Server<'_> {
         if self.find_existing_group(name)?.needs_trim() {
             self.append_entry(Entry::ReleaseHistory { group: name.clone(), through: 0 });
         }
-        Ok(self.summarize_group(self.find_existing_group(name)?))
+        Ok(self.summarize_group(name, self.find_existing_group(name)?))
     }
 
     pub(super) fn describe_backlog(&mut self, name: &GroupName) -> Result<Response, Refusal> {
         match self.state.groups.get(name) {
             Some(group) if group.lifecycle != Lifecycle::Live && group.get_sizes().get_stored_bytes() > 0 => {
-                Ok(self.summarize_group(group))
+                Ok(self.summarize_group(name, group))
             }
             _ => self.describe_group(name),
         }
     }
 
-    fn summarize_group(&self, group: &Group) -> Response {
+    fn summarize_group(&self, name: &GroupName, group: &Group) -> Response {
         let (sizes, settings) = (group.get_sizes(), group.get_settings());
-        let count_owed = group.create_lag_counter();
+        let counter = group.create_lag_counter();
         let is_absent = |member: &&Recipient| {
-            (member.has_gap() || count_owed(member) > 0) && member.find_live_endpoint(self.context.directory).is_none()
+            (member.has_gap() || counter.count_owed(member) > 0)
+                && member.find_live_endpoint(self.context.directory).is_none()
         };
         let absent_member_count = group.get_archived_member_count() + group.iter_members().filter(is_absent).count();
-        let holders = group.iter_recipients().map(|recipient| (count_owed(recipient), recipient));
-        let holders = (holders.filter(|(count, _)| *count > 0))
+        let holders = group.iter_recipients().map(|recipient| (counter.count_owed(recipient), recipient));
+        let view = self.service.archive_views.find_view(name).filter(|_| group.has_held_recipients());
+        let archived_holders = view.into_iter().flat_map(|view| view.iter_holders(&counter, &self.state.header));
+        let holders = (holders.chain(archived_holders).filter(|(count, _)| *count > 0))
             .k_smallest_by_key(MAX_BACKLOG_HOLDER_COUNT, |(count, recipient)| (Reverse(*count), recipient.peer))
             .map(|(count, recipient)| BacklogHolder {
                 peer_id: recipient.peer,
@@ -81,14 +82,14 @@ impl Server<'_> {
         limit: u32,
     ) -> Result<Response, Refusal> {
         let group = self.find_existing_group(name)?;
-        let count_owed = group.create_lag_counter();
+        let counter = group.create_lag_counter();
         let members = group.iter_members_after(after).filter_map(|member| {
             let first_sequence = member.get_open_interval()?.first_sequence;
             Some(MemberInfo {
                 peer_id: member.peer,
                 first_sequence,
                 cursor: member.acknowledged.sequence,
-                owed_message_count: count_owed(member),
+                owed_message_count: counter.count_owed(member),
             })
         });
         let (members, has_more) = take_page(members, limit as usize);
@@ -96,13 +97,8 @@ impl Server<'_> {
         Ok(Response::Members(Box::new(MemberPage { members, next_after })))
     }
 
-    pub(super) fn get_receipts(
-        &mut self,
-        name: &GroupName,
-        sequence: Sequence,
-        after: Option<PeerId>,
-        limit: u32,
-    ) -> Result<Response, Refusal> {
+    /// Returns the group `name` if it has the receipts of `sequence`.
+    pub(super) fn find_receipt_group(&self, name: &GroupName, sequence: Sequence) -> Result<&Group, Refusal> {
         let group = self.find_existing_group(name)?;
         if sequence <= group.get_receipt_floor() {
             return Err(Refusal { reason: SequenceBeforeFirst, value: group.get_receipt_floor() + 1 });
@@ -116,13 +112,25 @@ impl Server<'_> {
         if let Some((first, _)) = group.find_skipped_range(sequence) {
             return Err(Refusal { reason: SequenceUndone, value: first - 1 });
         }
-        if let value @ 1.. = self.state.list_archived(name, sequence).len() as u64 {
-            return Err(Refusal { reason: TooManyAbsentPeers, value });
-        }
-        let [recipient_count, pending_count] = group.count_receipts(sequence);
+        Ok(group)
+    }
+
+    pub(super) fn get_receipts(
+        &mut self,
+        name: &GroupName,
+        sequence: Sequence,
+        after: Option<PeerId>,
+        limit: u32,
+    ) -> Result<Response, Refusal> {
+        let group = self.find_receipt_group(name, sequence)?;
+        let view = self.state.may_have_archived_recipient(group, sequence).then(|| {
+            let view = self.service.archive_views.find_view(name).filter(|view| view.covers_sequence(sequence));
+            view.expect("the call has waited for a view of its sequence")
+        });
+        let [recipient_count, pending_count] = group.count_receipts(view, sequence);
         let owed_count = recipient_count + group.count_completed_memberships(sequence) as u32;
         let acknowledged_count = owed_count - pending_count;
-        let (pending, has_more) = take_page(group.iter_pending_peers(sequence, after), limit as usize);
+        let (pending, has_more) = take_page(group.iter_pending_peers(view, sequence, after), limit as usize);
         let next_after = pending.last().filter(|_| has_more).copied();
         if acknowledged_count < owed_count {
             self.solicit_reports(name, sequence);

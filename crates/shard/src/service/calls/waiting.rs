@@ -12,7 +12,7 @@ use crate::state::group::{Group, KeyOrigin};
 use crate::state::rows::{self, IndexedSend};
 use bytes::Bytes;
 use listcast_group::protocol::Call;
-use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
+use listcast_group::{GroupName, Operation, Sequence};
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, decode};
 use rustc_hash::FxHashMap;
@@ -23,8 +23,6 @@ const MAX_WAITING_BYTES: usize = 16 << 20;
 const CALL_BYTES: usize = 768;
 /// Beyond this many archived recipients, a purge leaves the former members there. That keeps a deleted group in memory.
 const MAX_PURGE_RESTORE_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 1024, 1);
-/// A summary restores up to this many archived recipients, to name those that hold the backlog.
-const MAX_SUMMARY_RESTORE_COUNT: usize = 4096;
 
 /// The calls with one key take effect in order.
 type QueueKey = (PeerId, GroupName);
@@ -49,6 +47,8 @@ pub(super) struct Prerequisites {
     row_key: Option<Bytes>,
     /// The recipients that are being restored for it.
     locators: Vec<Locator>,
+    /// Whether it has waited for a view of its group's archive.
+    has_awaited_view: bool,
     /// Whether the disk has no room for the recipients that it needs.
     pub lacks_space: bool,
     /// Its turn among the sends that wait for their group's fan-out, and the start of that wait.
@@ -73,6 +73,8 @@ pub(super) struct WaitingCalls {
     restoring_keys: BTreeSet<QueueKey>,
     /// By group, the queues whose first call waits for the removal of leased keys.
     removal_waiters: BTreeMap<GroupName, BTreeSet<PeerId>>,
+    /// By group, the queues whose first call waits for a view of the archive.
+    view_waiters: BTreeMap<GroupName, BTreeSet<PeerId>>,
     /// The queues whose first call may be able to go on.
     ready_keys: Vec<QueueKey>,
 }
@@ -123,13 +125,18 @@ impl Server<'_> {
         if let Some(row_key) = received.get_idempotency_row_key() {
             self.join_lookup(&mut received, row_key);
         }
+        if let Operation::Join { peer } | Operation::Leave { peer } = received.call.operation
+            && let Some(locator) = self.state.find_archived(&received.call.group, peer.unwrap_or(received.caller))
+        {
+            self.request_restore(locator, false);
+        }
         let waiting = &mut self.service.calls.waiting;
         waiting.byte_count += received.get_size();
         waiting.queues.entry(queue_key).or_default().push_back(received);
     }
 
-    /// Returns whether the recipients that the call concerns are in memory, or lack the space for that. Otherwise they are
-    /// being restored.
+    /// Returns whether the recipients that the call concerns are in memory or in a view, or lack the space for that.
+    /// Otherwise they are being read.
     pub(super) fn poll_recipients(&mut self, received: &mut ReceivedCall) -> bool {
         let mut locators = std::mem::take(&mut received.prerequisites.locators);
         while locators.pop_if(|locator| !self.state.archive.contains(*locator)).is_some() {}
@@ -145,7 +152,41 @@ impl Server<'_> {
         received.prerequisites.locators = locators;
         let is_ready = received.prerequisites.locators.is_empty();
         self.service.calls.waiting.restoring_keys.extend((!is_ready).then(|| received.get_queue_key()));
+        is_ready && self.poll_view(received)
+    }
+
+    /// Returns false while the call waits for a view of its group's archive.
+    fn poll_view(&mut self, ReceivedCall { caller, call, prerequisites, .. }: &mut ReceivedCall) -> bool {
+        let (state, name) = (&*self.state, &call.group);
+        let sequence = match call.operation {
+            Operation::GetReceipts { sequence, .. }
+                if self
+                    .find_receipt_group(name, sequence)
+                    .is_ok_and(|group| state.may_have_archived_recipient(group, sequence)) =>
+            {
+                Some(sequence)
+            }
+            Operation::Describe | Operation::DescribeBacklog
+                if state.groups.get(name).is_some_and(Group::has_held_recipients) =>
+            {
+                None
+            }
+            _ => return true,
+        };
+        let is_ready = self.poll_archive_view(name, sequence, prerequisites.has_awaited_view);
+        if !is_ready {
+            prerequisites.has_awaited_view = true;
+            self.service.calls.waiting.view_waiters.entry(name.clone()).or_default().insert(*caller);
+        }
         is_ready
+    }
+
+    pub(in crate::service) fn resume_view_waiters(&mut self, name: &GroupName) {
+        let waiting = &mut self.service.calls.waiting;
+        waiting
+            .ready_keys
+            .extend(waiting.view_waiters.remove(name).into_iter().flatten().map(|peer| (peer, name.clone())));
+        self.resume_ready_queues();
     }
 
     /// Returns false while the call's group has keys whose lease has ended. So no call sees a part of those removals, or
@@ -182,7 +223,7 @@ impl Server<'_> {
         if sends.iter().all(|&send| group.find_key_origin(send, &state.header) != KeyOrigin::Unknown) {
             return true;
         }
-        received.prerequisites.locators = state.list_archived(name, Sequence::MAX);
+        received.prerequisites.locators = state.list_archived_members(name);
         received.prerequisites.locators.iter().for_each(|&locator| self.request_restore(locator, true));
         self.poll_recipients(received)
     }
@@ -192,8 +233,7 @@ impl Server<'_> {
     fn list_deleted_members(&mut self, call: &Call) -> Option<Vec<Locator>> {
         let group = self.state.groups.get(&call.group).filter(|_| call.operation == Operation::Delete)?;
         let needed_count = group.get_archived_member_count() + self.service.restores.get_queued_count();
-        (needed_count as u64 <= self.update_restore_allowance())
-            .then(|| self.state.list_archived(&call.group, Sequence::MAX))
+        (needed_count as u64 <= self.update_restore_allowance()).then(|| self.state.list_archived_members(&call.group))
     }
 
     /// Returns `None` if the call needs a whole group's or peer's recipients, and those do not fit into the free space.
@@ -217,7 +257,7 @@ impl Server<'_> {
                 Some(find_archived(&[peer.unwrap_or(*caller)]))
             }
             Operation::Delete | Operation::ListMembers { .. } => {
-                have_members_space().then(|| state.list_archived(name, Sequence::MAX))
+                have_members_space().then(|| state.list_archived_members(name))
             }
             Operation::Purge => {
                 let Some(group) = state.groups.get(name) else { return Some(Vec::new()) };
@@ -231,28 +271,11 @@ impl Server<'_> {
                 if locators.len() > max_count && group.can_defer_purge(kept_through) {
                     locators.retain(|locator| locator.is_member());
                 }
+                locators.sort_unstable_by_key(|locator| locator.get_row_hash());
                 let single_locator = (locators.len() == 1).then(|| locators.clone());
                 require_space(locators).or_else(|| can_defer_all().then(Vec::new)).or(single_locator)
             }
-            &Operation::GetReceipts { sequence, .. } => {
-                let locators = have_members_space().then(|| state.list_archived(name, sequence))?;
-                if locators.len() > MAX_GROUP_MEMBERS { Some(Vec::new()) } else { require_space(locators) }
-            }
-            Operation::DescribeBacklog => {
-                let locators = have_members_space().then(|| state.list_all_archived(name));
-                Some(locators.filter(|all| all.len() <= MAX_GROUP_MEMBERS).and_then(require_space).unwrap_or_default())
-            }
-            Operation::Describe => {
-                let held_count = state.find_live_group(name).map_or(0, Group::count_held_recipients);
-                let locators = (1..=MAX_SUMMARY_RESTORE_COUNT as u64).contains(&held_count).then(|| {
-                    let mut locators = state.list_all_archived(name);
-                    let has_few = locators.len() <= MAX_SUMMARY_RESTORE_COUNT;
-                    locators.retain(|locator| has_few || locator.is_member());
-                    locators
-                });
-                let locators = locators.filter(|all| all.len() <= MAX_SUMMARY_RESTORE_COUNT).and_then(require_space);
-                Some(locators.filter(|all| !all.is_empty()).unwrap_or_else(|| find_archived(&[*caller])))
-            }
+            Operation::GetReceipts { .. } | Operation::DescribeBacklog => Some(Vec::new()),
             Operation::CountUnread(cursors) => {
                 let names = cursors.iter().filter_map(|(name, _)| self.find_own_name(name));
                 Some(names.filter_map(|name| state.find_archived(&name, *caller)).collect())

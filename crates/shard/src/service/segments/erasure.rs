@@ -11,7 +11,7 @@ use crate::state::segments::{Segment, SegmentIndex};
 impl Server<'_> {
     /// Returns the first marked segment that its rows or one of its copies can replace.
     pub(super) fn find_erased_segment(&self) -> Option<(SegmentIndex, &Segment)> {
-        let marked = self.state.segments.iter_segments().filter(|(_, segment)| segment.needs_erasure);
+        let marked = self.state.segments.iter_marked_segments();
         let failed_index = self.service.segments.drafts.failed_erasure_index;
         let (mut earlier, mut later) = (marked.clone(), marked.skip_while(|(index, _)| *index <= failed_index));
         let has_source = |(_, segment): &(_, &Segment)| match self.state.header.sealing.has_dropped_rows_of(segment) {

@@ -2,8 +2,8 @@
 //!
 //! No holder can supply its list of extents, so the primary scans the location and fingerprint rows that it has added.
 
-use super::row_scan::RowScan;
 use crate::service::Server;
+use crate::service::row_scan::RowScan;
 use crate::state::segments::SegmentIndex;
 use listcast_storage::{Read, ReadId, ReadResult};
 

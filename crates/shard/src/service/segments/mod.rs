@@ -17,7 +17,6 @@ mod placement;
 mod reads;
 mod removals;
 mod rewrites;
-mod row_scan;
 mod sealing;
 mod survey;
 mod unlisted;

@@ -6,9 +6,9 @@
 
 use super::ReadPurpose;
 use super::drafts::{Draft, Phase, Purpose};
-use super::row_scan::RowScan;
 use super::unlisted::UnlistedExtent;
 use crate::service::Server;
+use crate::service::row_scan::RowScan;
 use crate::state::extents::{self, Extent, Location, SegmentPacker};
 use crate::state::key_extents::{Bucket, SealedKey};
 use crate::state::replacements::ReplacedExtent;

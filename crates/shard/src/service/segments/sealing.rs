@@ -3,8 +3,8 @@
 //! The header has the progress of a run, so a new primary repeats at most one segment.
 
 use super::drafts::{Draft, Phase, Purpose};
-use super::row_scan::RowScan;
 use crate::service::Server;
+use crate::service::row_scan::RowScan;
 use crate::state::extents::SegmentPacker;
 use crate::state::key_extents::{self, KeySealing, SealedKey, Slot};
 use crate::state::replacements::ReplacedExtent;
@@ -169,7 +169,8 @@ impl Server<'_> {
     /// segments must have its location rows, and confirmed copies on as many hosts as a write needs.
     pub(super) fn review_drop(&mut self) {
         let (directory, sealing) = (self.context.directory, &self.state.header.sealing);
-        let mut segments = self.state.segments.iter_segments().filter(|(_, next)| !sealing.has_dropped_rows_of(next));
+        let segments = self.state.segments.iter_segments_from(sealing.get_dropped_index());
+        let mut segments = segments.filter(|(_, next)| !sealing.has_dropped_rows_of(next));
         let byte_count: u64 = segments.clone().map(|(_, segment)| u64::from(segment.id.data_bytes)).sum();
         let is_due = sealing.has_undropped_run()
             || byte_count >= directory.settings().get_seal_bytes()

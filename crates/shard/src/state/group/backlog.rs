@@ -28,6 +28,8 @@ pub(crate) struct Span {
     pub byte_count: u64,
     /// Whether these sequences were skipped after an accepted loss. They have no bytes, but are owed and expire.
     is_skipped: bool,
+    /// The number of spans before it in its backlog that it continues without a gap.
+    adjacent_count: u32,
 }
 
 /// The first and the last sequence, the clock, and the byte count, which is `u64::MAX` for skipped sequences.
@@ -42,11 +44,16 @@ impl From<Span> for StoredSpan {
 impl From<StoredSpan> for Span {
     fn from((first, last, clock, byte_count): StoredSpan) -> Self {
         let is_skipped = byte_count == u64::MAX;
-        Self { first, last, clock, byte_count: if is_skipped { 0 } else { byte_count }, is_skipped }
+        Self { first, last, clock, byte_count: if is_skipped { 0 } else { byte_count }, is_skipped, adjacent_count: 0 }
     }
 }
 
 impl Span {
+    fn follow_span(&mut self, previous: Option<&Self>) {
+        self.adjacent_count =
+            previous.filter(|span| span.last + 1 == self.first).map_or(0, |span| span.adjacent_count + 1);
+    }
+
     pub(super) fn count_messages(&self) -> u64 {
         if self.byte_count == 0 { 0 } else { self.last - self.first + 1 }
     }
@@ -84,9 +91,21 @@ impl TryFrom<SmallVec<[Span; 1]>> for Backlog {
 }
 
 impl Backlog {
-    fn from_spans(spans: SmallVec<[Span; 1]>) -> Self {
-        let byte_count = spans.iter().map(|span| span.byte_count).sum();
-        Self { byte_count, message_count: spans.iter().map(Span::count_messages).sum(), spans }
+    fn from_spans(mut spans: SmallVec<[Span; 1]>) -> Self {
+        let (mut byte_count, mut message_count, mut previous) = (0, 0, None);
+        for span in &mut spans {
+            span.follow_span(previous);
+            (byte_count, message_count) = (byte_count + span.byte_count, message_count + span.count_messages());
+            previous = Some(&*span);
+        }
+        Self { spans, byte_count, message_count }
+    }
+
+    fn push_span(&mut self, mut span: Span) {
+        span.follow_span(self.spans.last());
+        self.byte_count += span.byte_count;
+        self.message_count += span.count_messages();
+        self.spans.push(span);
     }
 
     pub(super) fn get_spans(&self) -> &[Span] {
@@ -110,10 +129,7 @@ impl Backlog {
 
     /// Appends a message that shares no span with the earlier ones, so no interpolation mixes their sizes.
     pub(super) fn push_first_message(&mut self, sequence: Sequence, byte_count: u64, clock: ClockMillis) {
-        let span = Span { first: sequence, last: sequence, clock, byte_count, is_skipped: false };
-        self.spans.push(span);
-        self.byte_count += byte_count;
-        self.message_count += span.count_messages();
+        self.push_span((sequence, sequence, clock, byte_count).into());
     }
 
     /// Appends a message. The clocks within a span differ by less than `max_span_millis`.
@@ -136,7 +152,7 @@ impl Backlog {
 
     /// Appends sequences that no message has.
     pub fn push_skipped(&mut self, (first, last): SequenceRange, clock: ClockMillis) {
-        self.spans.push(Span { first, last, clock, byte_count: 0, is_skipped: true });
+        self.push_span(Span { first, last, clock, byte_count: 0, is_skipped: true, adjacent_count: 0 });
     }
 
     /// Returns the skipped parts of a `range` that somebody is owed, in ascending order.
@@ -150,8 +166,25 @@ impl Backlog {
         get_length(range) - self.iter_skipped(range).map(get_length).sum::<u64>()
     }
 
+    /// Returns whether each sequence of adjacent spans is within one of the disjoint ascending `ranges`.
+    fn is_within_ranges(&self, ranges: &[SequenceRange]) -> bool {
+        let (mut spans, mut ranges) = (&self.spans[..], ranges.iter().rev().peekable());
+        while let Some(last_span) = spans.last() {
+            let first_index = spans.len() - 1 - last_span.adjacent_count as usize;
+            while ranges.next_if(|range| range.0 > spans[first_index].first).is_some() {}
+            if ranges.peek().is_none_or(|range| range.1 < last_span.last) {
+                return false;
+            }
+            spans = &spans[..first_index];
+        }
+        true
+    }
+
     /// Drops the messages outside the disjoint ascending `ranges`.
     pub(super) fn retain_ranges(&mut self, ranges: &[SequenceRange]) {
+        if self.spans.len() > 1 && self.is_within_ranges(ranges) {
+            return;
+        }
         *self = Self::from_spans(ranges.iter().flat_map(|&range| self.iter_parts(range)).collect());
     }
 
@@ -183,13 +216,12 @@ impl Backlog {
     }
 
     /// Returns the last sequence of a range that is not retained.
-    pub(super) fn find_last_missing(&self, (first, mut last): SequenceRange) -> Option<Sequence> {
-        for span in self.spans[..self.spans.partition_point(|span| span.first <= last)].iter().rev() {
-            if span.last < last || last < first {
-                break;
-            }
-            last = span.first - 1;
-        }
-        (first <= last).then_some(last)
+    pub(super) fn find_last_missing(&self, (first, last): SequenceRange) -> Option<Sequence> {
+        let spans = &self.spans[..self.spans.partition_point(|span| span.first <= last)];
+        let missing = match spans.last().filter(|span| last <= span.last) {
+            Some(span) => spans[spans.len() - 1 - span.adjacent_count as usize].first - 1,
+            None => last,
+        };
+        (first <= missing).then_some(missing)
     }
 }

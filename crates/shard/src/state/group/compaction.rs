@@ -2,6 +2,7 @@
 
 use super::backlog::SequenceRange;
 use super::messages::iter_complement;
+use compact_str::CompactString;
 use listcast_group::{MAX_GROUP_KEYS, Sequence};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,20 +11,25 @@ use std::ops::Bound;
 /// The usual encoded size of an element of a map, without its key string.
 const ELEMENT_BYTES: usize = 5;
 
-type StoredCompaction =
-    (BTreeMap<String, Sequence>, BTreeMap<Sequence, u32>, BTreeMap<Sequence, Option<String>>, u64, Sequence);
+type StoredCompaction = (
+    BTreeMap<CompactString, Sequence>,
+    BTreeMap<Sequence, u32>,
+    BTreeMap<Sequence, Option<CompactString>>,
+    u64,
+    Sequence,
+);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "StoredCompaction")]
 pub(crate) struct Compaction {
     /// The latest message of each key that has a value and, up to [`MAX_GROUP_KEYS`] in all, of the keys whose removal
     /// is still owed. No later message replaces one of the other removals.
-    latest: BTreeMap<String, Sequence>,
+    latest: BTreeMap<CompactString, Sequence>,
     /// The size of every message that exists, and that no span of the backlog counts.
     pub(super) sizes: BTreeMap<Sequence, u32>,
     /// Those that exist only while they are owed: removals, with their key in `latest` or else an empty one, and
     /// replaced messages.
-    transient: BTreeMap<Sequence, Option<String>>,
+    transient: BTreeMap<Sequence, Option<CompactString>>,
     pub(super) byte_count: u64,
     /// The group's last sequence at the latest leave. A message up to it may be the last value of an ended membership.
     pub(super) last_leave_sequence: Sequence,
@@ -38,8 +44,11 @@ pub(crate) struct Compaction {
     key_bytes: usize,
 }
 
-fn count_key_bytes(latest: &BTreeMap<String, Sequence>, transient: &BTreeMap<Sequence, Option<String>>) -> usize {
-    latest.keys().chain(transient.values().flatten()).map(String::len).sum()
+fn count_key_bytes(
+    latest: &BTreeMap<CompactString, Sequence>,
+    transient: &BTreeMap<Sequence, Option<CompactString>>,
+) -> usize {
+    latest.keys().chain(transient.values().flatten()).map(CompactString::len).sum()
 }
 
 impl From<StoredCompaction> for Compaction {
@@ -172,7 +181,7 @@ impl Compaction {
     }
 
     /// Removes `key`, which has been taken out of `transient`, from `latest`.
-    fn forget_removed_key(&mut self, key: String) {
+    fn forget_removed_key(&mut self, key: CompactString) {
         self.key_bytes -= key.len() * (1 + usize::from(self.latest.remove(&key).is_some()));
     }
 

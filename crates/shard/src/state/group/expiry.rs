@@ -8,6 +8,7 @@ use crate::state::Header;
 use crate::state::archive::ArchivedRecipient;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
 use crate::state::generations::NOTICE_PERIOD_COUNT;
+use listcast_group::protocol::Interval;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, encode_tagged};
 use minicbor::{Decode, Encode};
@@ -199,11 +200,9 @@ impl Group {
         self.get_extras().held_ranges.as_ref().map_or(0, RangeCounts::get_bucket_count)
     }
 
-    /// Returns an upper bound of the number of archived recipients that are owed a retained message.
-    pub fn count_held_recipients(&self) -> u64 {
-        let Extras { hold, resumed_after, archived_member_count, .. } = self.get_extras();
-        hold.as_ref()
-            .map_or(0, |hold| hold.recipient_count + resumed_after.map_or(0, |_| (*archived_member_count).into()))
+    /// Returns whether an archived recipient may be owed a retained message.
+    pub fn has_held_recipients(&self) -> bool {
+        self.get_extras().hold.is_some()
     }
 
     /// Returns whether format version 2 has started a hold of former members, which does not know what each is owed.
@@ -242,9 +241,23 @@ impl Group {
         }
     }
 
-    /// Returns the clock after which the oldest message that `recipient` is owed expires.
-    pub fn get_expiry_clock(&self, recipient: &Recipient, header: &Header) -> Option<ClockMillis> {
-        Some(self.find_idle_start_clock(recipient)? + self.get_expiry_delay(header))
+    /// Returns the clock after which the first owed message expires. The progress of most recipients shows that it is not theirs.
+    pub fn find_first_expiry_clock(&self, header: &Header) -> Option<ClockMillis> {
+        let mut first_clock = None;
+        for recipient in self.iter_recipients() {
+            if first_clock.is_none_or(|clock| recipient.progress_clock < clock) {
+                first_clock = first_clock.into_iter().chain(self.find_idle_start_clock(recipient)).min();
+            }
+        }
+        Some(first_clock? + self.get_expiry_delay(header))
+    }
+
+    /// Returns the recipients whose oldest owed message has expired.
+    pub fn iter_stalled(&self, header: &Header) -> impl Iterator<Item = &Recipient> {
+        let before = header.clock.saturating_sub(self.get_expiry_delay(header));
+        self.iter_recipients().filter(move |next| {
+            next.progress_clock < before && self.find_idle_start_clock(next).is_some_and(|clock| clock < before)
+        })
     }
 
     /// Returns the clock after which the history, the held messages or the completed memberships shrink.
@@ -271,7 +284,11 @@ impl Group {
 
     /// Returns whether `recipient` has an ended membership to forget.
     pub fn is_outdated(&self, recipient: &Recipient, header: &Header) -> bool {
-        self.is_forgotten(recipient, header) || self.count_outdated_intervals(recipient, header) > 0
+        let has_old_leave =
+            |first: &Interval| !first.is_open() && first.leave_index < header.generations.get_first_notice_index();
+        self.is_forgotten(recipient, header)
+            || (recipient.intervals.first().is_some_and(has_old_leave)
+                && self.count_outdated_intervals(recipient, header) > 0)
     }
 
     fn count_outdated_intervals(&self, recipient: &Recipient, header: &Header) -> usize {
@@ -466,6 +483,14 @@ impl Group {
         }
     }
 
+    /// Extends the gap of an archived `recipient` to the last of its messages that is no longer retained.
+    pub(super) fn expire_missing_messages(&self, recipient: &mut Recipient) {
+        let last_missing =
+            (recipient.iter_owed_ranges(0, self.last_sequence).rev()).find_map(|range| self.find_last_missing(range));
+        recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
+        recipient.extend_gap();
+    }
+
     /// Brings a recipient back, with one gap for all that is no longer retained. A trim must follow.
     pub(in crate::state) fn restore_recipient(&mut self, archived: ArchivedRecipient, header: &Header) {
         let ArchivedRecipient { mut recipient, last_sequence, purged_through, hold_id, .. } = archived;
@@ -484,10 +509,7 @@ impl Group {
                 recipient.iter_ended_ranges().for_each(|range| ranges.remove_range(range));
             }
         }
-        let last_missing =
-            (recipient.iter_owed_ranges(0, self.last_sequence).rev()).find_map(|range| self.find_last_missing(range));
-        recipient.expired_through = last_missing.unwrap_or(recipient.expired_through);
-        recipient.extend_gap();
+        self.expire_missing_messages(&mut recipient);
         if header.is_upgraded() {
             recipient.record_expiry_clock(header.clock);
         }

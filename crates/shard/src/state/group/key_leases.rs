@@ -4,6 +4,7 @@
 
 use super::{Group, StoredMessage};
 use crate::state::Header;
+use compact_str::CompactString;
 use listcast_group::Sequence;
 use listcast_group::protocol::Message;
 use listcast_wire::PeerId;
@@ -15,11 +16,11 @@ const LEASE_BYTES: usize = 20;
 
 #[derive(Clone, Default)]
 pub(super) struct KeyLeases {
-    owners: BTreeMap<String, PeerId>,
+    owners: BTreeMap<CompactString, PeerId>,
     /// The keys of `owners` that await their removal. Each removal is a log entry, because it takes a sequence.
-    ended_keys: BTreeSet<String>,
+    ended_keys: BTreeSet<CompactString>,
     /// The inverse of `owners`. This field and the next one are not stored.
-    keys_by_owner: BTreeSet<(PeerId, String)>,
+    keys_by_owner: BTreeSet<(PeerId, CompactString)>,
     key_bytes: usize,
 }
 
@@ -29,16 +30,22 @@ impl<C> Encode<C> for KeyLeases {
         encoder: &mut Encoder<W>,
         context: &mut C,
     ) -> Result<(), minicbor::encode::Error<W::Error>> {
-        (&self.owners, &self.ended_keys).encode(encoder, context)
+        encoder.array(2)?.map(self.owners.len() as u64)?;
+        for (key, owner) in &self.owners {
+            encoder.str(key)?.encode_with(owner, context)?;
+        }
+        encoder.array(self.ended_keys.len() as u64)?;
+        self.ended_keys.iter().try_for_each(|key| encoder.str(key)?.ok())
     }
 }
 
 impl<'b, C> Decode<'b, C> for KeyLeases {
     fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, minicbor::decode::Error> {
-        let (owners, mut ended_keys): (BTreeMap<String, PeerId>, BTreeSet<String>) = decoder.decode_with(context)?;
-        ended_keys.retain(|key| owners.contains_key(key));
+        let (owners, ended_keys): (BTreeMap<&str, PeerId>, Vec<&str>) = decoder.decode_with(context)?;
+        let ended_keys = ended_keys.into_iter().filter(|key| owners.contains_key(key)).map(Into::into).collect();
+        let owners = BTreeMap::from_iter(owners.into_iter().map(|(key, owner)| (CompactString::from(key), owner)));
         let keys_by_owner = owners.iter().map(|(key, &owner)| (owner, key.clone())).collect();
-        Ok(Self { key_bytes: owners.keys().map(String::len).sum(), owners, ended_keys, keys_by_owner })
+        Ok(Self { key_bytes: owners.keys().map(CompactString::len).sum(), owners, ended_keys, keys_by_owner })
     }
 }
 
@@ -64,8 +71,8 @@ impl Group {
             self.clear_key_lease(&key);
             let leases = self.extras.get_or_insert_default().key_leases.get_or_insert_default();
             leases.key_bytes += key.len();
-            leases.keys_by_owner.insert((owner, key.clone()));
-            leases.owners.insert(key, owner);
+            leases.keys_by_owner.insert((owner, key.as_str().into()));
+            leases.owners.insert(key.as_str().into(), owner);
         }
     }
 
@@ -85,8 +92,15 @@ impl Group {
     /// Must accompany the end of the membership of `owner`. A later join does not undo it.
     pub(in crate::state) fn end_key_leases(&mut self, owner: PeerId) {
         if let Some(leases) = self.extras.as_mut().and_then(|extras| extras.key_leases.as_mut()) {
-            let keys = leases.keys_by_owner.range((owner, String::new())..).take_while(|(peer, _)| *peer == owner);
-            leases.ended_keys.extend(keys.map(|(_, key)| key.clone()));
+            let keys =
+                leases.keys_by_owner.range((owner, CompactString::default())..).take_while(|(peer, _)| *peer == owner);
+            let keys = keys.map(|(_, key)| key.clone());
+            // Building a set from sorted keys takes a tenth of the time of their insertion.
+            if leases.ended_keys.is_empty() {
+                leases.ended_keys = keys.collect()
+            } else {
+                leases.ended_keys.extend(keys)
+            }
         }
     }
 
@@ -98,8 +112,8 @@ impl Group {
         saved_at_ms: Option<u64>,
         header: &Header,
     ) {
-        let leases = self.get_key_leases().filter(|leases| leases.ended_keys.contains(&key));
-        let Some(sender) = leases.map(|leases| leases.owners[&key]) else { return };
+        let leases = self.get_key_leases().filter(|leases| leases.ended_keys.contains(key.as_str()));
+        let Some(sender) = leases.map(|leases| leases.owners[key.as_str()]) else { return };
         if sequence == self.get_next_sequence(header) {
             let message = Message { sequence, sender, key: Some(key), saved_at_ms, ..Message::default() };
             self.add_message(StoredMessage { log_index, message }, header);

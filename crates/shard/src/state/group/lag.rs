@@ -1,7 +1,36 @@
 //! Counts the messages that recipients have yet to acknowledge.
 
 use super::{Group, Recipient};
+use crate::state::Header;
 use listcast_group::Sequence;
+
+/// Counts the stored messages that recipients are owed, in logarithmic time each. A replaced value is not stored.
+pub(crate) struct LagCounter<'a> {
+    group: &'a Group,
+    /// The first sequence of each range of stored messages, and the number of those before it. The last range is empty.
+    ranges: Vec<(Sequence, u64)>,
+}
+
+impl LagCounter<'_> {
+    fn count_before(&self, sequence: Sequence) -> u64 {
+        let index = self.ranges.partition_point(|&(first, _)| first < sequence);
+        let count = index.checked_sub(1).map_or(0, |index| self.ranges[index].1 + (sequence - self.ranges[index].0));
+        count.min(self.ranges[index].1)
+    }
+
+    pub fn count_owed(&self, recipient: &Recipient) -> u64 {
+        let ranges = recipient.iter_owed_ranges(0, self.group.last_sequence);
+        ranges.map(|(first, last)| self.count_before(last + 1) - self.count_before(first)).sum()
+    }
+
+    /// Returns what [`Self::count_owed`] would after the restore of `recipient`, whose row has `hold_id`.
+    pub(super) fn count_archived(&self, recipient: &Recipient, hold_id: u64, header: &Header) -> u64 {
+        let mut recipient = recipient.clone();
+        self.group.apply_deferred_purge(&mut recipient, hold_id, header);
+        self.group.expire_missing_messages(&mut recipient);
+        self.count_owed(&recipient)
+    }
+}
 
 impl Group {
     /// Returns the size of the retained messages that an archived recipient, or one that is not live, is owed.
@@ -25,18 +54,13 @@ impl Group {
         ranges.scan(0, skip_counted).flatten().map(measure_range).sum()
     }
 
-    /// Returns a function that counts the stored messages that a recipient is owed. A replaced value is not stored.
-    pub fn create_lag_counter(&self) -> impl Fn(&Recipient) -> u64 {
-        let keyed =
-            Vec::from_iter(self.get_compaction().iter().flat_map(|compaction| compaction.sizes.keys().copied()));
-        move |recipient| {
-            let count_messages = |(first, last)| {
-                let keyed_count =
-                    keyed.partition_point(|&next| next <= last) - keyed.partition_point(|&next| next < first);
-                keyed_count as u64
-                    + self.backlog.iter_parts((first, last)).map(|part| part.count_messages()).sum::<u64>()
-            };
-            recipient.iter_owed_ranges(0, self.last_sequence).map(count_messages).sum()
+    pub fn create_lag_counter(&self) -> LagCounter<'_> {
+        let (mut ranges, mut count) = (Vec::new(), 0);
+        for (first, last) in self.iter_retained(0, Sequence::MAX) {
+            ranges.push((first, count));
+            count += last - first + 1;
         }
+        ranges.push((Sequence::MAX, count));
+        LagCounter { group: self, ranges }
     }
 }

@@ -1,6 +1,7 @@
 //! One group: its membership, what each peer is owed, and which messages it retains.
 
 mod admins;
+mod archive_view;
 pub(crate) mod backlog;
 mod compaction;
 mod deletions;
@@ -26,6 +27,7 @@ mod skips;
 mod tests;
 
 pub(crate) use admins::Admins;
+pub(crate) use archive_view::{ArchiveView, MAX_BACKLOG_HOLDER_COUNT, MAX_VIEW_LENGTH};
 pub(crate) use expiry::{CLOCK_PRECISION_MILLIS, get_tick_millis};
 pub(crate) use idleness::ACK_DELAY_MILLIS;
 pub(crate) use keys::{KEY_ROW_BYTES, KeyOrigin};

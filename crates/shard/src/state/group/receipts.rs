@@ -1,6 +1,6 @@
 //! Counts the recipients of a message. A poll visits only the chunks of recipients that have changed, or that its page lists.
 
-use super::{Group, Recipient};
+use super::{ArchiveView, Group, Recipient};
 use crate::state::sorted_set::{Chunk, SortedSet};
 use itertools::Itertools;
 use listcast_group::Sequence;
@@ -52,15 +52,24 @@ fn iter_pending(set: &SortedSet<Recipient>, sequence: Sequence, after: Option<Pe
 }
 
 impl Group {
-    /// Returns the number of recipients in memory that were owed `sequence`, and how many of them have not acknowledged it.
-    pub fn count_receipts(&self, sequence: Sequence) -> [u32; 2] {
-        let chunks = self.members.get_chunks().iter().chain(self.get_extras().former_members.get_chunks());
+    fn iter_sets<'a>(&'a self, view: Option<&'a ArchiveView>) -> impl Iterator<Item = &'a SortedSet<Recipient>> {
+        [&self.members, &self.get_extras().former_members].into_iter().chain(view.map(|view| &view.recipients))
+    }
+
+    /// Returns the number of recipients in memory and in `view` that were owed `sequence`, and how many of them have not
+    /// acknowledged it.
+    pub fn count_receipts(&self, view: Option<&ArchiveView>, sequence: Sequence) -> [u32; 2] {
+        let chunks = self.iter_sets(view).flat_map(SortedSet::get_chunks);
         chunks.map(|chunk| count_chunk_receipts(chunk, sequence)).fold([0; 2], add_counts).map(i32::unsigned_abs)
     }
 
     /// Returns the peers after `after` that were owed `sequence` and have not acknowledged it, in ascending order.
-    pub fn iter_pending_peers(&self, sequence: Sequence, after: Option<PeerId>) -> impl Iterator<Item = PeerId> {
-        let former_members = &self.get_extras().former_members;
-        iter_pending(&self.members, sequence, after).merge(iter_pending(former_members, sequence, after))
+    pub fn iter_pending_peers<'a>(
+        &'a self,
+        view: Option<&'a ArchiveView>,
+        sequence: Sequence,
+        after: Option<PeerId>,
+    ) -> impl Iterator<Item = PeerId> {
+        self.iter_sets(view).map(|set| iter_pending(set, sequence, after)).kmerge()
     }
 }
