@@ -221,6 +221,9 @@ impl GroupLog {
             if let Some(last) = completions.iter().rfind(|record| record.is_undisturbed) {
                 statistics.last_undisturbed_latency.record_duration(last.latency_us);
             }
+            if let Some(last) = completions.iter().rfind(|record| record.is_undisturbed && record.is_machine_healthy) {
+                statistics.last_healthy_latency.record_duration(last.latency_us);
+            }
             if undelivered_count > 0 {
                 statistics.get_delivery_latency(class).record_infinite(undelivered_count as u64);
                 statistics.last_member_latency.record_infinite((class == SizeClass::LARGE).into());

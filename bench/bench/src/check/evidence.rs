@@ -56,6 +56,8 @@ pub struct Completion {
     pub sequence: Sequence,
     /// Whether the members' nodes have never been stopped.
     pub is_undisturbed: bool,
+    /// Whether their machine has been healthy in the message's phase.
+    pub is_machine_healthy: bool,
     pub latency_us: u64,
 }
 

@@ -233,6 +233,21 @@ fn undelivered_messages_have_infinite_latency() {
 }
 
 #[test]
+fn last_member_on_healthy_machines_omits_the_other_machines() {
+    let (mut history, mut evidence) = (History::new(), Evidence::default());
+    history.send_to(&[0, 1, 2], 1);
+    history.ledgers[0].export_evidence(&history.workload, &mut evidence, &mut Verdict::default());
+    for (is_machine_healthy, latency_us) in [(true, 1000), (false, 9_000_000), (true, 2000)] {
+        let completion = Completion { group: GROUP, sequence: 1, is_undisturbed: true, is_machine_healthy, latency_us };
+        evidence.completions.push(completion);
+    }
+    let auditor = Auditor { workload: &history.workload, has_consecutive_sequences: true, has_all_senders: true };
+    let statistics = &auditor.audit_evidence(evidence).measurements.phases[0];
+    let latencies = [&statistics.last_undisturbed_latency, &statistics.last_healthy_latency];
+    assert_eq!(latencies.map(|latency| latency.get_quantile_ms(0.99).map(f64::round)), [Some(9000.0), Some(2.0)]);
+}
+
+#[test]
 fn departed_member_may_lack_a_suffix_but_its_prefix_is_checked() {
     let mut history = History::new();
     history.send_to(&[0, 1], 1);

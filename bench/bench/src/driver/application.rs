@@ -328,8 +328,10 @@ impl Application {
         second.max_delivery_latency_us = second.max_delivery_latency_us.max(latency_us);
         second.late_count += u64::from(latency_us > self.shared.latency_limit_us);
         if delivery.class == SizeClass::LARGE {
-            let max_latency_us =
-                recorder.completions.entry((delivery.group, delivery.sequence, is_undisturbed)).or_default();
+            let max_latency_us = recorder
+                .completions
+                .entry((delivery.group, delivery.sequence, header.phase, is_undisturbed))
+                .or_default();
             *max_latency_us = latency_us.max(*max_latency_us);
         }
     }

@@ -192,8 +192,19 @@ impl Driver {
             transients.add_totals(&ledger.transients);
         }
         transients.audit_totals(&mut verdict);
-        self.workers.iter().for_each(|worker| evidence.completions.extend(worker.recorder.lock().iter_completions()));
+        let healthy_phases = self.list_healthy_phases();
+        for worker in &self.workers {
+            evidence.completions.extend(worker.recorder.lock().iter_completions(&healthy_phases));
+        }
         (evidence, verdict)
+    }
+
+    /// Returns the indexes of the phases in which this machine has had spare CPU time.
+    fn list_healthy_phases(&self) -> Vec<u8> {
+        let (phases, measurements) = (self.list_phases(), self.measurements.lock());
+        let is_healthy =
+            |phase: &&ScheduledPhase| measurements.sum_seconds([phase.get_seconds()]).machine_load.is_healthy();
+        phases.iter().filter(is_healthy).map(|phase| phase.index).collect()
     }
 
     /// Returns the measurements of the whole run so far.

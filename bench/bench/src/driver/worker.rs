@@ -12,16 +12,18 @@ use tokio::{runtime, sync::oneshot};
 #[derive(Debug, Default)]
 pub struct Recorder {
     pub measurements: Measurements,
-    /// The highest latency of each message of a large group, by group, sequence and [`Completion::is_undisturbed`].
-    pub completions: FxHashMap<(u32, Sequence, bool), u64>,
+    /// The highest latency of each message of a large group, by group, sequence, phase and [`Completion::is_undisturbed`].
+    pub completions: FxHashMap<(u32, Sequence, u8, bool), u64>,
 }
 
 impl Recorder {
-    pub fn iter_completions(&self) -> impl Iterator<Item = Completion> {
-        self.completions.iter().map(|(&(group, sequence, is_undisturbed), &latency_us)| Completion {
+    /// This machine has been healthy in `healthy_phases`.
+    pub fn iter_completions(&self, healthy_phases: &[u8]) -> impl Iterator<Item = Completion> {
+        self.completions.iter().map(|(&(group, sequence, phase, is_undisturbed), &latency_us)| Completion {
             group,
             sequence,
             is_undisturbed,
+            is_machine_healthy: healthy_phases.contains(&phase),
             latency_us,
         })
     }

@@ -54,6 +54,13 @@ impl MachineLoad {
         self.get_percent(self.stolen_ticks)
     }
 
+    /// Returns whether the machine has been neither saturated nor starved by its hypervisor.
+    pub fn is_healthy(&self) -> bool {
+        const MAX_USED_PERCENT: f64 = 90.0;
+        const MAX_STOLEN_PERCENT: f64 = 20.0;
+        self.get_used_percent() < MAX_USED_PERCENT && self.get_stolen_percent() < MAX_STOLEN_PERCENT
+    }
+
     /// Returns `tick_count` as a percentage of the time of all cores.
     pub fn get_percent(&self, tick_count: u64) -> f64 {
         100.0 * tick_count as f64 / self.total_ticks.max(1) as f64

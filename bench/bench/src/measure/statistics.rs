@@ -40,6 +40,8 @@ pub struct PhaseStatistics {
     pub last_member_latency: Histogram,
     /// The same, only at members whose node has never been stopped, and without infinite samples.
     pub last_undisturbed_latency: Histogram,
+    /// The same, only on the machines that have been healthy in this phase.
+    pub last_healthy_latency: Histogram,
     pub acknowledgment_latency: Histogram,
     /// Scheduled join or leave to its acknowledgment.
     pub membership_latency: Histogram,
@@ -83,6 +85,7 @@ impl PhaseStatistics {
         self.refusal_latency.merge(&other.refusal_latency);
         self.last_member_latency.merge(&other.last_member_latency);
         self.last_undisturbed_latency.merge(&other.last_undisturbed_latency);
+        self.last_healthy_latency.merge(&other.last_healthy_latency);
         self.acknowledgment_latency.merge(&other.acknowledgment_latency);
         self.membership_latency.merge(&other.membership_latency);
         self.catch_up_time.merge(&other.catch_up_time);

@@ -26,6 +26,8 @@ pub struct Overview {
     pub membership_change_in_join_burst: Option<Latency>,
     pub delivery_to_last_member: Option<Latency>,
     pub delivery_to_last_undisturbed_member: Option<Latency>,
+    /// The same on the machines that were under 90% used and had under 20% stolen.
+    pub delivery_to_last_healthy_member: Option<Latency>,
     /// Datagrams per delivery outside the join burst, divided by those of the last earlier phase with the same load
     /// and no faults.
     pub churn_datagram_ratio: Option<f64>,
@@ -89,6 +91,7 @@ impl Overview {
             membership_change_in_join_burst: Latency::summarize(&burst.membership_latency),
             delivery_to_last_member: Latency::summarize(&total.last_member_latency),
             delivery_to_last_undisturbed_member: Latency::summarize(&total.last_undisturbed_latency),
+            delivery_to_last_healthy_member: Latency::summarize(&total.last_healthy_latency),
             churn_datagram_ratio: (outside_resources.datagrams.zip(baseline_datagrams))
                 .map(|(cost, baseline)| cost.per_delivery / baseline.per_delivery),
             resources,
@@ -124,6 +127,7 @@ impl Overview {
             ("  without the large groups", self.delivery_to_regular_groups.map(format_quantiles)),
             ("last online member of a large group, p99", format_p99(self.delivery_to_last_member)),
             ("  of those that were never stopped", format_p99(self.delivery_to_last_undisturbed_member)),
+            ("    and are on healthy machines", format_p99(self.delivery_to_last_healthy_member)),
             (
                 "delivery p99 in; outside the join burst",
                 burst.map(|(inside, outside)| format!("{:.0}; {:.0}", inside.p99_ms.0, outside.p99_ms.0)),
