@@ -134,8 +134,9 @@ impl ShardTable {
     fn penalize_slow_primary(&mut self, draft: &mut Draft, primary: Endpoint, latency: Duration) {
         let Some(host) = draft.directory.get_peer(primary.index).map(|record| record.host) else { return };
         let shards = Vec::from_iter(self.iter_primary_assignments(primary).map(|assignment| assignment.shard));
+        let counts = (self.loads.count_hosts(), draft.directory.shard_count());
         if !self.schedule.is_waiting_for_turnover()
-            && self.slowness_reports.record_slow_primary(draft.now, (host, &shards), latency, self.loads.count_hosts())
+            && self.slowness_reports.record_slow_primary(draft.now, (host, &shards), latency, counts)
             && self.slow_primaries.start_penalty(draft.now, primary.index)
         {
             let peer_id = draft.directory.get_peer(primary.index).map(|record| record.peer_id);

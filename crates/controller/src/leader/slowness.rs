@@ -4,7 +4,7 @@
 
 use listcast_directory::{HostId, ShardId};
 use listcast_wire::Time;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -14,8 +14,12 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(45);
 const HOSTS_PER_OUTLIER: usize = 100;
 /// A handover copies nothing, so two hosts, or one and one more of this many, can lose their primary roles.
 const HOSTS_PER_SLOW_PRIMARY: usize = 8;
+/// The same for the shards. Only hosts with a primary report, so an overload of a few shards on many hosts never reaches that limit.
+const SHARDS_PER_SLOW_PRIMARY: usize = 4;
 /// If the slowness follows a shard through this many moves, its own load is the cause, and it stays while that lasts.
 const MAX_MOVE_COUNT: usize = 2;
+/// A move within this time counts whatever its latency was, because the queues of an overloaded shard grow with each move.
+const RECENT_MOVE_DURATION: Duration = Duration::from_secs(10);
 /// A primary must repeat its report within these times. If the load is the cause, the others have reported by then.
 const CONFIRMATION_DELAYS: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(2);
 
@@ -122,17 +126,18 @@ impl SlownessReports {
         now: Time,
         (host, shards): (HostId, &[ShardId]),
         latency: Duration,
-        host_count: usize,
+        (host_count, shard_count): (usize, usize),
     ) -> bool {
         let is_confirmed = self.record_late_host(now, host, latency);
         let is_own_load = shards.iter().any(|&shard| {
-            let moves = self.moved_shards.iter_similar(now, latency).filter(|(moved_shard, _)| *moved_shard == shard);
-            let origins = Vec::from_iter(moves.map(|(_, origin)| *origin).filter(|origin| *origin != Some(host)));
+            let recent_moves = self.moved_shards.0.iter().filter(|(_, (time, _))| now - *time < RECENT_MOVE_DURATION);
+            let moves = self.moved_shards.iter_similar(now, latency).chain(recent_moves.map(|(key, _)| key));
+            let moves = moves.filter(|(moved_shard, _)| *moved_shard == shard);
+            let origins = BTreeSet::from_iter(moves.map(|(_, origin)| *origin).filter(|origin| *origin != Some(host)));
             origins.len() >= MAX_MOVE_COUNT || origins.contains(&None)
         });
-        let is_outlier = is_confirmed
-            && self.primary_hosts.iter_similar(now, latency).count()
-                <= (1 + host_count / HOSTS_PER_SLOW_PRIMARY).max(2);
+        let max_count = 1 + (host_count / HOSTS_PER_SLOW_PRIMARY).min(shard_count / SHARDS_PER_SLOW_PRIMARY).max(1);
+        let is_outlier = is_confirmed && self.primary_hosts.iter_similar(now, latency).count() <= max_count;
         if is_own_load || is_outlier {
             let origin = (!is_own_load).then_some(host);
             shards.iter().for_each(|&shard| self.moved_shards.insert_report(now, (shard, origin), latency));
@@ -157,12 +162,39 @@ mod tests {
         assert_eq!(list_after(&[1, 1], 7), [0; 0]);
     }
 
+    /// Returns whether two reports of `host` about `shard`, 250 ms apart, move its role. `millis` has their start and latency.
+    fn is_moved(reports: &mut SlownessReports, (host, shard): (u32, ShardId), millis: (u64, u64)) -> bool {
+        let (start_millis, latency) = (millis.0, Duration::from_millis(millis.1));
+        let verdicts = [start_millis, start_millis + 250].map(|time_millis| {
+            reports.record_slow_primary(Time(time_millis * 1000), (HostId(host), &[shard]), latency, (100, 8))
+        });
+        verdicts[1]
+    }
+
+    #[test]
+    fn overload_of_few_shards_on_many_hosts_moves_at_most_three_roles() {
+        let mut reports = SlownessReports::default();
+        let shards = (0..3).fold(vec![ShardId::ROOT], |shards, _| {
+            shards.iter().flat_map(|shard| shard.get_children().unwrap()).collect()
+        });
+        let moves = (0..).zip(shards).filter(|&role| is_moved(&mut reports, role, (u64::from(role.0) * 300, 400)));
+        assert_eq!(moves.count(), 3);
+    }
+
+    #[test]
+    fn shard_whose_latency_grows_with_each_move_stays_after_the_second() {
+        let mut reports = SlownessReports::default();
+        let verdicts = [(0, (0, 30)), (1, (1000, 100)), (2, (6000, 700)), (2, (13_000, 1600))]
+            .map(|(host, millis)| is_moved(&mut reports, (host, ShardId::ROOT), millis));
+        assert_eq!(verdicts, [true, true, false, false]);
+    }
+
     #[test]
     fn report_is_confirmed_only_by_an_earlier_one_of_similar_latency() {
         let mut reports = SlownessReports::default();
         let verdicts = [(0, 30), (1800, 150), (2050, 160)].map(|(time_millis, latency_millis)| {
             let latency = Duration::from_millis(latency_millis);
-            reports.record_slow_primary(Time(time_millis * 1000), (HostId(1), &[ShardId::ROOT]), latency, 5)
+            reports.record_slow_primary(Time(time_millis * 1000), (HostId(1), &[ShardId::ROOT]), latency, (5, 5))
         });
         assert_eq!(verdicts, [false, false, true]);
     }
