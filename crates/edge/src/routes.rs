@@ -283,6 +283,7 @@ impl Routes {
             wait_millis: None,
             declines_multicasts: false,
             status_index: 0,
+            awaited_sequence: 0,
         };
         let fetch = Fetch {
             id: outbox.create_id(),

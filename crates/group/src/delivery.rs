@@ -66,10 +66,14 @@ pub struct Report {
     pub declines_multicasts: bool,
     /// The log index of the member's status, if that lists a deletion or a purge and protocol version 6 is active. Otherwise 0.
     pub status_index: u64,
+    /// The message that the subscriber waits for, if the group is large, the member has no long backlog in it, and protocol
+    /// version 6 is active. Otherwise 0.
+    pub awaited_sequence: Sequence,
 }
 
 implement_extended_serde!(Report {
-    group, acknowledged, received, idle_millis, is_ignored, wait_millis, [declines_multicasts + status_index]
+    group, acknowledged, received, idle_millis, is_ignored, wait_millis,
+    [declines_multicasts + status_index, awaited_sequence]
 });
 
 impl Report {

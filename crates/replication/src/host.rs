@@ -89,6 +89,16 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.state.min_batch_interval = interval;
     }
 
+    /// Records that this process has made `count` key agreements, which may be why its primaries are late.
+    pub fn record_key_agreements(&mut self, count: u64) {
+        self.state.round_trips.key_agreement_count += count;
+    }
+
+    /// Until `deadline`, the primaries of this process report any lateness as the effect of their own load.
+    pub fn set_own_load_deadline(&mut self, deadline: Time) {
+        self.state.round_trips.own_load_deadline = deadline;
+    }
+
     /// Returns the log and the state of the shard that has `hash`, if this process is its serving primary.
     pub fn open_log(&mut self, hash: u64) -> Option<(LogHandle<'_>, &mut M)> {
         let replica = self.table.find_by_hash(hash).filter(|replica| replica.is_serving())?;
@@ -386,6 +396,12 @@ impl<M: StateMachine> ReplicaHost<M> {
     pub fn iter_copies(&self) -> impl Iterator<Item = (ShardId, &M, bool)> {
         let replicas = self.table.replicas.values();
         replicas.filter_map(|replica| Some((replica.shard, &replica.copy.as_ref()?.state, replica.is_serving())))
+    }
+
+    /// Returns the state and the commit index of each copy whose serving primary this process is not.
+    pub fn iter_backups(&self) -> impl Iterator<Item = (&M, u64)> {
+        let backups = self.table.replicas.values().filter(|replica| !replica.is_serving());
+        backups.filter_map(|replica| replica.copy.as_ref()).map(|copy| (&copy.state, copy.commit_index))
     }
 
     /// Returns whether the copy of `shard` has lost records. Its state is then that of no position of the log, and is never served.

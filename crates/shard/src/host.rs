@@ -1,5 +1,6 @@
 //! The shard role's inputs and outputs: routes members' messages to services, and the rest to the replicas.
 
+use crate::member_scan::MemberScan;
 use crate::outbox::{Environment, MulticastSource, ShardOutput};
 use crate::service::{Server, Service};
 use crate::state::ShardState;
@@ -138,6 +139,7 @@ pub struct ShardHost {
     quorum_until: Time,
     quorum_check_time: Time,
     is_quorum_check_pending: bool,
+    member_scan: MemberScan,
 }
 
 fn get_first_hash(shard: ShardId) -> u64 {
@@ -158,6 +160,7 @@ impl ShardHost {
                 multicast_budget: Default::default(),
                 read_wall_clock: Continuity::default().read_wall_clock,
                 overload_time: None,
+                own_load_deadline: Time::default(),
                 check_budget: Default::default(),
                 sharing: Default::default(),
                 sealing_permit: Default::default(),
@@ -174,6 +177,7 @@ impl ShardHost {
             quorum_until: Time::default(),
             quorum_check_time: Time::default(),
             is_quorum_check_pending: false,
+            member_scan: MemberScan::default(),
         })
     }
 
@@ -187,6 +191,7 @@ impl ShardHost {
     pub fn record_key_agreements(&mut self, now: Time, count: u64) {
         let cost = KEY_AGREEMENT_COST.saturating_mul(u32::try_from(count).unwrap_or(u32::MAX));
         self.environment.multicast_budget.try_charge_cost(now, cost.min(MAX_AGREEMENT_DEBT), MAX_AGREEMENT_DEBT);
+        self.replicas.record_key_agreements(count);
     }
 
     /// See [`ReplicaHost::set_min_batch_interval`].
@@ -360,6 +365,7 @@ impl ShardHost {
         }
         self.reclaim_space(context);
         self.run_touched_services(context);
+        self.replicas.set_own_load_deadline(self.environment.own_load_deadline);
         loop {
             let storage = &mut *self.environment.storage;
             while let Some((read_id, result)) = storage.poll_read() {
@@ -372,9 +378,11 @@ impl ShardHost {
             self.handle_events(context);
             self.run_touched_services(context);
             if !self.replicas.needs_flush() && !self.environment.needs_checkpoint {
-                return;
+                break;
             }
         }
+        let members = self.member_scan.run_step(context, &self.replicas);
+        self.environment.outputs.extend((!members.is_empty()).then_some(ShardOutput::PrepareKeys(members)));
     }
 
     /// While space is scarce, folds the records of every shard that this host leads, also of one that gets no calls.

@@ -7,6 +7,7 @@ mod audit;
 mod erasure_queue;
 mod host;
 mod import;
+mod member_scan;
 mod outbox;
 mod service;
 mod state;

@@ -37,6 +37,8 @@ pub enum ShardOutput {
     Segment(listcast_holder::Output),
     /// A message to the controllers.
     ToController(ShardReport),
+    /// No message: the driver should agree the pair keys with these members of a shard that this host may take over.
+    PrepareKeys(Vec<Endpoint>),
     /// A message to many members.
     Multicast {
         /// The receivers.
@@ -95,6 +97,8 @@ pub(crate) struct Environment {
     pub read_wall_clock: std::sync::Arc<dyn Fn(Time) -> std::time::Duration + Send + Sync>,
     /// When this process last shed an input or made senders pause.
     pub overload_time: Option<Time>,
+    /// Until when the flood of a large group explains a late primary.
+    pub own_load_deadline: Time,
     pub check_budget: CheckBudget,
     pub sharing: SharingDetector,
     /// The shard that has a clone may build a segment, which it holds in memory.

@@ -129,15 +129,19 @@ impl Inbox {
         let (acknowledged, received) = (membership.acknowledged, membership.get_received());
         let (idle_duration, is_ignored) = self.find_idleness(context.now, sink, key);
         let is_status_confirmed = membership.has_removed_payloads() && context.directory.is_version_6_active();
+        let wait_start_time = self.find_wait_start(context.now, key);
+        let names_hole =
+            wait_start_time.is_some() && membership.size_class.is_large() && context.directory.is_version_6_active();
         Report {
             group: membership.name.clone(),
             acknowledged,
             received: Some(received).filter(|&received| received != acknowledged),
             idle_millis: idle_duration.map(|duration| duration.as_millis() as u64),
             is_ignored,
-            wait_millis: self.find_wait_start(context.now, key).map(get_millis),
+            wait_millis: wait_start_time.map(get_millis),
             declines_multicasts: self.declines_multicasts(key),
             status_index: if is_status_confirmed { membership.status_index } else { 0 },
+            awaited_sequence: names_hole.then(|| self.find_live_hole(key)).flatten().unwrap_or(0),
         }
     }
 

@@ -227,6 +227,43 @@ fn all_holes_of_a_group_take_one_round_trip() {
     assert!(sequences.eq((1..=50).map(|sequence| sequence.to_string())));
 }
 
+/// Returns a member of a group of `member_count` that has waited for `missing_sequences`, and has the others up to 100.
+fn create_member_with_holes(member_count: usize, missing_sequences: &[u64]) -> Harness {
+    let mut harness = create_backlogs(1, 0, usize::MAX);
+    harness.set_status(0, 100, &[Interval::open(1, 1)]);
+    for sequence in (1..=100).filter(|sequence| !missing_sequences.contains(sequence)) {
+        harness.deliver_multicast(0, sequence, member_count, BehindMask::ALL);
+    }
+    while harness.fetches.is_empty() {
+        harness.advance_time(SECOND / 1000);
+    }
+    harness
+}
+
+#[test]
+fn holes_of_a_large_group_are_fetched_in_parallel_within_a_limit_for_all_members() {
+    let request_counts = [100, 1024, 40_000]
+        .map(|member_count| create_member_with_holes(member_count, &[10, 20, 30, 40, 50, 60]).fetches.len());
+    assert_eq!(request_counts, [6, 4, 1]);
+}
+
+#[test]
+fn direct_answer_makes_the_other_holes_of_a_very_large_group_due_at_once() {
+    let mut harness = create_member_with_holes(40_000, &[10, 20, 30, 40, 50, 60]);
+    assert_eq!([(); 2].map(|()| harness.answer_fetches()), [1, 5]);
+    assert_eq!(harness.take_events().len(), 100);
+}
+
+#[test]
+fn report_names_the_awaited_message_only_in_a_large_group() {
+    let awaited_sequences = [6, 100].map(|member_count| {
+        let mut harness = create_member_with_holes(member_count, &[10, 20]);
+        harness.advance_time(SECOND);
+        harness.reports.last().unwrap().awaited_sequence
+    });
+    assert_eq!(awaited_sequences, [0, 10]);
+}
+
 #[test]
 fn late_multicast_keeps_the_fetch_of_a_backlog() {
     let mut harness = create_backlogs(1, 1000, usize::MAX);

@@ -73,6 +73,7 @@ impl PeerCore {
                 self.network.send_to_endpoint(&context, to, lane, Message::Segment(message));
             }
             ShardOutput::ToController(report) => reports.push(report),
+            ShardOutput::PrepareKeys(members) => self.network.transport.prepare_keys(context.directory, &members),
         });
         reports.into_iter().for_each(|report| self.cluster.submit_shard_report(now, report));
         Some(result)

@@ -83,6 +83,7 @@ fn peer_outside_a_group_can_neither_send_read_acknowledge_nor_change_its_members
         wait_millis: None,
         declines_multicasts: false,
         status_index: 0,
+        awaited_sequence: 0,
     };
     ask_shard(&mut harness, index, true, ToShard::Reports(vec![report.clone()]));
     let fetch = ToShard::Fetches(vec![Fetch {
@@ -118,6 +119,7 @@ fn relay_can_neither_forge_nor_alter_a_report() {
             wait_millis: None,
             declines_multicasts: false,
             status_index: 0,
+            awaited_sequence: 0,
         }])
     };
     for (author, authenticated_sequence, expected_cursor) in [(relay, 2, 1), (member, 1, 1), (member, 2, 2)] {

@@ -32,6 +32,8 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 /// by itself. Flow control keeps that delay below the second value.
 const BUSY_BYTES_PER_SECOND: f32 = 1e6;
 const MAX_OWN_LOAD_DELAY: Duration = Duration::from_millis(500);
+/// So may one that makes this many key agreements. They end by themselves, and its successor would have to repeat them.
+const BUSY_KEY_AGREEMENTS_PER_SECOND: f32 = 1000.0;
 /// With this many shards, only transfers count. The controllers then compare the primary with others that are as busy.
 const MIN_COMPARED_SHARD_COUNT: usize = 16;
 const PROBE_INTERVAL: Duration = Duration::from_millis(15);
@@ -52,6 +54,8 @@ struct Sample {
     released_bytes: u64,
     /// The bytes of the copies and backlogs that the process had sent by then.
     transferred_bytes: u64,
+    /// [`RoundTrips::key_agreement_count`] at its end.
+    key_agreement_count: u64,
 }
 
 /// The measurements of one process, which its primaries take in turn.
@@ -68,6 +72,10 @@ pub(crate) struct RoundTrips {
     samples: VecDeque<Sample>,
     /// The size of all entries that the primaries of this process have released.
     pub released_bytes: u64,
+    /// All key agreements of this process.
+    pub key_agreement_count: u64,
+    /// Until this time, the load explains any lateness.
+    pub own_load_deadline: Time,
     /// Whether one of the samples is late.
     is_suspicious: bool,
     /// When the load was last high. The samples up to then may be late because of it.
@@ -108,7 +116,11 @@ impl RoundTrips {
         let transferred_bytes = sample.transferred_bytes - recent[0].transferred_bytes;
         // A transfer fills a narrow link at any rate.
         let own_bytes = transferred_bytes + released_bytes * u64::from(shard_count < MIN_COMPARED_SHARD_COUNT);
-        if transferred_bytes > released_bytes || own_bytes as f32 > BUSY_BYTES_PER_SECOND * window.as_secs_f32() {
+        let key_agreement_count = sample.key_agreement_count - recent[0].key_agreement_count;
+        if transferred_bytes > released_bytes
+            || own_bytes as f32 > BUSY_BYTES_PER_SECOND * window.as_secs_f32()
+            || key_agreement_count as f32 > BUSY_KEY_AGREEMENTS_PER_SECOND * window.max(MIN_WINDOW).as_secs_f32()
+        {
             self.busy_time = Some(now);
         }
         let is_busy = self.busy_time >= Some(recent[0].start_time);
@@ -128,7 +140,8 @@ impl RoundTrips {
         let first_very_late = samples.iter().rev().take_while(is_very_late).last();
         let is_always_late = first_very_late.is_some_and(|first| now - first.start_time >= MIN_WINDOW);
         let is_slow = is_often_late || is_always_late;
-        let may_be_own_load = is_busy && !(is_always_late && sample.own_round_trip >= MAX_OWN_LOAD_DELAY);
+        let may_be_own_load = now < self.own_load_deadline
+            || (is_busy && !(is_always_late && sample.own_round_trip >= MAX_OWN_LOAD_DELAY));
         if is_slow && !may_be_own_load {
             self.common_lateness_deadline = now + SAMPLE_LIFETIME;
         }
@@ -190,10 +203,15 @@ impl Primary {
         let Some(sites) = round_trips.probe_sites.take_if(|_| Time(token) == start_time) else { return };
         let reference_round_trip = Duration::from_micros(microseconds.into());
         let own_round_trip = (now - start_time).saturating_sub(reference_round_trip);
-        let released_bytes = round_trips.released_bytes;
-        let transferred_bytes = environment.context.network.transferred_bytes;
-        let sample =
-            Sample { start_time, sites, own_round_trip, reference_round_trip, released_bytes, transferred_bytes };
+        let sample = Sample {
+            start_time,
+            sites,
+            own_round_trip,
+            reference_round_trip,
+            released_bytes: round_trips.released_bytes,
+            transferred_bytes: environment.context.network.transferred_bytes,
+            key_agreement_count: round_trips.key_agreement_count,
+        };
         let verdict = round_trips.add_sample(now, sample, environment.context.directory.shard_count());
         let Some((latency, may_be_own_load)) = verdict.filter(|_| now >= round_trips.report_time + REPORT_INTERVAL)
         else {
@@ -238,6 +256,7 @@ mod tests {
                     reference_round_trip,
                     released_bytes: get_released_bytes(now),
                     transferred_bytes: 0,
+                    key_agreement_count: 0,
                 };
                 now = now + PROBE_INTERVAL.max(own_round_trip + reference_round_trip);
                 (now.0 <= 2_000_000).then(|| round_trips.add_sample(now, sample, shard_count))
@@ -252,6 +271,28 @@ mod tests {
         assert!(is_found_slow([0, 0, 0], |index| (1 + get_delay(index), 1)));
         assert!(is_found_slow([0, 0, 1], |index| (1 + get_delay(index), 30)));
         assert!(is_found_slow([0, 1, 2], |_| (400, 60)));
+    }
+
+    #[test]
+    fn key_agreements_of_a_new_primary_count_as_its_own_load() {
+        let verdicts = [0, 2].map(|agreements_per_millisecond| {
+            let mut round_trips = RoundTrips::default();
+            let verdicts = (0..40).filter_map(|index| {
+                let (own_round_trip, reference_round_trip) = (Duration::from_millis(49), Duration::from_millis(1));
+                let sample = Sample {
+                    start_time: Time(index * 50_000),
+                    sites: [SiteId(0); 3],
+                    own_round_trip,
+                    reference_round_trip,
+                    released_bytes: 0,
+                    transferred_bytes: 0,
+                    key_agreement_count: index * 50 * agreements_per_millisecond,
+                };
+                round_trips.add_sample(Time((index + 1) * 50_000), sample, 100)
+            });
+            verdicts.map(|(_, may_be_own_load)| may_be_own_load).collect::<std::collections::BTreeSet<_>>()
+        });
+        assert_eq!(verdicts, [[false].into(), [true].into()]);
     }
 
     #[test]

@@ -276,5 +276,6 @@ pub fn create_report(group: GroupName, acknowledged: Position) -> Report {
         wait_millis: None,
         declines_multicasts: false,
         status_index: 0,
+        awaited_sequence: 0,
     }
 }

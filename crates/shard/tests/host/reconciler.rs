@@ -37,6 +37,7 @@ fn report_statuses(harness: &mut Harness, number: u8, is_acknowledged: bool, is_
             wait_millis: None,
             declines_multicasts: false,
             status_index: 0,
+            awaited_sequence: 0,
         }
     });
     harness.send_as_peer(number, ToShard::Reports(reports.collect()));

@@ -46,6 +46,15 @@ impl Transport {
         self.send_content(now, directory, destination, lane, Content::Encoded(start..self.staging.buffer.len()))
     }
 
+    /// Agrees the pair keys with those of `endpoints` that have none yet. It sends nothing.
+    pub fn prepare_keys(&mut self, directory: &Directory, endpoints: &[Endpoint]) {
+        for &endpoint in endpoints {
+            if self.protector.local != Some(endpoint) {
+                self.find_or_insert_admitted(Some(directory), endpoint);
+            }
+        }
+    }
+
     /// Returns whether a further congestion window of the data lane waits on a link that its path limits, and that
     /// makes progress.
     pub fn has_backlog(&self, to: Endpoint) -> bool {

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// The fetches of one group that are in flight together. It is enough for the largest window.
 const MAX_REQUEST_COUNT: usize = 64;
+/// The fetches that all members of a group together have in flight for the same holes, unless that is less than one each.
+const MAX_SHARED_REQUEST_COUNT: usize = 4096;
 /// If all members of a large group lack a message, they send 100,000 fetches a second until a multicast brings it.
 const SPREAD_PER_MEMBER: Duration = Duration::from_micros(10);
 /// Fewer messages of a large group do not fill the uplinks of its relays.
@@ -127,9 +129,9 @@ impl Inbox {
                 Need::Repeat(index)
             };
         }
-        // All members of a large group may lack the same messages, so each asks for one hole at a time.
-        let is_serial = !membership.has_status() || (is_large && fetch.bytes_per_sequence.is_none());
-        if fetch.requests.len() >= if is_serial { 1 } else { MAX_REQUEST_COUNT } {
+        let sharing_count = if fetch.may_share_holes() { membership.size_class.get_member_count() } else { 1 };
+        let max_count = (MAX_SHARED_REQUEST_COUNT / sharing_count as usize).clamp(1, MAX_REQUEST_COUNT);
+        if fetch.requests.len() >= if membership.has_status() { max_count } else { 1 } {
             return Need::Nothing;
         }
         match self.find_unrequested_range(key, fetch) {

@@ -72,7 +72,7 @@ impl Server<'_> {
         for fetch in fetches {
             // A device has no report, and no multicast to members reaches it.
             let is_collected = !process.1.is_device() && {
-                self.record_report(process, &fetch.report);
+                self.record_positions(process, &fetch.report, false);
                 self.record_reader(process, &fetch);
                 self.collect_hole(process.1, &fetch)
             };
@@ -135,7 +135,8 @@ impl Server<'_> {
         let through = fetch.through.min(status.last_sequence);
         let range = recipient.and_then(|recipient| recipient.iter_owed_ranges(fetch.after, through).next());
         // Saved messages do not yield to an excess of new ones.
-        let is_backlog = fetch.is_backlog && !self.service.credit.is_saturated(self.context.now);
+        let is_backlog =
+            fetch.is_backlog && !self.service.credit.is_saturated(self.context.now) && !self.is_fan_out_behind(name);
         let mut answer = PendingAnswer { process, id: fetch.id, is_backlog, status, other_readers: None };
         let Some(mut range) = range.filter(|_| fetch.max_bytes > 0) else {
             self.queue_answer(answer, MessageBatch::default(), None);

@@ -236,7 +236,13 @@ impl Server<'_> {
     }
 
     /// Notes a report for the group's next check, which logs the acks of all its members together.
-    pub(in crate::service) fn record_report(&mut self, (endpoint, peer): Process, report: &Report) {
+    pub(in crate::service) fn record_report(&mut self, process: Process, report: &Report) {
+        self.record_positions(process, report, true);
+    }
+
+    /// Like [`Self::record_report`]. Only a report that `is_periodic` counts for the fan-out window, because the members that
+    /// fetch are the slow ones, and send many.
+    pub(super) fn record_positions(&mut self, (endpoint, peer): Process, report: &Report, is_periodic: bool) {
         if self.is_report_undone(report) {
             return self.service.reconciler.queue_status((endpoint, peer), &report.group, false);
         }
@@ -292,7 +298,9 @@ impl Server<'_> {
         let needs_entry = report.acknowledged > reported.acknowledged || reported.stall == Stall::Denied;
         reported.acknowledged = reported.acknowledged.max(report.acknowledged);
         if let Some(large_group) = &mut watch.large_group {
-            large_group.window.record_report(self.context.now, report.received.unwrap_or(report.acknowledged).sequence);
+            if is_periodic {
+                large_group.window.record_report(self.context, report);
+            }
             large_group.cached.take_if(|cached| cached.unlisted.contains(&(endpoint, peer)));
         }
         if needs_entry && (watch.check_time.is_none() || watch.backoff.attempt_count() > 0) {

@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use listcast_workload::Workload;
 use std::time::Duration;
 
-const WARM_UP_DURATION: Duration = Duration::from_secs(4);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const SAMPLES_PER_SECOND: usize = 5;
 const PHASE_SECONDS: usize = 5;
@@ -31,6 +30,9 @@ pub struct NewPrimaryOptions {
     /// The processes run this many times slower than on an idle machine.
     #[arg(long, default_value_t = 4)]
     pub core_divisor: u32,
+    /// The duration of the traffic before the change of the primary, in which the backups agree their keys.
+    #[arg(long, default_value_t = 4)]
+    pub warm_up_seconds: u64,
     /// Kills the old primary. Otherwise it hands over.
     #[arg(long = "kill")]
     pub should_kill: bool,
@@ -50,7 +52,7 @@ pub fn run_new_primary(fleet_options: &FleetOptions, options: &NewPrimaryOptions
     experiment.selected_groups = Some(groups.collect());
     experiment.create_groups(0..fleet_options.group_count)?;
     experiment.start_traffic()?;
-    experiment.run_for(WARM_UP_DURATION)?;
+    experiment.run_for(Duration::from_secs(options.warm_up_seconds))?;
     let per_key_agreement = KEY_AGREEMENT_COST * options.core_divisor * u32::from(!options.has_free_keys);
     let cost = CpuCost { per_key_agreement, ..CpuCost::from_core_divisor(options.core_divisor) };
     // The old primary takes no CPU time, so that it is not replaced for its slowness first.
@@ -62,6 +64,9 @@ pub fn run_new_primary(fleet_options: &FleetOptions, options: &NewPrimaryOptions
 
     let mut phases = Vec::new();
     let mut previous_sample = sample_primary(&experiment);
+    let count_keys =
+        |experiment: &Experiment, peer| experiment.fleet.get_peer(peer).map_or(0, |peer| peer.count_key_agreements());
+    let key_counts = Vec::from_iter((0..fleet_options.peer_count).map(|peer| count_keys(&experiment, peer)));
     for second in 0..=PHASE_SECONDS {
         if second == 1 {
             let command = if options.should_kill { Command::Kill } else { Command::Drain };
@@ -79,6 +84,9 @@ pub fn run_new_primary(fleet_options: &FleetOptions, options: &NewPrimaryOptions
             previous_sample = sample;
         }
     }
+    let successor = experiment.find_primary(0).context("the shard of group 0 has no successor")?;
+    let key_count = count_keys(&experiment, successor) - key_counts[successor as usize];
+    report.add_figure("key agreements of the successor", key_count as f64);
     experiment.begin_phase();
     experiment.check_deliveries()?;
     for (second, phase) in phases.into_iter().enumerate() {
