@@ -85,10 +85,11 @@ impl FanOutWindow {
             self.reported.push_back((now, byte_count));
         }
         self.expired_sequence.take_if(|sequence| has_majority(*sequence));
-        let overdue_message = self.unreported.front().filter(|first| now - first.send_time > report_timeout);
-        // Missing reports prove nothing, so it takes one that lacks the message.
-        let overdue_sequence = self.expired_sequence.or(overdue_message.map(|first| first.sequence));
-        if overdue_sequence.is_some_and(|sequence| complete_sequence < sequence) {
+        // Missing reports prove nothing, so it takes one that lacks an overdue message which the median member lacks too.
+        let index = self.unreported.partition_point(|message| message.sequence <= complete_sequence);
+        if self.expired_sequence > Some(complete_sequence)
+            || self.unreported.get(index).is_some_and(|message| now - message.send_time > report_timeout)
+        {
             self.recovery_time = now + RECOVERY_DURATION;
         }
     }
