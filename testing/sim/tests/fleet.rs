@@ -192,7 +192,8 @@ fn sends_that_the_members_cannot_take_are_refused() {
 fn successor_of_a_busy_shard_has_the_keys_of_its_members() {
     let options = NewPrimaryOptions { core_divisor: 1, warm_up_seconds: 8, should_kill: false, has_free_keys: false };
     let fleet = FleetOptions { group_count: 2000, send_rate: 3000.0, peers_per_shard: 150, ..create_fleet(1100, 1) };
-    let report = run_new_primary(&fleet, &options).unwrap();
+    // With few hosts, balancing would pass the role on to a new replica.
+    let report = run_new_primary(&FleetOptions { host_count: Some(64), ..fleet }, &options).unwrap();
     assert_figure(&report, "key agreements of the successor", 0.0..=300.0);
     assert_figure(&report, "second 1: acknowledged, %", 100.0..=100.0);
 }
