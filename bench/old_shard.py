@@ -376,6 +376,8 @@ class Benchmark:
         self.run_phase("lease end", lambda: self.time_calls(self.gateway, {"op": "leave", "group": "presence-0"}))
         self.run_phase("message expiry", self.expire_messages)
         self.run_phase("session expiry", self.expire_sessions)
+        for worker in PROCESSES.active_children():
+            worker.kill()
 
 
 def main() -> None:

@@ -5,6 +5,7 @@
 //! device, a shard keeps the highest epoch as a *fence*, and refuses a lower one as `superseded`.
 
 mod filter;
+mod group_filters;
 
 use crate::headers::{MAX_HEADER_BYTES, strip_headers};
 use crate::limits::check_range;
@@ -13,6 +14,7 @@ use crate::{
 };
 use bytes::Bytes;
 pub use filter::{Filter, FilterEnd};
+pub use group_filters::GroupFilters;
 use listcast_wire::{Endpoint, PeerId, implement_extended_serde};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
@@ -109,7 +111,7 @@ impl UserToken {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SessionState {
     /// Every group in which the device may be a member. The owner leaves each that has no filter.
-    pub groups: BTreeMap<GroupName, Vec<Filter>>,
+    pub groups: GroupFilters,
     /// The will that the owner must send before anything else, and the epoch of its connection.
     pub due_will: Option<(Epoch, StoredWill)>,
     /// What the protocol of the device needs in order to resume. It is empty in a new session.

@@ -143,7 +143,7 @@ impl Session {
             false => self.will = will,
         }
         if lapse.is_expired {
-            self.state.groups.values_mut().for_each(|filters| *filters = Vec::new());
+            self.state.groups.clear_filters();
             (self.state.front_end_state, self.state.is_restored) = (Bytes::new(), false);
         }
         self.owner = Some(owner);

@@ -106,7 +106,7 @@ impl Server<'_> {
             DeviceAction::SetFilters(ref group, ref filters) => {
                 self.require_session(key, epoch)?;
                 let groups = self.state.devices.find_session(key).map(|session| &session.state.groups);
-                if let Some(groups) = groups.filter(|groups| filters.is_some() && !groups.contains_key(group)) {
+                if let Some(groups) = groups.filter(|groups| filters.is_some() && !groups.contains_group(group)) {
                     require(groups.len() < MAX_STORED_FILTER_COUNT, OutsideLimits)?;
                     self.require_admin_space(1)?;
                 }
@@ -237,7 +237,7 @@ impl Server<'_> {
         let Some(session) = record.session.as_deref().filter(|_| is_recent) else { return false };
         let Some(disconnect_clock) = session.disconnect_clock else { return true };
         let lapse = session.get_lapse(self.get_age_millis(disconnect_clock), false);
-        let has_filters = !lapse.is_expired && session.state.groups.values().any(|filters| !filters.is_empty());
+        let has_filters = !lapse.is_expired && session.state.groups.has_filters();
         (session.will.is_some() && !lapse.is_will_due)
             || (has_filters && (terms.is_clean || terms.expiry_millis < session.expiry_millis))
     }

@@ -31,10 +31,9 @@ impl ShardState {
                 devices.raise_fence(key, index, clock);
                 devices.update_session(key, |session| session.release(clock));
             }
-            DeviceEntry::SetFilters(key, group, filters) => devices.update_session(key, |session| match filters {
-                Some(filters) => _ = session.state.groups.insert(group, filters),
-                None => _ = session.state.groups.remove(&group),
-            }),
+            DeviceEntry::SetFilters(key, group, filters) => {
+                devices.update_session(key, |session| session.state.groups.set_filters(group, filters))
+            }
             DeviceEntry::ClearDueWill(key) => devices.update_session(key, |session| session.state.due_will = None),
             DeviceEntry::SetState(key, state) => devices.update_session(key, |session| {
                 (session.state.front_end_state, session.state.is_restored) = (state, false)
