@@ -40,3 +40,45 @@ All from `perf` on the start, 9b7fa520, or on the first build with the view.
 | Leaves of archived members | One restore per round trip to the disk | A pipeline's restores share a batch |
 | Checkpoints, about half of a replica's event loop under the load | A busy record was encoded twice, each positional field twice, and the result copied twice. Each key was a pointer | One copy of a busy record, one pass, no copy on the event loop, and keys inline |
 
+## Figures
+
+Measured, with **one** run each instead of three, at load averages of 100 to 290 on 32 cores. A run took 13 minutes. The two runs overlapped only in part, and the load changed from minute to minute, so only large differences mean anything. No change was measured by itself. The later build lacks the shared restores of a pipeline and the sessions' vector.
+
+| Phase | Start: p50 and p99 in ms, CPU %, MiB | Afterwards |
+|---|---|---|
+| Filling | 19, 3,803, 39, 420; in 581 s | 16, 242, 31, 415; in 442 s |
+| Without load | 2.7, 8.7, 19, 390 | 3.5, 18, 13, 369 |
+| Load | 1,318, 11,021, 57, 701; half of it skipped | 68, 1,744, 35, 480; 1% skipped |
+| Receipts and `show` | 4,366, 9,200, 61, 656; refused, and 9.3 s | 96, 517, 44, 494; 6.9 s and 0.3 s |
+| Restart | 8.9, 224, 61, 540; ready in 1.6 s | 59, 1,120, 34, 484; ready in 7.2 s |
+| Failover | 926, 9,032, 44, 680; ready in 1.9 s | 192, 4,748, 30, 484; ready in 3.8 s |
+| Purge | 37, 286, 74, 486 | 23, 272, 37, 483 |
+
+The restarts were slower afterwards, and that is not explained. With only 400,000 keys, a restart took 1.4 s before and 0.8 s afterwards.
+A build with only the first half of the changes had a worse run. A stall had its primary marked down during a handover, and sends then waited for 32 s while a snapshot was sent. The start's first run ended with a message that was not delivered within 30 s.
+
+### Memory
+
+Measured on one node that has 32 MiB when it is empty. The guide's formula had only the memberships and the callers (bug 1119).
+
+| Shape | Peak MiB, with a restart | The corrected formula |
+|---|--:|--:|
+| 300,000 groups of one | 312 | 260 |
+| 3,000,000 groups of one | 1,942 | 1,882 |
+| 400,000 leased keys | 202 | 233 |
+| 198,000 deleted messages | 111 | 137 |
+| 50,000 sessions with two filters | 155 | 182 |
+
+Inline keys took the restarted node with leased keys from 177 to 138 MiB. A session's groups were a B-tree node of about 630 bytes, and are a vector of 56 per group (calculated). Only the groups were measured at ten times the size, and none under a memory limit.
+
+### Limits
+
+`bench/test_limits.py` runs these at their values: members, admins, keys, a compact group's messages, deleted messages, past memberships, the name, the page of members, the groups of an unread count and of `flush_acks`, cursors, tokens and namespaces. All worked. The limits of connections, MQTT, devices, peers, sites and shards were not run.
+
+## What stands in the way
+
+- **A checkpoint encodes each changed group whole, on the event loop.** Under the load, a follower's loop used 1.6 to 2.5 s of 20, about half of it for that (sampled). That is an estimated 80 ms per checkpoint, and steady deletions cause three every 5 s. Caching the bytes of unchanged chunks would not help: 500 random keys between two checkpoints touch about half of 800 chunks. It needs records of changes, or a snapshot that another thread encodes.
+- A snapshot for a new replica has the same records, and 300,000 records of devices.
+- A review, a check of the reconciler, a summary and a purge still visit all of a group's recipients in memory in one step.
+- A deletion visits every segment's region, and a generation's end and the start of a view visit every locator.
+- A call waits behind its peer's earlier read of the same group, so an admin that asks for old receipts delays its own joins by the scan.
