@@ -53,6 +53,8 @@ Measured, with **one** run each instead of three, at load averages of 100 to 290
 | Restart | 8.9, 224, 61, 540; ready in 1.6 s | 59, 1,120, 34, 484; ready in 7.2 s |
 | Failover | 926, 9,032, 44, 680; ready in 1.9 s | 192, 4,748, 30, 484; ready in 3.8 s |
 | Purge | 37, 286, 74, 486 | 23, 272, 37, 483 |
+| Drain | 39, 747, 61, 567; in 71 s | 25, 578, 38, 533; in 27 s |
+| End of the leases | 24, 546, 76, 518 | 55, 497, 51, 487 |
 
 The restarts were slower afterwards, and that is not explained. With only 400,000 keys, a restart took 1.4 s before and 0.8 s afterwards.
 A build with only the first half of the changes had a worse run. A stall had its primary marked down during a handover, and sends then waited for 32 s while a snapshot was sent. The start's first run ended with a message that was not delivered within 30 s.
