@@ -63,7 +63,7 @@ The p99 is 16 times its limit and the p50 seven times, so the aim of twice the l
 | The tail: a saturated host delays its own senders and members | The last 2% above. The busiest of them had no primary | Nothing in the protocol, since a member cannot move. Only less CPU time per delivery gives such a host slack |
 | That CPU time is mostly per datagram and per wake-up | Sending has 49 of the 69 busy points. A send takes 16 datagrams, of which 11 are its deliveries | Several peers in one process, or one datagram per host instead of per member. [Neither is built](fleet-cpu.md#what-stands-in-the-way) |
 | A busy shard's successor is overloaded at once | Three primaries had over 80% of the logged refusals | Agreeing keys before the handover, or splitting busy shards. ffb42c33, after this run, removes only the key agreements for multicasts |
-| The median | 82 ms, of which the network has about 11. Each wake-up adds about 1. It is 36 ms at half load | A busy primary keeps its batches up to 20 ms apart. **The rest is not attributed**: that needs timestamps in each stage |
+| The median | 82 ms, of which the network has about 11. Each wake-up adds about 1. It is 36 ms at half load | A busy primary keeps its batches up to 20 ms apart. The rest was not attributed then: see [the stages of a send](send-stages.md) |
 | The start | The machines were 71% idle, and waited for one leader | Admitting a host's nodes in one request. Removing repeated requests cut the start only from 170 to 156 s. The simulator, without CPU time and directory transfers, had predicted 55 |
 | Overload | Offered 750,000 sends/s, 700,000 were acknowledged. Offered a million, 626,000, with the median machine at 93% | Key agreements rose from 0.8 to 4.5 per send, probably as late primaries left the multicasts to the senders. The earlier run kept 696,000, without a backlog |
 

@@ -15,13 +15,12 @@ const IDLE_DELAY: Duration = Duration::from_micros(130);
 const DELAY_MULTIPLE: u32 = 160;
 /// A send waits for three intervals: at the sender for the request and for the reply, and at the receiver.
 const MAX_INTERVAL: Duration = Duration::from_millis(10);
-/// Other peers' sends wait for a replica twice, so it uses this fraction of the interval.
-const PRIMARY_DIVISOR: u32 = 4;
-const BACKUP_DIVISOR: u32 = 8;
+/// Other peers' sends wait for a replica twice, so it uses this fraction of the interval, or a primary of the batch interval.
+const REPLICA_DIVISOR: u32 = 8;
 /// A pause that collects nothing adds a wake-up, so an interval must be expected to collect this many inputs.
 const MIN_INPUT_COUNT: u32 = 2;
 /// The batch interval is the geometric mean of this time and the lasting run-queue delay, up to twice [`MAX_INTERVAL`].
-const BATCH_DELAY_SCALE: Duration = Duration::from_secs(1);
+const BATCH_DELAY_SCALE: Duration = Duration::from_secs(2);
 /// The lasting delay is a mean over about this many samples.
 const LASTING_SAMPLE_COUNT: u32 = 32;
 /// A primary's batch waits for at most this many inputs. A larger one saves no measurable CPU: see `journal/dense-cluster.md`.
@@ -124,16 +123,16 @@ impl LoadEstimate {
         let interval =
             Duration::from_nanos((self.lasting_delay.as_nanos() * BATCH_DELAY_SCALE.as_nanos()).isqrt() as u64);
         let interval = interval.min(2 * MAX_INTERVAL).min(self.input_spacing * MAX_BATCH_INPUT_COUNT);
-        if interval >= self.input_spacing * MIN_INPUT_COUNT { interval } else { Duration::ZERO }
+        // The delay between rarer inputs is not measured.
+        if interval.min(MAX_INTERVAL) >= self.input_spacing * MIN_INPUT_COUNT { interval } else { Duration::ZERO }
     }
 
     fn get_interval(&self, activity: ShardActivity) -> Duration {
-        let divisor = match activity {
-            ShardActivity::Idle => 1,
-            ShardActivity::Backup => BACKUP_DIVISOR,
-            ShardActivity::Primary => PRIMARY_DIVISOR,
+        let interval = match activity {
+            ShardActivity::Idle => self.get_full_interval(),
+            ShardActivity::Backup => self.get_full_interval() / REPLICA_DIVISOR,
+            ShardActivity::Primary => self.get_batch_interval() / REPLICA_DIVISOR,
         };
-        let interval = self.get_full_interval() / divisor;
         if interval >= self.input_spacing * MIN_INPUT_COUNT { interval } else { Duration::ZERO }
     }
 }
@@ -153,7 +152,7 @@ mod tests {
         let mut load = LoadEstimate::default();
         add_samples(&mut load, 50, 2000, 100);
         assert_eq!(load.get_interval(ShardActivity::Idle), MAX_INTERVAL);
-        assert_eq!(load.get_interval(ShardActivity::Backup), MAX_INTERVAL / BACKUP_DIVISOR);
+        assert_eq!(load.get_interval(ShardActivity::Backup), MAX_INTERVAL / REPLICA_DIVISOR);
         add_samples(&mut load, 1, 2000, 20_000);
         assert_eq!(load.get_interval(ShardActivity::Idle), Duration::ZERO);
         add_samples(&mut load, 50, 50, 100);
@@ -167,6 +166,14 @@ mod tests {
         assert_eq!(load.get_batch_interval(), 2 * MAX_INTERVAL);
         add_samples(&mut load, 1, 2000, 100);
         assert_eq!(load.get_batch_interval(), Duration::from_micros(6400));
+        assert_eq!(load.get_interval(ShardActivity::Primary), Duration::from_micros(800));
+    }
+
+    #[test]
+    fn delay_that_is_no_longer_measured_causes_no_batch_interval() {
+        let mut load = LoadEstimate::default();
+        add_samples(&mut load, 50, 2000, 8000);
+        assert_eq!(load.get_batch_interval(), Duration::ZERO);
     }
 
     #[test]
@@ -177,12 +184,12 @@ mod tests {
                 add_samples(&mut load, 8, delay_micros, 1000);
                 let interval_millis = load.get_batch_interval().as_millis();
                 assert!(
-                    round < 10 || (5..8).contains(&interval_millis),
+                    round < 10 || (7..12).contains(&interval_millis),
                     "{interval_millis} ms after {delay_micros} us"
                 );
             }
         }
-        add_samples(&mut load, 100, 30, 1000);
+        add_samples(&mut load, 150, 30, 1000);
         assert_eq!(load.get_batch_interval(), Duration::ZERO);
     }
 
