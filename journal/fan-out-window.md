@@ -1,5 +1,7 @@
 # A window for the fan-out of a large group
 
+[A later change](large-group-overload.md) replaced the samples and the minimum below.
+
 ## Problem
 
 A sender saw only its own links. Nothing slowed it when the queue was behind a relay, in the members' sockets, or at a primary that multicast for it.
