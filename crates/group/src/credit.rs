@@ -13,6 +13,8 @@ use std::time::Duration;
 pub const CALL_OVERHEAD_BYTES: usize = 256;
 const INITIAL_WINDOW_BYTES: f32 = Credit::INITIAL.window_bytes as f32;
 const MAX_WINDOW_BYTES: f32 = (1 << 20) as f32;
+/// From this window on, the senders are few, and their pipelines just wait. The credit then reports no overload.
+const MAX_OVERLOAD_WINDOW_BYTES: f32 = INITIAL_WINDOW_BYTES / 4.0;
 /// A window under [`CALL_OVERHEAD_BYTES`] is one call and then a pause.
 const MIN_WINDOW_BYTES: f32 = CALL_OVERHEAD_BYTES as f32 / 8.0;
 /// A standing queue of this length is overload, and takes the window under the initial one.
@@ -139,6 +141,10 @@ impl CreditController {
         let min_bytes = if self.is_overloaded() || is_queue_standing { MIN_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
         // A pause delays the effect of a change, unless the queue is so short that any growth is safe.
         let loop_delay = if is_queue_short { target } else { target.max(latency) + 2 * self.get_window_pause() };
+        // Without a pause, senders that fill their window react within one latency. So an empty queue is refilled at that pace.
+        let is_refilling = latency < self.idle_latency + SATURATION_DELAY
+            && (CALL_OVERHEAD_BYTES as f32..MAX_OVERLOAD_WINDOW_BYTES).contains(&self.window_bytes);
+        let loop_delay = if is_refilling { latency.max(SATURATION_DELAY) } else { loop_delay };
         let exponent = elapsed.div_duration_f32(2 * loop_delay);
         self.window_bytes *= target.div_duration_f32(latency).clamp(0.25, 4.0).powf(exponent);
         if is_queue_standing && now - self.usage_sample_time >= OVERLOAD_DELAY {
@@ -173,8 +179,7 @@ impl CreditController {
 
     /// Returns the credit for the next reply.
     pub fn get_credit(&self) -> Credit {
-        // Above this window, the senders are few, and their pipelines just wait.
-        let overload_pause_millis = (self.window_bytes < INITIAL_WINDOW_BYTES / 4.0).then(|| {
+        let overload_pause_millis = (self.window_bytes < MAX_OVERLOAD_WINDOW_BYTES).then(|| {
             let queueing_delay = self.latest_latency.saturating_sub(self.idle_latency);
             // The second term lets the excess of the queue drain, also if its senders have one call each.
             let pause = self.get_window_pause() + 2 * queueing_delay.saturating_sub(2 * OVERLOAD_DELAY);

@@ -70,6 +70,8 @@ impl Sender {
 /// One shard that commits its queue, repeated calls included, at a fixed rate.
 struct Model {
     sender_count: usize,
+    /// Every second call is from one of this many senders.
+    busy_sender_count: usize,
     /// The numbers of the calls' groups follow a Zipf distribution up to this count.
     group_count: usize,
     calls_per_second: u64,
@@ -86,6 +88,7 @@ struct Model {
 
 const MODEL: Model = Model {
     sender_count: 1,
+    busy_sender_count: usize::MAX,
     group_count: 1,
     calls_per_second: 1000,
     round_trip_ms: 2,
@@ -128,7 +131,9 @@ impl Model {
             }
             for _ in 0..count_calls(time_ms, submitted_count - results.len()) {
                 submitted_count += 1;
-                let index = create_send(submitted_count, 0).group.get_hash() as usize % self.sender_count;
+                let max_count = if submitted_count % 2 == 0 { self.busy_sender_count } else { usize::MAX };
+                let index =
+                    create_send(submitted_count, 0).group.get_hash() as usize % self.sender_count.min(max_count);
                 let group_number =
                     (self.group_count as f64).powf((submitted_count as f64 * 0.618_034).fract()) as usize;
                 let request = Request { timeout: self.timeout, ..create_send(group_number, 8) };
@@ -218,6 +223,17 @@ fn usual_load_is_not_refused_while_its_primary_is_slow_for_three_seconds() {
         let results = model.run_load(|time_ms, _| usize::from(time_ms < 25_000));
         assert_eq!(results.count_calls(0..25_000, None), 25_000, "{sender_count} senders");
         assert!(results.get_max_latency(22_000..25_000) < 100, "{} ms", results.get_max_latency(22_000..25_000));
+    }
+}
+
+#[test]
+fn busy_senders_are_not_refused_once_a_slow_primary_has_recovered() {
+    for sender_count in [100, 300] {
+        let (busy_sender_count, calls_per_second, slow_ms) = (3, 6000, 10_000..17_500);
+        let model = Model { sender_count, busy_sender_count, calls_per_second, round_trip_ms: 60, slow_ms, ..MODEL };
+        let results = model.run_load(|time_ms, _| usize::from(time_ms < 20_000));
+        assert!(results.count_calls(10_000..17_500, Some(Outcome::Refused)) > 0);
+        assert_eq!(results.count_calls(18_000..20_000, None), 2000, "{sender_count} senders");
     }
 }
 
