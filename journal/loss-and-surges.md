@@ -24,7 +24,7 @@ listcast-sim fleet disturbance --peers 1200 --hosts 48 --groups 8000 --rate 6000
 | With the first fix | 137 | 1,097; 2,548 | 0.09 |
 | With both | 37 | 792; 1,865 | 0.07 |
 
-A wait of 2 s is what makes a small backlog an overload, so the first rule is the likely cause of the refusals. That is from reading, and no run confirms it.
+A wait of 2 s makes a small backlog an overload, so the first rule could refuse sends. That is from reading, and no run confirms it.
 
 ## The credit after an overload
 
@@ -42,20 +42,28 @@ The simulator's saturated primaries show no clear gain from it: 57 and 71% were 
 
 ## Which multicasts a late primary leaves to the senders
 
-A primary whose commits were 50 ms late left [all multicasts](multicast-source.md#large-clusters) to the senders. Those of a rarely used group lack its members' keys, so the overload raised its own cost.
-It now leaves them the groups with another recent message first. The others follow once its credit has fallen, and have a reserve in its budget.
+A primary whose commits are 50 ms late leaves [all multicasts](multicast-source.md#large-clusters) to the senders. Those of a rarely used group lack its members' keys, so the overload raises its own cost.
+Commit 521a709d left them the groups with another recent message first. The others followed once the credit had fallen, and had a reserve in the budget. **It was undone.**
 
 | Simulated at twice the load for 6 s | Variant | Acknowledged during; in the next 3 s; in the 3 s after those, % | p50, ms | Key agreements per send |
 |---|---|---|--:|--:|
 | Busy hosts: `--rate 3000 --core-divisor 18 --peers-per-shard 25` | Before | 92.6; 97.8; 100 | 293 | 3.7 |
-| | Now | 95.0; 96.0; 100 | 114 | 1.8 |
+| | 521a709d | 95.0; 96.0; 100 | 114 | 1.8 |
 | Saturated primaries: `--rate 6000 --core-divisor 11`, two seeds | Before | 71 and 65; 75 and 52; 92 and 85 | 2,384 and 3,235 | 2.8 and 2.7 |
-| | Now | 65 and 56; 55 and 65; 88 and 84 | 2,960 and 2,971 | 2.7 and 2.6 |
+| | 521a709d | 65 and 56; 55 and 65; 88 and 84 | 2,960 and 2,971 | 2.7 and 2.6 |
 
 Both rows of the first case had an earlier form of the faster credit. Before the surge, its p99 fell from 446 to 54 ms. **It is a trade-off:** a primary that lacks CPU time itself acknowledges less during the overload.
-It is kept because a primary of the tenth takes under a third of a core, on hosts that are 88% busy. No fleet run has compared the two.
+The guess was that the fleet is the first case, because its primaries take under a third of a core. Two tenths on the same slow machines, without LTO, showed both (measured, one run each):
 
-A reserve of 500 ms, which a primary's own key agreements cannot exhaust, gave 67 and 60% in the second case, and twice the shedding. It was not kept.
+| Build | Acknowledged under 1% loss, % | At twice the load, % | Key agreements per send there |
+|---|--:|--:|--:|
+| 9b7fa520 | 99.4 | 51 | 4.9 |
+| 320a583b, with that commit, the two fixes for loss and many other changes | 96.7 | 57 | 3.2 |
+
+In both, the logged refusals were nearly all pauses of primaries whose commits took over a second. So on those machines the loss overloads the busiest primaries, and the sender's rules above are not the cause.
+The other changes may have caused the difference, but this one keeps work on such a primary. Handing over the rare groups at a delay between 50 ms and an overload was not tried.
+
+A reserve of 500 ms, which a primary's own key agreements cannot exhaust, gave 67 and 60% in the second case, and twice the shedding.
 
 ## What stands in the way
 

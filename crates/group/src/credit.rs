@@ -168,8 +168,7 @@ impl CreditController {
             && self.latest_latency.saturating_sub(self.idle_latency) >= SATURATION_DELAY
     }
 
-    /// Returns whether a standing queue has taken the window under the initial one.
-    pub fn is_overloaded(&self) -> bool {
+    fn is_overloaded(&self) -> bool {
         self.window_bytes < INITIAL_WINDOW_BYTES
     }
 

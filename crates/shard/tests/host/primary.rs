@@ -98,30 +98,6 @@ fn primary_of_a_large_cluster_is_the_source_until_its_budget_is_exhausted() {
 }
 
 #[test]
-fn late_primary_still_multicasts_to_a_group_without_another_recent_message() {
-    ThresholdKind::set_lowered(&[ThresholdKind::Cluster]);
-    let mut harness = Harness::new(DAY);
-    (2..6).for_each(|number| harness.admit_peer(number));
-    harness.advance_time(Duration::from_secs(3));
-    harness.submit_call("other", Operation::Create { members: Vec::new(), is_open: true });
-    harness.advance_time(Duration::from_millis(10));
-    harness.is_disk_stalled = true;
-    harness.submit_call("other", create_send());
-    harness.advance_time(Duration::from_millis(100));
-    harness.is_disk_stalled = false;
-    harness.call_host(|_, _| {});
-    harness.advance_time(Duration::from_millis(10));
-    harness.outputs.clear();
-    harness.is_disk_stalled = true;
-    (0..3).for_each(|_| harness.submit_call("room", create_send()));
-    harness.is_disk_stalled = false;
-    harness.call_host(|_, _| {});
-    harness.advance_time(Duration::from_millis(10));
-    ThresholdKind::set_lowered(&[]);
-    assert_eq!(harness.outputs.iter().filter(|output| matches!(output, ShardOutput::Multicast { .. })).count(), 1);
-}
-
-#[test]
 fn primary_that_takes_a_large_multicast_from_its_sender_does_not_repeat_it() {
     let mut harness = Harness::create_large_group();
     // Until then, a new primary leaves the multicasts to the senders.

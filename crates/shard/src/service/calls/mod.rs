@@ -297,7 +297,7 @@ impl Server<'_> {
         self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
         let fan_out = self.begin_fan_out(name, sequence, saved_at_ms)?;
         self.charge_fan_out(name, (sequence, send.payload.len()), fan_out.destinations.indexes().len());
-        if self.choose_multicast_source((name, from), &fan_out, send.payload.len()) == MulticastSource::Sender {
+        if self.choose_multicast_source(from, &fan_out, send.payload.len()) == MulticastSource::Sender {
             return Some(fan_out);
         }
         if fan_out.needs_confirmation {

@@ -33,8 +33,6 @@ const MIN_PRIMARY_SOURCE_PEER_COUNT: Threshold<usize> = Threshold::new(Threshold
 const COPY_BYTE_COST: Duration = Duration::from_nanos(125);
 const COPY_OVERHEAD_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::Cluster, 100, 80_000);
 const COPY_BURST_DURATION: Duration = Duration::from_millis(100);
-/// The difference is reserved for groups without another recent message, whose senders would have to agree keys.
-const QUIET_COPY_BURST_DURATION: Duration = Duration::from_millis(200);
 
 /// The live peers that are owed a range of messages.
 pub(super) struct Destinations {
@@ -194,7 +192,7 @@ impl Server<'_> {
     /// it knows which of the first hops are slow, and no slow sender's message holds up the later ones.
     pub(in crate::service) fn choose_multicast_source(
         &mut self,
-        (name, sender): (&GroupName, Endpoint),
+        sender: Endpoint,
         fan_out: &FanOut,
         payload_bytes: usize,
     ) -> MulticastSource {
@@ -202,7 +200,7 @@ impl Server<'_> {
         let is_distant = get_round_trip(sender) >= get_round_trip(self.context.local) + MIN_DISTANT_ROUND_TRIP;
         if fan_out.destinations.relay_seed().is_some()
             || (is_distant && !fan_out.needs_confirmation)
-            || self.try_charge_copies(name, fan_out, payload_bytes)
+            || self.try_charge_copies(fan_out, payload_bytes)
         {
             MulticastSource::Primary
         } else {
@@ -210,22 +208,13 @@ impl Server<'_> {
         }
     }
 
-    fn try_charge_copies(&mut self, name: &GroupName, fan_out: &FanOut, payload_bytes: usize) -> bool {
+    fn try_charge_copies(&mut self, fan_out: &FanOut, payload_bytes: usize) -> bool {
         let copy_count = fan_out.destinations.indexes().len();
         let cost = COPY_BYTE_COST * (COPY_OVERHEAD_BYTES.get() + payload_bytes) as u32 * copy_count as u32;
-        if copy_count >= MIN_SHARED_MEMBER_COUNT
-            || self.context.directory.live_peer_count() < MIN_PRIMARY_SOURCE_PEER_COUNT.get()
-        {
-            return false;
-        }
-        // The senders of a busy group soon have the keys of its members, so they are the first to relieve the primary.
-        let is_busy = self.service.reconciler.watches.groups.get(name).is_some_and(|watch| watch.change_time.is_some());
-        let credit = &self.service.credit;
-        let (is_late, burst_duration) = match is_busy {
-            true => (credit.is_saturated(self.context.now), COPY_BURST_DURATION),
-            false => (credit.is_saturated(self.context.now) && credit.is_overloaded(), QUIET_COPY_BURST_DURATION),
-        };
-        !is_late && self.environment.multicast_budget.try_charge_cost(self.context.now, cost, burst_duration)
+        copy_count < MIN_SHARED_MEMBER_COUNT
+            && self.context.directory.live_peer_count() >= MIN_PRIMARY_SOURCE_PEER_COUNT.get()
+            && !self.service.credit.is_saturated(self.context.now)
+            && self.environment.multicast_budget.try_charge_cost(self.context.now, cost, COPY_BURST_DURATION)
     }
 
     /// Returns what the multicast of the saved message `sequence` needs, for a sender that has repeated its call.
