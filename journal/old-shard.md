@@ -42,7 +42,7 @@ All from `perf` on the start, 9b7fa520, or on the first build with the view.
 
 ## Figures
 
-Measured, with **one** run each instead of three, at load averages of 100 to 290 on 32 cores. A run took 13 minutes. The two runs overlapped only in part, and the load changed from minute to minute, so only large differences mean anything. No change was measured by itself. The later build lacks the shared restores of a pipeline and the sessions' vector.
+Measured, with **one** run of the start and two afterwards instead of three each, at load averages of 100 to 400 on 32 cores. A run took 13 minutes. The runs overlapped only in part, and the load changed from minute to minute, so only large differences mean anything. No change was measured by itself. The later build lacks the shared restores of a pipeline and the sessions' vector.
 
 | Phase | Start: p50 and p99 in ms, CPU %, MiB | Afterwards |
 |---|---|---|
@@ -55,6 +55,11 @@ Measured, with **one** run each instead of three, at load averages of 100 to 290
 | Purge | 37, 286, 74, 486 | 23, 272, 37, 483 |
 | Drain | 39, 747, 61, 567; in 71 s | 25, 578, 38, 533; in 27 s |
 | End of the leases | 24, 546, 76, 518 | 55, 497, 51, 487 |
+| Expiry of messages | 14, 286, 65, 448 | 26, 496, 48, 453 |
+| Expiry of sessions | 56, 952, 59, 446; in 77 s | 76, 3,095, 30, 556; in 119 s |
+
+The second run afterwards had a p99 of 9.5 ms without load, 1,100 in the restart (5.9 s), 4,894 in the failover, 330 in the purge, 632 in the drain, 700 at the end of the leases and 669 in the expiry of messages. It was stopped there.
+Seconds after its load began, a replica was marked down, and **sends waited for 16 s** while a snapshot was sent. Memory peaked at 647 MiB. Why the two other replicas did not go on as a write quorum is not known.
 
 The restarts were slower afterwards, and that is not explained. With only 400,000 keys, a restart took 1.4 s before and 0.8 s afterwards.
 A build with only the first half of the changes had a worse run. A stall had its primary marked down during a handover, and sends then waited for 32 s while a snapshot was sent. The start's first run ended with a message that was not delivered within 30 s.
