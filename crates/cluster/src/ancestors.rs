@@ -1,4 +1,4 @@
-//! The tree through which many peers that are behind get the directory. See `journal/recovery-traffic.md`.
+//! The tree through which many peers that are behind get the directory. See `journal/readmission.md`.
 //!
 //! After a restart of many peers, the multicast's relays have ended, and nearly every other source is behind too. So a peer
 //! asks its parent, which fetches the needed version from its own parent in turn. The peers of a host form a subtree.

@@ -1,4 +1,4 @@
-//! The hellos of new neighbors that wait for their key agreements. See `journal/recovery-traffic.md`.
+//! The hellos of new neighbors that wait for their key agreements. See `journal/readmission.md`.
 //!
 //! A handshake costs as much CPU time as dozens of packets. While a starting fleet greets a controller, its Raft messages and
 //! the requests of earlier neighbors must not wait behind all those hellos.
@@ -15,7 +15,9 @@ const INTRODUCTION_INTERVAL: Duration = Duration::from_micros(250);
 /// New neighbors are accepted without that interval until it adds up to this.
 const BURST_DURATION: Duration = INTRODUCTION_INTERVAL.saturating_mul(2048);
 /// The limit on the key agreements for hellos between two batches of datagrams.
-const MAX_BATCH_HELLO_COUNT: u32 = 16;
+const MIN_BATCH_LIMIT: usize = 16;
+/// A large batch raises that limit. Peers that are not admitted cause much of a leader's backlog, so it must go on admitting.
+const DATAGRAMS_PER_HELLO: usize = 8;
 /// A hello is dropped after this time, which is shorter than the life of its challenge. Its sender repeats it.
 const HELLO_LIFETIME: Duration = Duration::from_secs(3);
 /// The hellos that can be answered within [`HELLO_LIFETIME`].
@@ -43,7 +45,9 @@ pub(crate) struct HelloQueue {
     /// When the token bucket will have refilled. Only completed handshakes use it up, so replayed hellos cannot.
     budget_full_time: Time,
     batch_time: Time,
-    batch_hello_count: u32,
+    batch_hello_count: usize,
+    /// The size of the latest batch.
+    datagram_count: usize,
 }
 
 impl HelloQueue {
@@ -57,7 +61,7 @@ impl HelloQueue {
             self.batch_hello_count = 0;
         }
         self.batch_hello_count = self.batch_hello_count.saturating_add(1);
-        self.batch_hello_count <= MAX_BATCH_HELLO_COUNT
+        self.batch_hello_count <= self.get_batch_limit()
     }
 
     fn get_budget_time(&self) -> Time {
@@ -69,9 +73,13 @@ impl HelloQueue {
         self.budget_full_time = self.budget_full_time.max(now) + INTRODUCTION_INTERVAL;
     }
 
-    /// Holds back all but the urgent hellos for a quarter of [`BURST_DURATION`].
-    pub fn exhaust_budget(&mut self, now: Time) {
-        self.budget_full_time = now + BURST_DURATION * 5 / 4;
+    /// Lets the hellos keep their share of the time if the batches have `datagram_count` datagrams.
+    pub fn set_batch_size(&mut self, datagram_count: usize) {
+        self.datagram_count = datagram_count;
+    }
+
+    fn get_batch_limit(&self) -> usize {
+        MIN_BATCH_LIMIT.max(self.datagram_count / DATAGRAMS_PER_HELLO)
     }
 
     pub fn push_hello(&mut self, hello: QueuedHello) {
@@ -115,7 +123,7 @@ impl HelloQueue {
         if self.exchange_keys.is_empty() {
             return None;
         }
-        let batch_time = Time(self.batch_time.0 + u64::from(self.batch_hello_count >= MAX_BATCH_HELLO_COUNT));
+        let batch_time = Time(self.batch_time.0 + u64::from(self.batch_hello_count >= self.get_batch_limit()));
         Some(if self.urgent_hellos.is_empty() { batch_time.max(self.get_budget_time()) } else { batch_time })
     }
 }
@@ -153,10 +161,17 @@ mod tests {
     }
 
     #[test]
+    fn full_batch_of_datagrams_leaves_the_hellos_a_share() {
+        let mut queue = create_queue(0..100);
+        queue.set_batch_size(512);
+        assert_eq!(pop_indexes(&mut queue, Time(1)).len(), 64);
+    }
+
+    #[test]
     fn only_urgent_hellos_pass_an_exhausted_budget_and_the_others_expire() {
         let mut queue = create_queue(0..20);
         queue.rank_hellos(|peer_id| peer_id.0[0] == 19);
-        queue.exhaust_budget(Time(0));
+        (0..3000).for_each(|_| queue.charge_introduction(Time(0)));
         assert_eq!(pop_indexes(&mut queue, Time(1)), [19]);
         assert_eq!(pop_indexes(&mut queue, Time(0) + HELLO_LIFETIME), [0; 0]);
         assert_eq!(queue.poll_timeout(), None);

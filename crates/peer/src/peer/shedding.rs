@@ -66,9 +66,7 @@ impl PeerCore {
             tracing::info!(?duration, "datagrams arrived faster than this node could handle them, so it shed load");
         }
         self.input_backlog.start_time = has_backlog.then(|| self.input_backlog.start_time.unwrap_or(now));
-        if self.input_backlog.is_shed(now) {
-            self.network.transport.defer_handshakes(now);
-        }
+        self.network.transport.finish_batch(datagram_count);
     }
 
     /// Makes the shards that this peer leads replicate at most once per `interval`, which saves datagrams and syncs.

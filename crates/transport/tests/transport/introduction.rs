@@ -127,15 +127,13 @@ fn frame_to_own_address_is_delivered_locally() {
 }
 
 #[test]
-fn deferred_handshake_completes_with_a_later_hello() {
-    let mut network = Network::new(2, 0);
-    let now = network.now;
-    network.nodes[1].transport.defer_handshakes(now);
-    network.send_to(0, Destination::Address(get_address(1)), Lane::Control, create_frame(0, 10));
+fn handshakes_that_begin_together_are_queued_and_cost_one_key_agreement_each() {
+    let mut network = Network::new_unadmitted(100, 0);
+    (1..100).for_each(|index| send_text(&mut network, index, 0, "text"));
     network.run_for_millis(50);
-    assert_eq!((network.list_frames(1).len(), network.get_statistics(1).key_agreements), (0, 0));
-    network.run_for_millis(500);
-    assert_eq!(network.list_frames(1).len(), 1);
+    let statistics = network.get_statistics(0);
+    assert_eq!((network.list_frames(0).len(), statistics.key_agreements), (99, 99));
+    assert!(statistics.handshakes_shed > 0);
 }
 
 #[test]

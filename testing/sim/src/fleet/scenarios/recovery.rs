@@ -1,4 +1,4 @@
-//! Correlated restarts and partitions on hosts whose processes share their cores. See `journal/recovery-traffic.md`.
+//! Correlated restarts and partitions on hosts whose processes share their cores. See `journal/readmission.md`.
 
 use crate::fleet::experiment::Experiment;
 use crate::fleet::peers::WORKER_COUNT;
