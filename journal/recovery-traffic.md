@@ -77,6 +77,8 @@ With the factor 8, at most 4 sends failed after the restart, against 287 to 648 
 
 ## What is left
 
+[A later entry](readmission.md) continues from this list.
+
 - The target needs every run, and one of nine took 14.3 s. In that one, 90% of the nodes were admitted only after 16 s, and the last after 41 s. The driver sends nothing from a node that is not ready.
 - The leader still sheds for 2 to 7 s, and accepts no handshake meanwhile. It receives 1,300 to 2,600 admission requests, 400 to 2,200 suspicions and 900 to 1,800 directory requests in 20 s.
 - A peer sends about 15 admission requests and 10 directory requests by address, which cost about 34 key agreements of handshakes (one run).

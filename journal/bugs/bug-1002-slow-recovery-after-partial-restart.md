@@ -1,6 +1,6 @@
 # 1002: Sends fail for 30 s after many nodes restart or are cut off
 
 - **Found by** a tester (a model), on a tenth of the fleet.
-- **Cause:** Not traced. It is probably the [traffic of the recovery](../recovery-traffic.md), as in 1001.
-- **Fix:** **Open.** The fixes of 1001 have not run on a fleet.
+- **Cause:** In a second run of the fleet, the restart ended a majority of the voters, and every surviving member then verified all its groups at once. The partition was not traced.
+- **Fix:** **Open.** That verification is now [paced](../readmission.md), which has not run on a fleet.
 - **Test:** An expected failure in tests/overload/test_busy_hosts.py, which has passed in some runs.
