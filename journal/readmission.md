@@ -28,18 +28,18 @@ The first three changes apply from 256 peers on.
 
 The changes were measured together, **not one by one**. The simulator has no client library, so the last change has no figure.
 
-Simulated, with a restart of all peers. The figure is the time from the first start until 99.9% of each second's offered sends are acknowledged. Every delivery was checked. "After" lacks the last correction under "What failed".
+Simulated, with a restart of all peers. The figure is the time from the first start until 99.9% of each second's offered sends are acknowledged. Every delivery was checked. Only the first row has the correction under "What failed".
 
 | `fleet recovery --fault-seconds 1` with | Before, s | After, s |
 |---|---|---|
-| `--peers 2400 --groups 12000 --rate 2000 --cores 1 --core-divisor 8 --peers-per-shard 48`, seeds 1 to 3 | 15, 17, 17 | 13, 12, 12 |
+| `--peers 2400 --groups 12000 --rate 2000 --cores 1 --core-divisor 8 --peers-per-shard 48`, seeds 1 to 3 | 15, 17, 17 | 11, 12, 12 |
 | `--peers 15000 --groups 30000 --rate 5000 --peers-per-shard 300 --start-seconds 5` | Not run | 12, under one leader |
 
-With the first row's fleet, a restart of 30% that spared the controllers' majority took 3 s before and after. With 24,000 groups, 4,000 sends/s and a divisor of 4, one that killed the majority took 4 s, and has no finished run from before.
+With the first row's fleet, a restart of 30% that spared the controllers' majority took 3 s before and after. With 24,000 groups, 4,000 sends/s and a divisor of 4, one that killed the majority took 7 s before and 4 s after (one run each).
 
 In an outage of all roles, a peer sends fewer than 20 datagrams a second, with 8 shards and with 32 (a test, with 800 peers). A run with 150,000 peers was too slow to finish its set-up.
 
-**Real nodes showed no gain.** With 600 nodes on three cores, and a load average of 150 to 430 on the machine, the time from the start until the last failed or missing send was 14 s, 15 s and over 26 s before. It was 15 s and 23 s with the first form of the queue, and over 26 s with the last. Under that load, the runs compare nothing.
+**Real nodes showed no gain.** With 600 nodes on three cores, and a load average of 150 to 430 on the machine, the time from the start until sends flowed without failures was 12 s, 14 s, and twice over 20 s before. It was 15 s and 21 s with the first form of the queue, and 12 s and over 26 s with the last. These are read from the timelines, to about 2 s. Under that load, the runs compare nothing.
 
 ## What failed
 
