@@ -47,6 +47,16 @@ listcast-sim fleet saturated-hosts --peers 544 --hosts 16 --members 520 --groups
 | 9b7fa520 | 18.9; 18.7 | 41; 31 | 6.2; 9.6 | 30; 21 |
 | Now | 1.6; 2.1 | 16; 15 | 6.0; 5.1 | 7.6; 4.8 |
 
+On a tenth of the fleet whose machines were short of CPU time, the p99 of the last of 4,000 members that were never stopped was as follows (measured, one run each, with all changes of that hour).
+
+| | Full load, ms | 1% loss, ms | In the phase after twice the load, ms |
+|---|--:|--:|--:|
+| 9b7fa520 | 2,359 | 1,343 | 25,690 |
+| Now | 604 | 1,802 | 14,893 |
+| Now, on the healthy machines | 573 | 672 | 2,687 |
+
+After that run's loss, one phase had 31 s on the healthy machines too. The cause is not traced.
+
 ## Costs
 
 - A group whose median member is over about a second late gets refusals at rates that were accepted before, down to 64 KiB per round of reports, or per 4 s.

@@ -44,7 +44,7 @@ Before the handover, the p99 is 6 ms. The second row's backups had only 4 s of t
 
 ## Costs
 
-All calculated.
+On a tenth of the fleet, in its first minute of load, key agreements rose from 0.33 to 0.86 per send, and the nodes' CPU time from 1,302 to 1,347 µs per send (measured, one run each on the same machines, with other changes between them). The rest is calculated.
 
 - Until the backups have the keys, four of them add one agreement per send, which is about 3.5% of the nodes' CPU time. That takes 45 s in the shard above, and 4 minutes in a shard with 500 sends a second and 30,000 members. Afterward only restarted members cost an agreement.
 - A step delays a backup by up to 0.3 ms.
@@ -55,4 +55,4 @@ All calculated.
 - A replica that has just been added or restarted is a successor without keys, and so is every primary after a restart of all nodes. Balancing can give the role to such a replica, if the first successor shares its host with another primary.
 - Senders that are members of none of the shard's groups are not in the scan.
 - A successor with keys can still be replaced once for a lateness of about 20 ms, as any primary on a busy host can.
-- The fleet's logs never confirmed this cause, and these figures are from no fleet run.
+- The fleet's logs never confirmed this cause, and the gain is only simulated.
