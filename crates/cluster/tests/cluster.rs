@@ -624,3 +624,18 @@ fn silent_ancestors_are_passed_over() {
     let links = vec![(99, 92), (99, 90), (90, 10), (90, 0)];
     assert_eq!(catch_up_through_ancestors(&[90], Duration::from_secs(4)), (true, links));
 }
+
+#[test]
+fn peer_with_a_current_directory_follows_the_first_referral() {
+    let (mut cluster, mut admitted) = (create_peer(99), create_admission(99));
+    cluster.offer_directory(Time(0), &create_directory(1000));
+    if let FromController::Admitted { endpoint, .. } = &mut admitted {
+        endpoint.incarnation = 3;
+    }
+    cluster.handle_controller_message(Time(0), create_sender(0), admitted);
+    take_outputs(&mut cluster, Time(0));
+    let address = create_sender(500).address;
+    cluster.handle_peer_message(Time(0), create_sender(0), ClusterMessage::Referral { sources: vec![address] });
+    let outputs = take_outputs(&mut cluster, Time(0));
+    assert!(matches!(&outputs[..], [ClusterOutput::ToPeer { to, .. }] if to.address == address), "{outputs:?}");
+}

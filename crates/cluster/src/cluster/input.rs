@@ -73,9 +73,10 @@ impl Cluster {
                 self.catch_up.handle_deltas(now, &self.follower, source, latest_version, has_advanced);
             }
             ClusterMessage::Referral { sources } => {
-                if self.catch_up.handle_referral(now, &self.follower, from.address, sources)
-                    && self.admission.endpoint().is_some()
-                {
+                // After a download, few deltas are missing. The named sources have them sooner than a chain of polls brings them.
+                let prefers_ancestors = self.is_directory_stale || self.catch_up.has_used_prompt_attempts();
+                let needs_source = self.catch_up.handle_referral(now, &self.follower, from.address, sources);
+                if needs_source && prefers_ancestors && self.admission.endpoint().is_some() {
                     self.start_asking_ancestors(now);
                 }
             }
