@@ -44,6 +44,16 @@ The busiest groups have five senders, whose multicasts overtake each other. With
 Half of that path was about a dozen operations per message on two trees that all groups shared. Each group now has two sorted queues. The loop's share fell from 78; 81; 77% to 77; 77; 77%, with 8 to 14% more iterations.
 The p99 did not change.
 
+## The result
+
+Without the timers, for 5 s, on a host that was contended in the first and the third round. **The target of 20 ms is missed.**
+
+| Build | Acknowledged, % | p99, ms |
+|---|---|---|
+| 9739ce6a | 95.2; 100; 100 | infinite; 68; 88 |
+| These changes | 99.1; 100; 100 | 172; 25; 39 |
+| And [overflow checks](overflow-checks.md) | 100; 100; 100 | 32; 31; 37 |
+
 ## What stands in the way
 
 At 200,000 sends/s the loop runs for 77% of the time, the shards for 69% and the network for 67%. Less a fixed 25 µs per batch, the loop needs 3.2 µs per send of the cluster, so it ends at 310,000 (extrapolated).

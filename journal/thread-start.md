@@ -42,3 +42,12 @@ which costs about 100 ms on one thread. Each such mistake quadruples the next in
 ## Results
 
 One run each, with the same timers: 20,000 sends/s take 4.9 cores at a p50 of 2.7 ms, and 50,000 take 6.3. The threads run throughout at 70,000.
+
+Three alternating runs of 5 s at 20,000 sends/s, without the timers. The new build also has [overflow checks](overflow-checks.md).
+
+| Build | Cores | p50, ms | p99, ms |
+|---|---|---|---|
+| 9739ce6a | 8.2; 8.5; 8.6 | 4.2; 3.7; 3.7 | 12; 5.9; 5.9 |
+| With this change | 5.0; 5.1; 5.2 | 2.9; 2.9; 3.3 | 5.3; 5.3; 7.2 |
+
+**The target of 4.8 is missed by 6%.** One thread took 4.8 on another machine. What remains is a fixed cost for each of about 8,500 iterations and 1,800 syncs a second on every node.
