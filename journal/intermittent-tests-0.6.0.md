@@ -76,3 +76,7 @@ When three such clusters shared the same CPU time, a round took 0.4 to 2.2 s bef
 **`test_backlog_arrives_after_route_has_become_longer`** allows 40 s. It passed 17 of 17 runs. With three copies on two busy cores, the backlog took 6 to 42 s, and the slow runs stayed near the lane's least rate for 16 to 34 s. The one failure had that rate too.
 [The backlog lane](backlog-lane.md) accepts a longer route at once only if its delay varies by less than 2 ms. The test's delay runs in Python, so a lack of CPU makes it vary, and the lane then takes it for a queue until its estimate has followed: 28 s for 80 ms (calculated). A real route with jitter has the same effect.
 A tolerance in proportion to the rise was not built. It would have to exceed 10 ms here, which is what a real queue varies by.
+
+## A retry after the expiry of its key
+
+`test_client_libraries_see_every_promise_kept[absences]` failed once with `wrong unread count`. With a retention period of 1 s, a send was saved as sequence 23, and its retry 3.5 s later as 28, which the promises allow. The checker dated both by the first attempt, and so required 28 of an earlier read. It now dates only the sequence that this attempt returned.

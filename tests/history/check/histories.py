@@ -27,6 +27,8 @@ def list_history(group: Group, state: State, after: int, read: Record) -> list[i
         for sequence, message_id in sends
         if message_id != REMOVAL_ID
         and (send := group.attempts[message_id][0])["outcome"] == "ok"
+        # A retry after the expiry of its key is saved again, later than the first attempt.
+        and not (isinstance(send["value"], int) and send["value"] != sequence)
         and kept_time < send["time"]
         and send["end"] <= read["time"]
     ]
