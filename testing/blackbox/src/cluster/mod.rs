@@ -307,7 +307,10 @@ impl Cluster {
 
     /// Waits until every node is ready and every shard is fully replicated. Reports a violation if that takes too long.
     pub async fn wait_until_healthy(&self) -> bool {
-        let deadline = Instant::now() + self.options.recovery_timeout;
+        self.wait_until_healthy_before(Instant::now() + self.options.recovery_timeout).await
+    }
+
+    pub async fn wait_until_healthy_before(&self, deadline: Instant) -> bool {
         let mut healthy_since = None;
         loop {
             match self.check_health().await {

@@ -74,8 +74,7 @@ impl Injector<'_> {
     /// Three hosts have three controllers, which start by themselves only with all three logs (docs/guarantees.md).
     /// If they wait for nothing but the log of `damaged_node`, this runs `listcast cluster recover`, which must succeed
     /// without `--accept-data-loss`. Any other outage has to end by itself.
-    pub(super) async fn recover_three_controllers(&self, damaged_node: &Node) -> Result<()> {
-        let deadline = Instant::now() + self.cluster.options.recovery_timeout;
+    pub(super) async fn recover_three_controllers(&self, damaged_node: &Node, deadline: Instant) -> Result<()> {
         while self.cluster.options.hosts.len() == 3 && Instant::now() < deadline {
             if self.cluster.check_health().await.is_ok() {
                 break;

@@ -197,10 +197,11 @@ impl<'a> Injector<'a> {
             second.disturb_network(fault).await
         };
         tokio::try_join!(self.inject_fault(fault), overlap)?;
+        let deadline = tokio::time::Instant::now() + self.cluster.options.recovery_timeout;
         if let Some(node) = self.node_damaged_in_full_stop.take() {
-            self.recover_three_controllers(&node).await?;
+            self.recover_three_controllers(&node, deadline).await?;
         }
-        Ok(!fault.destroys_data() || self.cluster.wait_until_healthy().await)
+        Ok(!fault.destroys_data() || self.cluster.wait_until_healthy_before(deadline).await)
     }
 
     async fn inject_fault(&mut self, fault: Fault) -> Result<()> {
