@@ -6,9 +6,17 @@ import time
 
 import pytest
 
-from harness import drop_packets, heal_network, partition_nodes, wait_until
+from harness import RELEASE_EXECUTABLE, drop_packets, heal_network, partition_nodes, wait_until
 from harness.mqtt import MQTT_PORT, WEBSOCKET_PORT, MqttClient, add_edge
-from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_packet, encode_publish, encode_string
+from harness.raw_mqtt import (
+    PacketType,
+    RawClient,
+    encode_ack,
+    encode_packet,
+    encode_publish,
+    encode_string,
+    encode_unsubscribe,
+)
 
 DISCONNECT = encode_packet(PacketType.DISCONNECT)
 CLEAN_CONNECT = encode_packet(
@@ -43,6 +51,23 @@ def test_reconnect_after_a_disconnect_sends_no_will(edges, edge_count, message_c
         client.close()
     RawClient(edges[0], "sensor").disconnect()
     assert list_payloads(edges[0]) == [payload for batch in payloads for payload in batch]
+
+
+def test_reconnect_that_closes_right_behind_its_packets_sends_no_will_before_version_6(start_cluster, find_release):
+    cluster = start_cluster(1, init_arguments=["--replicas", "1"], executable=find_release("0.5.0"))
+    cluster.executable = RELEASE_EXECUTABLE
+    edge = add_edge(cluster, "--mqtt-anonymous", is_storage=False)
+    edge.create_group("log", [edge])
+    first = RawClient(edge, "sensor", will=WILL)
+    first.send_packets(*[encode_publish("log", "reading")] * 600, DISCONNECT)
+    second = RawClient(edge, "sensor", waits_for_connack=False)
+    second.send_packets(encode_publish("other", "reading"), DISCONNECT)
+    second.close()
+    # The client leaves the close of its first connection to the node.
+    while first.socket.recv(4096):
+        pass
+    RawClient(edge, "sensor").disconnect()
+    assert list_payloads(edge) == ["reading"] * 600
 
 
 def test_paused_node_reads_before_it_applies_the_keep_alive(edges):
@@ -186,6 +211,27 @@ def test_connection_that_closes_right_behind_its_packets_displaces_no_later_one(
         client = RawClient(edges[0], "sensor")
         assert client.is_session_present
     assert client.receive_packet().type == PacketType.PUBLISH
+
+
+@pytest.mark.parametrize(
+    "packets",
+    [encode_unsubscribe("log") + DISCONNECT, encode_packet(PacketType.DISCONNECT, b"\0\x05\x11\0\0\0\0")],
+    ids=["unsubscribe", "zero_expiry"],
+)
+def test_packets_of_a_closed_connection_end_no_later_subscription(edges, packets):
+    edges[1].pause_process()
+    abandoned = RawClient(edges[1], "sensor", waits_for_connack=False)
+    abandoned.send_packets(packets)
+    abandoned.close()
+    client = RawClient(edges[0], "sensor")
+    client.subscribe_filters("log")
+    client.disconnect()
+    edges[1].resume_process()
+    time.sleep(1)
+    edges[0].save_message("log", "current")
+    client = RawClient(edges[0], "sensor")
+    assert client.is_session_present
+    assert client.receive_payloads(1) == ["current"]
 
 
 def encode_frame(opcode, payload=b""):

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_group::device::{
     DeviceAction, DeviceCall, DeviceSend, Epoch, Filter, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, SessionTerms,
-    StoredWill, is_transient,
+    StoredWill, YieldTerms, is_transient,
 };
 use listcast_group::edge::Attachment;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
@@ -109,6 +109,9 @@ struct PendingClaim {
     deadline: Option<Time>,
     backoff: Backoff,
     is_yielding: bool,
+    /// As in [`YieldTerms`].
+    first_epoch: Option<Epoch>,
+    may_end_filters: bool,
 }
 
 struct Closing {
@@ -194,8 +197,9 @@ impl Connection {
         if timeout.is_zero() || !context.directory.is_version_6_active() {
             return self.start_call(shared, ConnectionCall::Claim, DeviceAction::Claim(self.get_owner(context), terms));
         }
-        self.claim =
-            Some(PendingClaim { terms, timeout, deadline: None, backoff: Backoff::default(), is_yielding }.into());
+        let (deadline, backoff, first_epoch) = Default::default();
+        let claim = PendingClaim { terms, timeout, deadline, backoff, is_yielding, first_epoch, may_end_filters: true };
+        self.claim = Some(claim.into());
         self.request_epoch(context, shared);
     }
 
@@ -211,8 +215,10 @@ impl Connection {
         let owner = self.get_owner(context);
         let Some(claim) = &mut self.claim else { return };
         let waits_for_release = context.now < *claim.deadline.get_or_insert(context.now + claim.timeout);
-        let (terms, is_yielding) = (claim.terms.clone(), claim.is_yielding);
-        let action = DeviceAction::ConditionalClaim { owner, terms, waits_for_release, is_yielding };
+        let (terms, first_epoch) = (claim.terms.clone(), *claim.first_epoch.get_or_insert(epoch));
+        let yield_terms =
+            claim.is_yielding.then_some(YieldTerms { first_epoch, may_end_filters: claim.may_end_filters });
+        let action = DeviceAction::ConditionalClaim { owner, terms, waits_for_release, yield_terms };
         let operation = Operation::Device(DeviceCall { device: self.identity.device, epoch, action }.into());
         shared.outbox.start_call(Caller::Connection(self.id), &self.identity.session, operation, false);
         (self.attach_id, self.call) = (None, Some(ConnectionCall::Claim));
@@ -295,7 +301,11 @@ impl Connection {
         match command {
             _ if !self.is_open() => {}
             DeviceCommand::Ack(id) => self.handle_ack(context, shared, id),
-            DeviceCommand::YieldClaim => self.claim.iter_mut().for_each(|claim| claim.is_yielding = true),
+            DeviceCommand::YieldClaim { may_end_filters } => {
+                if let Some(claim) = &mut self.claim {
+                    (claim.is_yielding, claim.may_end_filters) = (true, may_end_filters);
+                }
+            }
             DeviceCommand::StartDeliveries => {
                 self.window.is_paused = false;
                 self.advance_blocked_streams(context, shared);

@@ -48,7 +48,7 @@ pub struct ConnectOptions {
     /// How long an earlier connection may take to end by itself, after its [`DeviceEvent::ReleaseRequested`]. Unless it is
     /// zero, a connection that is disconnected before [`DeviceEvent::Connected`] also displaces no later one.
     pub takeover_timeout: Duration,
-    /// Whether the connection starts as after [`DeviceCommand::YieldClaim`].
+    /// Whether the connection starts as after a [`DeviceCommand::YieldClaim`] that may end filters.
     pub is_yielding: bool,
 }
 
@@ -183,8 +183,12 @@ pub enum DeviceCommand {
     /// Drops the will at once. A disconnect does that only after the publications, which may outlast the connection.
     DiscardWill,
     /// Says that the device has gone before [`DeviceEvent::Connected`], and has left requests. The claim then waits while it
-    /// would harm a connection of the last second, which may be a later one. It needs a [`ConnectOptions::takeover_timeout`].
-    YieldClaim,
+    /// would harm a connection of the last second, which may be a later one, and fails if another connection claims the
+    /// session meanwhile. It needs a [`ConnectOptions::takeover_timeout`].
+    YieldClaim {
+        /// Whether those requests may end a filter, or shorten the session's expiry.
+        may_end_filters: bool,
+    },
     /// Ends the connection after its publications.
     Disconnect {
         /// False if the connection was lost, or the device asks for its will.
@@ -199,7 +203,11 @@ impl DeviceCommand {
     pub fn has_answer(&self) -> bool {
         !matches!(
             self,
-            Self::Ack(_) | Self::StartDeliveries | Self::DiscardWill | Self::YieldClaim | Self::Disconnect { .. }
+            Self::Ack(_)
+                | Self::StartDeliveries
+                | Self::DiscardWill
+                | Self::YieldClaim { .. }
+                | Self::Disconnect { .. }
         )
     }
 }

@@ -133,6 +133,15 @@ pub struct SessionTerms {
     pub will: Option<StoredWill>,
 }
 
+/// Describes the claim of a connection that has already ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct YieldTerms {
+    /// The session's epoch before the first attempt. The claim is superseded once a connection has a higher one.
+    pub first_epoch: Epoch,
+    /// Whether the connection's requests may end a filter, or shorten the session's expiry.
+    pub may_end_filters: bool,
+}
+
 /// What a [`DeviceCall`] does. Those that concern the record are calls to the session's name, and the others to a group. A
 /// send is answered by [`crate::Response::Sent`], and any other by [`crate::Response::Acked`] with the number named here, or 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,9 +188,9 @@ pub enum DeviceAction {
         /// Whether it also yields 0 while a connection of a live edge owns the session. That edge then gets
         /// [`crate::edge::ToEdge::RequestRelease`].
         waits_for_release: bool,
-        /// Whether the connection has ended, so that a claim of the last [`YIELD_PERIOD`] may be that of a later one. It then
-        /// also yields 0 while it would displace that connection, or take anything from its session.
-        is_yielding: bool,
+        /// Present if the connection has ended, so that a claim of the last [`YIELD_PERIOD`] may be that of a later one. It
+        /// then also yields 0 while it would displace that connection, or take anything from its session.
+        yield_terms: Option<YieldTerms>,
     },
     /// Like [`Self::Release`], for a connection that was never established. Its will is dropped, and the delayed will that
     /// its claim has displaced is pending again. Needs protocol version 6.

@@ -18,10 +18,26 @@ pub struct Codec {
     /// The client's Maximum Packet Size.
     max_output_packet_bytes: Option<NonZeroU32>,
     is_clean_start: bool,
+    /// The number of bytes that have been removed from `input`.
+    input_offset: u64,
     /// The received bytes that are not decoded yet.
     pub input: BytesMut,
     /// The encoded bytes that are not written yet.
     pub output: BytesMut,
+}
+
+/// Decodes a copy of the input of a [`Codec`], each byte once.
+pub(crate) struct Lookahead(Codec);
+
+impl Lookahead {
+    /// Returns the next packet that `codec` has received, if that is complete. It may skip those that `codec` has decoded.
+    pub(crate) fn decode_packet(&mut self, codec: &Codec) -> Result<Option<Packet>, Refusal> {
+        match (self.0.input_offset + self.0.input.len() as u64).checked_sub(codec.input_offset) {
+            Some(copied_bytes) => self.0.input.extend_from_slice(&codec.input[copied_bytes as usize..]),
+            None => *self = codec.create_lookahead(),
+        }
+        self.0.decode_packet()
+    }
 }
 
 impl Codec {
@@ -33,6 +49,7 @@ impl Codec {
             max_packet_bytes,
             max_output_packet_bytes: None,
             is_clean_start: false,
+            input_offset: 0,
             input,
             output,
         }
@@ -55,6 +72,13 @@ impl Codec {
 
     /// Returns the next packet of `input`, if that is complete.
     pub fn decode_packet(&mut self) -> Result<Option<Packet>, Refusal> {
+        let length = self.input.len();
+        let result = self.decode_by_version();
+        self.input_offset += (length - self.input.len()) as u64;
+        result
+    }
+
+    fn decode_by_version(&mut self) -> Result<Option<Packet>, Refusal> {
         match &mut self.inner {
             _ if self.input.is_empty() => Ok(None),
             MqttCodec::Version(codec) => {
@@ -72,7 +96,7 @@ impl Codec {
                         MqttCodec::V5(v5::Codec::new(self.max_packet_bytes, 0))
                     }
                 };
-                self.decode_packet()
+                self.decode_by_version()
             }
             MqttCodec::V3(codec) => {
                 codec.decode(&mut self.input)?.map(|(packet, _)| upgrade_packet(packet)).transpose()
@@ -88,19 +112,14 @@ impl Codec {
         }
     }
 
-    /// Returns the first DISCONNECT in `input`, unless a malformed packet precedes it. It consumes nothing.
-    pub(crate) fn find_disconnect(&self) -> Option<v5::Disconnect> {
+    pub(crate) fn create_lookahead(&self) -> Lookahead {
         let inner = match &self.inner {
             MqttCodec::V3(codec) => MqttCodec::V3(codec.clone()),
             MqttCodec::V5(codec) => MqttCodec::V5(codec.clone()),
-            MqttCodec::Version(_) => return None,
+            MqttCodec::Version(_) => MqttCodec::Version(VersionCodec),
         };
-        let mut copy = Self { inner, input: self.input.clone(), ..Self::new(self.max_packet_bytes) };
-        loop {
-            if let Packet::Disconnect(packet) = copy.decode_packet().ok()?? {
-                return Some(packet);
-            }
-        }
+        let (input, input_offset) = (self.input.clone(), self.input_offset);
+        Lookahead(Self { inner, input, input_offset, ..Self::new(self.max_packet_bytes) })
     }
 
     /// Appends `packet` to `output`. Returns false if it exceeds the client's Maximum Packet Size, or its version lacks it.

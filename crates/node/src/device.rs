@@ -104,7 +104,7 @@ impl Device {
             self.unanswered_count += 1;
         }
         match &mut self.early_commands {
-            _ if command == DeviceCommand::YieldClaim => self.link.push_command(command),
+            _ if matches!(command, DeviceCommand::YieldClaim { .. }) => self.link.push_command(command),
             Some(commands) if !(commands.is_empty() && matches!(command, DeviceCommand::Disconnect { .. })) => {
                 commands.push(command)
             }

@@ -8,7 +8,7 @@ mod session;
 #[cfg(test)]
 mod tests;
 
-use crate::codec::Codec;
+use crate::codec::{Codec, Lookahead};
 use crate::exchanges::Exchanges;
 use crate::refusal::{Reason, Refusal};
 use crate::token::Grant;
@@ -67,8 +67,19 @@ fn create_takeover_refusal() -> Refusal {
     Reason::TakenOver.with_message("the session has another connection")
 }
 
-/// Why a connection searches the packets that wait for a DISCONNECT. Each cause counts once, since a search decodes them all.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+/// Returns whether the input of `codec` has an UNSUBSCRIBE, or a DISCONNECT with a Session Expiry Interval.
+fn may_end_filters(codec: &Codec) -> bool {
+    let mut lookahead = codec.create_lookahead();
+    std::iter::from_fn(|| lookahead.decode_packet(codec).ok()?).any(|packet| {
+        matches!(
+            packet,
+            Packet::Unsubscribe(_) | Packet::Disconnect(Disconnect { session_expiry_interval_secs: Some(_), .. })
+        )
+    })
+}
+
+/// Why a connection searches the packets that wait for a DISCONNECT.
+#[derive(Clone, Copy, PartialEq)]
 pub enum ScanCause {
     /// All bytes that have arrived are read. It counts only while another connection waits for the session.
     Takeover,
@@ -129,11 +140,13 @@ pub struct Connection {
     is_gap_subscribed: bool,
     /// Whether [`DeviceCommand::StartDeliveries`] is due.
     needs_start: bool,
-    /// Whether [`DeviceCommand::YieldClaim`] is due.
-    needs_yield: bool,
+    /// The `may_end_filters` of a [`DeviceCommand::YieldClaim`] that is due.
+    pending_yield: Option<bool>,
     has_will: bool,
-    /// The cause of the last search for a DISCONNECT among the packets that wait.
-    last_scan: Option<ScanCause>,
+    /// Whether the search among the waiting packets has reached a DISCONNECT or a malformed packet.
+    is_scan_finished: bool,
+    /// Continues that search.
+    lookahead: Option<Box<Lookahead>>,
     /// Whether [`DeviceCommand::DiscardWill`] is due.
     needs_will_discard: bool,
     unanswered_command_count: usize,
@@ -161,7 +174,7 @@ impl Connection {
             phase: Phase::Claiming(Box::new(Claim {
                 answer: *answer,
                 deadline: now + CLAIM_TIMEOUT,
-                is_yielding: options.is_yielding,
+                is_input_scanned: false,
                 is_loaded: false,
                 end_cause: None,
             })),
@@ -185,9 +198,10 @@ impl Connection {
             token_deadline: lifetime_ms.and_then(|millis| now.checked_add(Duration::from_millis(millis))),
             is_gap_subscribed: false,
             needs_start: false,
-            needs_yield: false,
+            pending_yield: None,
             has_will: options.will.is_some(),
-            last_scan: None,
+            is_scan_finished: false,
+            lookahead: None,
             needs_will_discard: false,
             unanswered_command_count: 0,
             requests: RequestQueue::default(),
@@ -215,10 +229,16 @@ impl Connection {
 
     /// Drops the will if the input has a normal DISCONNECT, which the connection may end without reaching.
     pub fn scan_input(&mut self, cause: ScanCause) {
-        if self.last_scan < Some(cause) && (cause == ScanCause::End || self.takeover_deadline.is_some()) {
-            self.last_scan = Some(cause);
-            let reason_code = self.codec.find_disconnect().map(|packet| packet.reason_code);
-            self.needs_will_discard |= reason_code == Some(DisconnectReasonCode::NormalDisconnection);
+        while !self.is_scan_finished && (cause == ScanCause::End || self.takeover_deadline.is_some()) {
+            let lookahead = self.lookahead.get_or_insert_with(|| self.codec.create_lookahead().into());
+            match lookahead.decode_packet(&self.codec) {
+                Ok(None) => return,
+                Ok(Some(Packet::Disconnect(packet))) => {
+                    self.needs_will_discard |= packet.reason_code == DisconnectReasonCode::NormalDisconnection;
+                    self.is_scan_finished = true;
+                }
+                result => self.is_scan_finished = result.is_err(),
+            }
         }
     }
 
@@ -233,10 +253,12 @@ impl Connection {
     }
 
     /// Shortens the time for the claim and makes it yield, because the client may have closed the connection, and may soon have a later one.
-    pub fn handle_early_end(&mut self, deadline: Instant) {
-        if let Phase::Claiming(claim) = &mut self.phase {
-            claim.deadline = deadline;
-            self.needs_yield |= !std::mem::replace(&mut claim.is_yielding, true);
+    /// Unless `is_input_complete`, the socket may have further packets.
+    pub fn handle_early_end(&mut self, deadline: Instant, is_input_complete: bool) {
+        let Phase::Claiming(claim) = &mut self.phase else { return };
+        claim.deadline = deadline;
+        if !std::mem::replace(&mut claim.is_input_scanned, is_input_complete) {
+            self.pending_yield = Some(!is_input_complete || may_end_filters(&self.codec));
         }
     }
 
@@ -414,7 +436,7 @@ impl Connection {
         // A delivery at QoS 0 is finished by its write.
         let ack = self.window.poll_ack(self.codec.output.is_empty() && self.held_bytes == 0).map(DeviceCommand::Ack);
         let command = ack
-            .or_else(|| std::mem::take(&mut self.needs_yield).then_some(DeviceCommand::YieldClaim))
+            .or_else(|| self.pending_yield.take().map(|may_end_filters| DeviceCommand::YieldClaim { may_end_filters }))
             .or_else(|| std::mem::take(&mut self.needs_start).then_some(DeviceCommand::StartDeliveries))
             .or_else(|| std::mem::take(&mut self.needs_will_discard).then_some(DeviceCommand::DiscardWill))
             .or_else(|| (self.unanswered_command_count < MAX_PENDING_COMMANDS).then(|| self.poll_request()).flatten())

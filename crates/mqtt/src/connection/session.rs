@@ -15,8 +15,8 @@ use std::time::Instant;
 pub(super) struct Claim {
     pub answer: ConnectAck,
     pub deadline: Instant,
-    /// Whether the device knows that the client may have closed the connection, or is about to be told.
-    pub is_yielding: bool,
+    /// Whether the input has been read to its end, and searched for packets that end filters.
+    pub is_input_scanned: bool,
     /// Whether the device has its session. The CONNACK then waits for the revocations.
     pub is_loaded: bool,
     /// Why the session ends after the CONNACK.

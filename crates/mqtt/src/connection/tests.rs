@@ -230,6 +230,31 @@ fn flood_stops_the_input_without_a_timeout() {
 }
 
 #[test]
+fn takeover_finds_a_disconnect_that_arrives_after_its_first_search() {
+    let mut driver = Driver::connect();
+    driver.connection.has_will = true;
+    (0..300).for_each(|_| driver.send_packet(create_publish("a", 0)));
+    assert_eq!(driver.take_commands().len(), 256);
+    driver.connection.request_takeover(driver.now);
+    driver.connection.scan_input(ScanCause::Takeover);
+    // The connection handles packets that the search has not seen.
+    (0..300).for_each(|_| driver.send_packet(create_publish("a", 0)));
+    (0..100).for_each(|token| driver.push_event(DeviceEvent::Published(token, Ok(1))));
+    driver.connection.decode_input(driver.now);
+    assert_eq!(driver.take_commands().len(), 100);
+    let mut bytes = BytesMut::new();
+    for packet in [create_publish("a", 0), Packet::Disconnect(Disconnect::default())] {
+        v5::Codec::default().encode(packet, &mut bytes).unwrap();
+    }
+    for byte in bytes {
+        assert_eq!(driver.take_commands(), []);
+        driver.connection.codec.input.extend_from_slice(&[byte]);
+        driver.connection.scan_input(ScanCause::Takeover);
+    }
+    assert_eq!(driver.take_commands(), [DeviceCommand::DiscardWill]);
+}
+
+#[test]
 fn client_that_does_not_read_has_bounded_output_and_times_out() {
     let mut driver = Driver::connect();
     (1..1000).for_each(|id| driver.push_message(id, 0));

@@ -88,7 +88,9 @@ async fn start_client(state: &Arc<ServerState>, socket: Socket, permit: OwnedSem
     let refusal = match admission {
         Ok((mut handshake, user, policy, current_policy)) => {
             permit = None;
-            let is_yielding = check_client_presence(&mut transport, &mut codec).await?;
+            // Before protocol version 6, a claim does not wait for the release of the session, so it cannot yield either.
+            let is_yielding = check_client_presence(&mut transport, &mut codec).await?
+                && state.node.get_directory().await.is_ok_and(|directory| directory.is_version_6_active());
             let takeover = Some(state.registry.take_session(handshake.options.session.clone(), is_yielding).await);
             handshake.options.is_yielding = check_client_presence(&mut transport, &mut codec).await?;
             match state.node.connect_device(handshake.options.clone()).await {
@@ -236,7 +238,7 @@ impl Client {
         let Self { transport, connection, .. } = self;
         let is_claiming = connection.is_claiming();
         if is_claiming && connection.codec.input.len() >= MAX_EARLY_INPUT_BYTES {
-            connection.handle_early_end(transport.get_claim_deadline());
+            connection.handle_early_end(transport.get_claim_deadline(), false);
             return false;
         } else if !is_claiming && !connection.accepts_input() && !connection.needs_lookahead() {
             return false;
@@ -252,7 +254,7 @@ impl Client {
             }
             // A client may write all its packets at once, and close. Its end is read again after them.
             Poll::Ready(Err(_)) if is_claiming && !transport.is_abandoned(&connection.codec.input) => {
-                connection.handle_early_end(transport.get_claim_deadline())
+                connection.handle_early_end(transport.get_claim_deadline(), true)
             }
             // The end is read again after the packets that wait.
             Poll::Ready(Err(_)) if connection.needs_lookahead() => connection.scan_input(ScanCause::End),

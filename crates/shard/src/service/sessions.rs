@@ -7,6 +7,7 @@ use crate::state::devices::{DeviceEntry, DeviceKey, Session};
 use crate::state::group::get_tick_millis;
 use listcast_directory::Tenancy;
 use listcast_group::Sequence;
+use listcast_group::device::YIELD_PERIOD;
 use listcast_group::edge::ToEdge;
 use listcast_group::protocol::ToMember;
 use listcast_wire::{Endpoint, Lane, Time, Timers};
@@ -173,7 +174,13 @@ impl Server<'_> {
             self.hold_output(ShardOutput::ToMember { to: self.context.local, lane: Lane::Data, message }, None);
             ADOPTION_INTERVAL
         } else if lapse.is_expired {
-            return self.append_device_entry(DeviceEntry::Forget(key));
+            // A yielding claim that is still waiting must find the epoch of a later connection.
+            let record = self.state.devices.get_record(key).filter(|_| session.connection_epoch.is_some());
+            let claim_age = record.map(|record| Duration::from_millis(self.get_age_millis(record.clock)));
+            match claim_age.filter(|&age| age < YIELD_PERIOD) {
+                Some(age) => YIELD_PERIOD - age,
+                None => return self.append_device_entry(DeviceEntry::Forget(key)),
+            }
         } else if let Some((_, will)) = &session.will {
             // The next primary knows only the time up to the last tick.
             let due_millis = session.expiry_millis.min(will.delay_millis);

@@ -91,6 +91,9 @@ pub(crate) struct Session {
     /// Present while the owner's claim has cancelled a delayed will. Needs protocol version 6.
     #[n(6)]
     displaced_will: Option<Box<DisplacedWill>>,
+    /// The epoch of the last connection, which an adoption or an eviction does not change. Needs protocol version 6.
+    #[n(7)]
+    pub connection_epoch: Option<Epoch>,
 }
 
 /// The fields of a session that decide its will, from before a claim.
@@ -118,8 +121,8 @@ pub(crate) struct DeviceRecord {
 
 impl Session {
     pub(super) fn new(name: GroupName) -> Self {
-        let (owner, disconnect_clock, will, state, displaced_will) = Default::default();
-        Self { name, owner, disconnect_clock, expiry_millis: 0, will, state, displaced_will }
+        let (owner, disconnect_clock, will, state, displaced_will, connection_epoch) = Default::default();
+        Self { name, owner, disconnect_clock, expiry_millis: 0, will, state, displaced_will, connection_epoch }
     }
 
     /// Returns what is due `age_millis` after the end of the last connection.
@@ -148,6 +151,7 @@ impl Session {
         }
         self.owner = Some(owner);
         if let Some(SessionTerms { expiry_millis, will, .. }) = terms {
+            self.connection_epoch = header.has_version_6_rules().then_some(epoch);
             self.displaced_will = self.will.take().filter(|_| header.has_version_6_rules()).map(|will| {
                 let disconnect_clock = self.disconnect_clock.unwrap_or(header.clock);
                 DisplacedWill { will, disconnect_clock, expiry_millis: self.expiry_millis }.into()

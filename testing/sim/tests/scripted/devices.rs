@@ -846,6 +846,51 @@ fn yielding_claim_waits_only_for_a_recent_connection() -> TestResult {
 }
 
 #[test]
+fn waiting_yielding_claim_does_not_follow_a_later_connection() -> TestResult {
+    for expiry in [SECOND * 60, Duration::ZERO] {
+        let mut simulation = start_with_group(|_| {})?;
+        let first = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+        disconnect(&mut simulation, first, true)?;
+        let options = ConnectOptions { is_clean: true, takeover_timeout: SECOND, ..create_options("phone") };
+        let yielding =
+            simulation.connect_device(EDGES[0], ConnectOptions { is_yielding: true, ..options.clone() }).unwrap();
+        simulation.advance_time(SECOND / 4)?;
+        let (later, _) = connect(&mut simulation, EDGES[1], ConnectOptions { expiry: Some(expiry), ..options })?;
+        disconnect(&mut simulation, later, true)?;
+        assert_eq!(wait_for_closing(&mut simulation, yielding)?, Err(ErrorCode::TakenOver));
+    }
+    Ok(())
+}
+
+#[test]
+fn yielding_claim_follows_the_expiry_of_an_earlier_connection() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let options = ConnectOptions { expiry: Some(Duration::ZERO), takeover_timeout: SECOND, ..create_options("phone") };
+    let first = connect_subscriber(&mut simulation, EDGES[0], options.clone())?;
+    let yielding = simulation.connect_device(EDGES[1], ConnectOptions { is_yielding: true, ..options }).unwrap();
+    simulation.advance_time(SECOND / 4)?;
+    disconnect(&mut simulation, first, true)?;
+    wait_for_event(&mut simulation, yielding, |event| matches!(event, DeviceEvent::Connected { .. }).then_some(()))
+}
+
+#[test]
+fn yielding_claim_waits_only_if_its_requests_may_end_recent_filters() -> TestResult {
+    for may_end_filters in [false, true] {
+        let mut simulation = start_with_group(|_| {})?;
+        let first = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+        disconnect(&mut simulation, first, true)?;
+        let options = ConnectOptions { takeover_timeout: SECOND, ..create_options("phone") };
+        let (start_time, yielding) = (simulation.get_time(), simulation.connect_device(EDGES[1], options).unwrap());
+        simulation.send_device_command(yielding, DeviceCommand::YieldClaim { may_end_filters });
+        wait_for_event(&mut simulation, yielding, |event| {
+            matches!(event, DeviceEvent::Connected { .. }).then_some(())
+        })?;
+        assert_eq!(simulation.get_time() - start_time > SECOND / 2, may_end_filters);
+    }
+    Ok(())
+}
+
+#[test]
 fn ended_filter_gets_a_gap_after_its_group_has_dropped_the_membership() -> TestResult {
     // The device subscribes again before its absence, after it while its deliveries are paused, or never.
     // In the first case it is a member, so the group keeps its cursor.

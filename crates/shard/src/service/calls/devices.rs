@@ -14,7 +14,8 @@ use listcast_group::RefusalReason::{
     TooManyMembers,
 };
 use listcast_group::device::{
-    DeviceAck, DeviceAction, DeviceCall, MAX_STORED_FILTER_COUNT, Owner, SessionTerms, YIELD_PERIOD, is_transient,
+    DeviceAck, DeviceAction, DeviceCall, MAX_STORED_FILTER_COUNT, Owner, SessionTerms, YIELD_PERIOD, YieldTerms,
+    is_transient,
 };
 use listcast_group::edge::ToEdge;
 use listcast_group::protocol::Call;
@@ -81,10 +82,13 @@ impl Server<'_> {
         self.check_revocation(device_call)?;
         let number = match *action {
             DeviceAction::Claim(owner, ref terms) => self.claim_session(name, device, owner, Some(terms))?,
-            DeviceAction::ConditionalClaim { owner, ref terms, waits_for_release, is_yielding } => {
-                let is_owner = self.state.devices.find_session(key).is_some_and(|next| next.owner == Some(owner));
-                let is_overtaken =
-                    self.state.devices.get_epoch(key) != epoch || (is_yielding && self.harms_recent_claim(key, terms));
+            DeviceAction::ConditionalClaim { owner, ref terms, waits_for_release, yield_terms } => {
+                let session = self.state.devices.find_session(key);
+                let is_owner = session.is_some_and(|next| next.owner == Some(owner));
+                let connection_epoch = session.and_then(|next| next.connection_epoch).unwrap_or(0);
+                require(is_owner || yield_terms.is_none_or(|next| connection_epoch <= next.first_epoch), Superseded)?;
+                let is_overtaken = self.state.devices.get_epoch(key) != epoch
+                    || yield_terms.is_some_and(|yield_terms| self.harms_recent_claim(key, terms, yield_terms));
                 if !is_owner && is_overtaken {
                     0
                 } else if let Some(other) = self.find_other_connection(key, owner).filter(|_| waits_for_release) {
@@ -231,15 +235,15 @@ impl Server<'_> {
 
     /// Returns whether the session was claimed within [`YIELD_PERIOD`], and a claim with `terms` would end that connection,
     /// cancel its will, or shorten the life of its filters.
-    fn harms_recent_claim(&self, key: DeviceKey, terms: &SessionTerms) -> bool {
+    fn harms_recent_claim(&self, key: DeviceKey, terms: &SessionTerms, yield_terms: YieldTerms) -> bool {
         let Some(record) = self.state.devices.get_record(key) else { return false };
         let is_recent = u128::from(self.get_age_millis(record.clock)) < YIELD_PERIOD.as_millis();
         let Some(session) = record.session.as_deref().filter(|_| is_recent) else { return false };
         let Some(disconnect_clock) = session.disconnect_clock else { return true };
         let lapse = session.get_lapse(self.get_age_millis(disconnect_clock), false);
         let has_filters = !lapse.is_expired && session.state.groups.has_filters();
-        (session.will.is_some() && !lapse.is_will_due)
-            || (has_filters && (terms.is_clean || terms.expiry_millis < session.expiry_millis))
+        let ends_filters = terms.is_clean || terms.expiry_millis < session.expiry_millis || yield_terms.may_end_filters;
+        (session.will.is_some() && !lapse.is_will_due) || (has_filters && ends_filters)
     }
 
     /// Returns the epoch of `owner`.

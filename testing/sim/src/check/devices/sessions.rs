@@ -458,7 +458,9 @@ impl<'a> Session<'a> {
         match item {
             Item::Command(_) if connection.is_disconnecting => {}
             Item::Command(DeviceCommand::Disconnect { .. }) => connection.is_disconnecting = true,
-            Item::Command(DeviceCommand::StartDeliveries | DeviceCommand::DiscardWill | DeviceCommand::YieldClaim)
+            Item::Command(
+                DeviceCommand::StartDeliveries | DeviceCommand::DiscardWill | DeviceCommand::YieldClaim { .. },
+            )
             | Item::Event(DeviceEvent::ReleaseRequested) => {}
             Item::Command(DeviceCommand::Revoke(..) | DeviceCommand::ListFilters(_)) => {
                 return Promise::CallsEnd.fail("the checker has no model of this command");
