@@ -10,7 +10,7 @@
 
 With 256 unanswered requests, the connection stopped reading, and never saw the DISCONNECT.
 
-- **Fix:** A connection with a will reads on without handling the packets. It searches them for a DISCONNECT at the end of its input, and once at a takeover. A search after each read would take quadratic time.
+- **Fix:** A connection with a will reads on without handling the packets. It searches them for a DISCONNECT at the end of its input, and once at a takeover. A search after each read would take quadratic time. [1555](bug-1555-disconnect-in-transit.md) has made the search incremental.
 - **Test:** `test_disconnect_behind_a_full_request_queue_discards_the_will`.
 - **Cost:** Up to 64 KiB more input for such a connection, and up to 8 MiB for the 3 s of a takeover.
 - **Not covered:** Without a reconnect, the will follows if the publications time out while the client keeps its socket open, or has over 64 KiB waiting. The node has then ended the connection before it could handle the DISCONNECT.
