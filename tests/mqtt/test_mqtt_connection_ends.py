@@ -234,6 +234,21 @@ def test_packets_of_a_closed_connection_end_no_later_subscription(edges, packets
     assert client.receive_payloads(1) == ["current"]
 
 
+@pytest.mark.known_issue(1556, is_intermittent=True)
+def test_publication_of_a_closed_connection_at_a_paused_edge_follows_no_later_one(edges):
+    edges[1].pause_process()
+    abandoned = RawClient(edges[1], "sensor", waits_for_connack=False)
+    abandoned.send_packets(encode_publish("log", "old"), DISCONNECT)
+    abandoned.close()
+    client = RawClient(edges[0], "sensor")
+    client.send_packets(encode_publish("log", "new", qos=1))
+    client.receive_through(PacketType.PUBACK)
+    client.disconnect()
+    edges[1].resume_process()
+    time.sleep(1)
+    assert list_payloads(edges[0])[-1] == "new"
+
+
 def encode_frame(opcode, payload=b""):
     return bytes([0x80 | opcode, 0x80 | len(payload), 0, 0, 0, 0]) + payload
 
