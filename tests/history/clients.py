@@ -56,8 +56,9 @@ class Client(abc.ABC):
     def __init__(self, history: History, node: Node, kind: str, is_shared: bool = False) -> None:
         self.history, self.node, self.kind, self.is_shared = history, node, kind, is_shared
         self.is_subscribed = self.is_stalled = False
-        # A raw client prefers it to the node's token.
-        self.team_token: str | None = None
+        # The answer to the creation of a team's token. A raw client prefers it to the node's token when it connects.
+        self.team_token: Item | None = None
+        self.connection_token: Item | None = None
         self.cursors: dict[str, int] = {}
         self.request_ids = itertools.count(1)
         self.callbacks: dict[int, Callback] = {}
@@ -87,6 +88,8 @@ class Client(abc.ABC):
         record = self.history.append_record(
             "call", op=recorded_op, peer=self.node.peer_id, group=group, client=self.kind, arguments=arguments, **notes
         )
+        if self.connection_token:
+            record["token_id"] = self.connection_token["id"]
         future = asyncio.Future[Record]()
 
         def complete_call(answer: Record) -> None:
@@ -211,10 +214,9 @@ class RawClient(Client):
         self.frames.put_nowait({"op": "ack", **fields})
 
     async def _run_connection(self, session: aiohttp.ClientSession) -> None:
-        url, headers = (
-            f"http://{self.node.api_address}/v1/stream",
-            {"Authorization": f"Bearer {self.team_token or self.node.read_token()}"},
-        )
+        self.connection_token = self.team_token
+        token = self.team_token["token"] if self.team_token else self.node.read_token()
+        url, headers = f"http://{self.node.api_address}/v1/stream", {"Authorization": f"Bearer {token}"}
         async with session.ws_connect(url, headers=headers, max_msg_size=0) as socket:
 
             async def write_frames() -> None:
@@ -242,10 +244,13 @@ class RawClient(Client):
             self.callbacks.pop(request_id)(build_answer(frame if is_error else None, frame))
         elif not is_error:
             self.is_subscribed = True
-        elif frame["code"] != "unavailable":
+        elif frame["code"] != "unavailable" and not self._is_refused_for_replaced_token(frame):
             rule = "ack refused" if request_id is None else "subscription refused"
             self.history.record_violation(rule, f"{self.node}: {frame}")
         return not (is_error and request_id == 0)
+
+    def _is_refused_for_replaced_token(self, frame: Item) -> bool:
+        return frame["code"] == "unauthorized" and self.connection_token not in (None, self.team_token)
 
 
 class CursorlessClient(RawClient):

@@ -89,9 +89,10 @@ async def rotate_team_token(injector: Injector) -> None:
         return
     previous, applications.team_token = applications.team_token, created
     for client in applications.clients:
-        client.team_token = created["token"]
+        client.team_token = created
     injector.record_fault("rotate_token")
     if previous:
+        injector.record_fault("revoke_token", token_id=previous["id"])
         path = f"/v1/tokens/{previous['id']}"
         if 200 <= (await asyncio.to_thread(node.send_http, "DELETE", path, role="operator"))[0] < 300:
             applications.revoked_tokens.append(previous["token"])

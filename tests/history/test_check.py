@@ -351,3 +351,18 @@ def test_checker_reports_anomaly(plant_anomaly):
         return any(rule.startswith(EXPECTED_RULES[plant_anomaly]) for rule in check_history(records).violations)
 
     assert any(map(is_reported, range(MAX_ATTEMPT_COUNT)))
+
+
+@pytest.mark.parametrize(
+    ("token_id", "revocation_delay_s", "is_legal"), [(1, -0.001, True), (1, 0.001, False), (2, -0.001, False)]
+)
+def test_retry_is_unauthorized_only_after_revocation_of_its_token(token_id, revocation_delay_s, is_legal):
+    random.seed(0)
+    records = json.loads(SAMPLE_TEXT)
+    call = choose_keyed_send(records)
+    retry = call | {"time": call["end"], "end": call["end"] + 1e-6, "token_id": token_id}
+    refuse_call(retry, "unauthorized")
+    revocation = {"type": "fault", "action": "revoke_token", "peers": [], "token_id": 1}
+    records += [retry, revocation | {"time": retry["end"] + revocation_delay_s}]
+    expected_rules = {"refusal without a cause: send unauthorized", "retry of a saved send was refused"}
+    assert check_history(records).violations.keys() == (set() if is_legal else expected_rules)

@@ -8,7 +8,7 @@ TRANSIENT_CODES = ("unavailable", "overloaded", "not_connected", "disconnected")
 
 
 def check_refusal(group: Group, call: Record) -> None:
-    if call["code"] in TRANSIENT_CODES:
+    if call["code"] in TRANSIENT_CODES or (call["code"] == "unauthorized" and has_revoked_token(group, call)):
         return
     is_justified = any(has_cause(group, call, state) for state in group.list_states(call))
     if not is_justified:
@@ -17,6 +17,14 @@ def check_refusal(group: Group, call: Record) -> None:
         for earlier in group.attempts[call["message_id"]]:
             if earlier["outcome"] == "ok" and 0 < call["end"] - earlier["time"] < group.run.retention_s:
                 group.report_violation("retry of a saved send was refused", f"{earlier} {call}")
+
+
+def has_revoked_token(group: Group, call: Record) -> bool:
+    """Returns whether the revocation of the token of the call's connection began before the call ended."""
+    return any(
+        fault["action"] == "revoke_token" and fault["token_id"] == call.get("token_id") and fault["time"] < call["end"]
+        for fault in group.run.faults
+    )
 
 
 def has_cause(group: Group, call: Record, state: State) -> bool:
