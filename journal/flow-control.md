@@ -76,7 +76,6 @@ against 84% and 70% for an earlier build without it (measured, one run each). So
 
 ## What remains
 
-- Paused sends use 70 to 90% of the members' links (simulated). Those links carry no more without the pauses.
 - A refusal costs the node about a microsecond (from a profile), so ten times the capacity takes a part of its goodput.
 - The sender sees no backlog of multicasts below 2 MB/s per neighbor, which are unacknowledged, or behind a relay, or of those that the primary starts.
 - Until the first late replies, a slow cluster accepts more than it answers in a second.

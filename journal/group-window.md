@@ -43,3 +43,21 @@ A period now counts as full once the groups' windows have limited 125 kB, half o
 
 The mean counts up to three times the base, so a flood can raise the others' latency to 3.75 times the shortest, if the mean was that long before. Five nodes at 200,000 sends/s did not change beyond their noise:
 a p99 of 92; 21; 34 ms, against 36; 34; 40.
+
+## A paused group without other callers
+
+The window also limits a group from its first [pause for the fan-out](flow-control.md#design) on, so that little piles up behind the next pause.
+It then kept the target of 1.25 times the base latency for as long as the group had calls, although that target protects other callers, and the shard had none.
+One pause at the onset left about five calls of 4 KB per commit, while the members' links had no queue. The rate depended on the shortest commit that the sender had seen.
+`sender_is_slowed_to_the_rate_of_its_fan_out` failed once an unrelated commit had changed its random sequence.
+
+Such a window now shrinks only on answers during a pause, and otherwise grows by at least 4 KiB per round trip. A shard with other callers is unchanged.
+Simulated with that test's 24 first seeds, in which the members' links carry about 960 sends/s:
+
+| Window of a group that has been paused | Sends/s | Delivery p99, ms |
+|---|--:|--:|
+| Always follows the latency | 578 to 873 | 130 to 216 |
+| **Follows it only during a pause** | 946 to 981 | 312 to 381 |
+
+The cost is the longer p99 of such an overload, because the links now have a queue. It was not measured with real nodes.
+`sender_is_slowed_to_the_rate_of_its_uplink` gives the same results with both. It misses a limit with 4 of those seeds: by up to 8% in the p99, or by 6% in the time of a refusal.

@@ -80,3 +80,9 @@ A tolerance in proportion to the rise was not built. It would have to exceed 10 
 ## A retry after the expiry of its key
 
 `test_client_libraries_see_every_promise_kept[absences]` failed once with `wrong unread count`. With a retention period of 1 s, a send was saved as sequence 23, and its retry 3.5 s later as 28, which the promises allow. The checker dated both by the first attempt, and so required 28 of an earlier read. It now dates only the sequence that this attempt returned.
+
+## A refusal of a revoked token
+
+`test_client_libraries_see_every_promise_kept[segments_devices_and_backups]` failed once with refusals that had no cause. They came within 0.2 s after the test had revoked the token of two connections.
+A node closes such connections at its next check, within 250 ms, and a primary now refuses their operations before that. [Both are documented](../docs/reference/tokens.md), but the checker knew no cause for `unauthorized`.
+Each call now records the token of its connection, and the refusal is legal only after the revocation of that token has begun.

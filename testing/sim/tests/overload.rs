@@ -246,7 +246,7 @@ fn send_to_slow_members(slow_count: usize) -> Result<Results, Violation> {
 fn sender_is_slowed_to_the_rate_of_its_fan_out() -> TestResult {
     let results = send_to_slow_members(MEMBER_COUNT)?;
     results.assert_controlled_overload();
-    assert!(results.delivery_rate >= 600 * (MEMBER_COUNT + 1), "{results:?}");
+    assert!(results.delivery_rate >= 900 * (MEMBER_COUNT + 1), "{results:?}");
     Ok(())
 }
 

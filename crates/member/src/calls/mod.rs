@@ -410,7 +410,8 @@ impl Calls {
         if let Some(time) = transmit_time {
             let is_light = self.pending_bytes <= backlogs::MAX_SMALL_BACKLOG_BYTES
                 && !self.backlogs.is_overloading(context.now, source);
-            window.record_answer(context.now, (size, context.now - time), self.queues.get_mut(&group), is_light);
+            let (queue, is_paused) = (self.queues.get_mut(&group), self.fan_out_pauses.is_paused(context.now, &group));
+            window.record_answer(context.now, (size, context.now - time), queue, is_light, is_paused);
             if window.is_saturating() {
                 outbox.record_saturation(context.now);
             }

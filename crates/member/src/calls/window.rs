@@ -82,13 +82,14 @@ impl Default for ShardWindow {
 
 impl ShardWindow {
     /// Adapts this window and that of the call's group, if that has further calls, to an answer. `is_light` says that this
-    /// peer has a small backlog, and that the caller is not overloading.
+    /// peer has a small backlog, and that the caller is not overloading. `is_paused` says that the group waits for its fan-out.
     pub fn record_answer(
         &mut self,
         now: Time,
         (call_bytes, latency): (usize, Duration),
         queue: Option<&mut GroupQueue>,
         is_light: bool,
+        is_paused: bool,
     ) {
         let latency = latency.max(Duration::from_micros(1));
         let queue = queue.filter(|queue| self.is_limiting_group(queue));
@@ -104,7 +105,9 @@ impl ShardWindow {
         let target = base.get_shard_target().max(2 * latency * u32::from(keeps_rate));
         self.latency_window.record_answer(call_bytes, self.in_flight_bytes, latency, target);
         if let Some(queue) = queue {
-            queue.window.record_answer(call_bytes, queue.sent_bytes, latency, base.get_group_target());
+            // Without other callers, the window only bounds the backlog of the fan-out, so it grows until the next pause.
+            let target = base.get_group_target().max(latency * u32::from(!self.is_shared && !is_paused));
+            queue.window.record_answer(call_bytes, queue.sent_bytes, latency, target);
         }
         self.latest_latency = latency;
     }
