@@ -86,3 +86,17 @@ A tolerance in proportion to the rise was not built. It would have to exceed 10 
 `test_client_libraries_see_every_promise_kept[segments_devices_and_backups]` failed once with refusals that had no cause. They came within 0.2 s after the test had revoked the token of two connections.
 A node closes such connections at its next check, within 250 ms, and a primary now refuses their operations before that. [Both are documented](../docs/reference/tokens.md), but the checker knew no cause for `unauthorized`.
 Each call now records the token of its connection, and the refusal is legal only after the revocation of that token has begun.
+
+## A leader without input on a machine that stalls
+
+`test_unreachable_node_is_not_ready_and_refuses_at_once[leader-input]` allows 5 s for the sends of the other nodes. It failed 2 of 7 runs at a load average above 200, once with 9b7fa520. Neither the test nor the product was changed.
+
+| Condition | Runs | Time of the sends, s |
+|---|--:|--:|
+| A load average of about 55 | 16 | 1.8 to 1.9 |
+| All nodes and the test on one core with eight busy loops | 9 | 2.3 to 2.9 |
+| Each node is stopped for 20 to 300 ms, about every 0.5 s | 30 | 2.2 to 7.1, and over 5 in 15 runs |
+
+The election takes 1.6 s without stalls, and 2 to 3.4 s in the four slowest runs. Their other 3 to 4.5 s passed before the old leader was marked down.
+In eight further runs, the new leader's log showed its [grace period](failure-detection-under-overload.md), which is 12 times the amount by which live peers answer later than 120 ms.
+That rule keeps an overloaded cluster from marking its peers down. So the test needs a machine that stalls no process for much over 200 ms. That the two failures had this cause is an inference.
