@@ -59,7 +59,7 @@ Measured, with **one** run of the start and two afterwards instead of three each
 | Expiry of sessions | 56, 952, 59, 446; in 77 s | 76, 3,095, 30, 556; in 119 s |
 
 The second run afterwards had a p99 of 9.5 ms without load, 1,100 in the restart (5.9 s), 4,894 in the failover, 330 in the purge, 632 in the drain, 700 at the end of the leases and 669 in the expiry of messages. It was stopped there.
-Seconds after its load began, a replica was marked down, and **sends waited for 16 s** while a snapshot was sent. Memory peaked at 647 MiB. Why the two other replicas did not go on as a write quorum is not known.
+Seconds after its load began, a replica was marked down, and **sends waited for 16 s** while a snapshot was sent. Memory peaked at 647 MiB. The probable cause is [bug 1125](bugs/bug-1125-failover-waits-for-snapshot.md).
 
 The restarts were slower afterwards, and that is not explained. With only 400,000 keys, a restart took 1.4 s before and 0.8 s afterwards.
 A build with only the first half of the changes had a worse run. A stall had its primary marked down during a handover, and sends then waited for 32 s while a snapshot was sent. The start's first run ended with a message that was not delivered within 30 s.

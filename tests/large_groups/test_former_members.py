@@ -32,7 +32,7 @@ def test_receipts_of_a_group_with_many_former_members_are_answered(start_cluster
 
     counts = Stream(node).run_pipeline(generate_visits())
     require(set(counts) == {"ok"}, f"calls have failed: {counts}")
-    status, answer = node.send_http("GET", "/v1/groups/room/receipts/2000?timeout_ms=60000", timeout_s=65)
+    status, answer = node.send_http("GET", "/v1/groups/room/receipts/2000")
     assert (status, len(answer.get("pending", []))) == (200, 1), answer
 
 

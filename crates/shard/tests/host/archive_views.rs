@@ -89,3 +89,39 @@ fn summary_names_the_holders_among_many_archived_members() {
     assert_eq!(list_holders(&mut harness), Vec::from_iter(members[..16].iter().map(|&peer| (peer, 2))));
     assert_eq!(harness.host.statistics().archived_recipients, 5120);
 }
+
+#[test]
+fn summary_names_an_archived_member_whose_backlog_has_grown_since_the_view_started() {
+    let mut harness = Harness::new(PERIOD);
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+    harness.send_text("chat", "x");
+    harness.advance_time(2 * PERIOD);
+    harness.send_text("chat", "x");
+    assert_eq!(harness.host.statistics().archived_recipients, 1);
+    assert_eq!(list_holders(&mut harness), [(OFFLINE_PEER, 1)]);
+    (0..100).for_each(|_| _ = harness.send_text("chat", "x"));
+    let peers = Vec::from_iter((0..600).map(create_absent_peer).map(Some));
+    peers.iter().for_each(|&peer| _ = harness.call_group("chat", Operation::Join { peer }).unwrap());
+    (0..2).for_each(|_| _ = harness.send_text("chat", "x"));
+    peers.iter().for_each(|&peer| _ = harness.call_group("chat", Operation::Leave { peer }).unwrap());
+    harness.advance_time(SECOND);
+    assert!(harness.host.statistics().archived_recipients > 500);
+    assert_eq!(list_holders(&mut harness)[..2], [(OFFLINE_PEER, 103), (create_absent_peer(0), 2)]);
+}
+
+#[test]
+fn backlog_names_a_dormant_member_that_is_owed_messages_of_the_history() {
+    let mut harness = Harness::new(PERIOD);
+    harness.create_group("chat", &[OFFLINE_PEER], GroupSettings { history_ms: 36_000_000, ..GroupSettings::default() });
+    for _ in 0..12 {
+        harness.send_text("chat", "x");
+        harness.advance_time(PERIOD);
+    }
+    harness.send_text("chat", "x");
+    assert_eq!(harness.host.statistics().archived_recipients, 1);
+    let Ok(Response::Group(info)) = harness.call_group("chat", Operation::DescribeBacklog) else { panic!("refused") };
+    let holders = Vec::from_iter(info.backlog_holders.iter().map(|holder| (holder.peer_id, holder.owed_message_count)));
+    let result = harness.call_group("chat", Operation::ListMembers { after: None, limit: 10 });
+    let Ok(Response::Members(page)) = result else { panic!("expected a page of members, got {result:?}") };
+    assert_eq!(holders, [(OFFLINE_PEER, page.members[0].owed_message_count)]);
+}

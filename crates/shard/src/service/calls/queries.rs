@@ -48,7 +48,7 @@ impl Server<'_> {
         };
         let absent_member_count = group.get_archived_member_count() + group.iter_members().filter(is_absent).count();
         let holders = group.iter_recipients().map(|recipient| (counter.count_owed(recipient), recipient));
-        let view = self.service.archive_views.find_view(name).filter(|_| group.has_held_recipients());
+        let view = self.service.archive_views.find_view(name).filter(|_| group.may_have_archived_holders());
         let archived_holders = view.into_iter().flat_map(|view| view.iter_holders(&counter, &self.state.header));
         let holders = (holders.chain(archived_holders).filter(|(count, _)| *count > 0))
             .k_smallest_by_key(MAX_BACKLOG_HOLDER_COUNT, |(count, recipient)| (Reverse(*count), recipient.peer))

@@ -166,11 +166,8 @@ impl Server<'_> {
             {
                 Some(sequence)
             }
-            Operation::Describe | Operation::DescribeBacklog
-                if state.groups.get(name).is_some_and(Group::has_held_recipients) =>
-            {
-                None
-            }
+            Operation::Describe if state.groups.get(name).is_some_and(Group::has_held_recipients) => None,
+            Operation::DescribeBacklog if state.groups.get(name).is_some_and(Group::may_have_archived_holders) => None,
             _ => return true,
         };
         let is_ready = self.poll_archive_view(name, sequence, prerequisites.has_awaited_view);

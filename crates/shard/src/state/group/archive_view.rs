@@ -77,7 +77,8 @@ impl ArchiveView {
             if self.candidates.len() > MAX_CANDIDATE_COUNT
                 && let Some(last) = self.candidates.pop()
             {
-                self.record_omission(group, &last.recipient, last.rank.0.0);
+                let owed_count = counter.count_archived(&last.recipient, last.hold_id, header);
+                self.record_omission(group, &last.recipient, owed_count);
             }
             if self.range.is_some_and(|range| has_membership_in(&recipient, range)) {
                 self.recipients.insert(recipient);
@@ -86,6 +87,7 @@ impl ArchiveView {
         self.narrow_range(group.last_sequence);
     }
 
+    /// `owed_count` must be the count at `group.last_sequence`. The count in a candidate's rank may be lower.
     fn record_omission(&mut self, group: &Group, recipient: &Recipient, owed_count: u64) {
         self.max_omitted_count = self.max_omitted_count.max(owed_count);
         if recipient.get_open_interval().is_some() {

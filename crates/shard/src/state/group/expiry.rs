@@ -205,6 +205,11 @@ impl Group {
         self.get_extras().hold.is_some()
     }
 
+    /// Like [`Self::has_held_recipients`], but includes dormant members, which are owed messages without retaining them.
+    pub fn may_have_archived_holders(&self) -> bool {
+        self.has_held_recipients() || self.get_archived_member_count() > 0
+    }
+
     /// Returns whether format version 2 has started a hold of former members, which does not know what each is owed.
     pub fn has_inexact_hold(&self) -> bool {
         let extras = self.get_extras();
