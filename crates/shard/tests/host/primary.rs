@@ -80,20 +80,13 @@ fn primary_of_a_large_cluster_is_the_source_until_its_budget_is_exhausted() {
     harness.advance_time(Duration::from_millis(100));
     harness.call_host(|host, context| host.record_key_agreements(context.now, 25_000));
     assert_eq!([(); 2].map(|()| count_sources(&mut harness)), [(0, 20), (10, 10)]);
-    // After a commit that has taken 100 ms, the sends up to the next commit are left to their senders.
+    // The senders lack the members' keys, so leaving them the multicasts after a late commit would add to an overload.
     harness.is_disk_stalled = true;
     harness.submit_call("room", create_send());
     harness.advance_time(Duration::from_millis(100));
     harness.is_disk_stalled = false;
     harness.call_host(|_, _| {});
-    harness.advance_time(Duration::from_millis(200));
-    harness.outputs.clear();
-    harness.submit_call("room", create_send());
-    harness.advance_time(Duration::from_millis(10));
-    assert!(matches!(
-        harness.outputs[..],
-        [ShardOutput::ToMember { message: ToMember::Reply { fan_out: Some(_), .. }, .. }]
-    ));
+    assert_eq!(count_sources(&mut harness), (10, 10));
     ThresholdKind::set_lowered(&[]);
 }
 

@@ -188,7 +188,7 @@ impl Server<'_> {
     }
 
     /// The primary multicasts a message to a small group itself if the sender is distant, which saves the way there and back,
-    /// and in a large cluster while its budget lasts and its commits are timely. See `journal/multicast-source.md`. It is also the root of shared relays:
+    /// and in a large cluster while its budget lasts. See `journal/multicast-source.md`. It is also the root of shared relays:
     /// it knows which of the first hops are slow, and no slow sender's message holds up the later ones.
     pub(in crate::service) fn choose_multicast_source(
         &mut self,
@@ -213,7 +213,6 @@ impl Server<'_> {
         let cost = COPY_BYTE_COST * (COPY_OVERHEAD_BYTES.get() + payload_bytes) as u32 * copy_count as u32;
         copy_count < MIN_SHARED_MEMBER_COUNT
             && self.context.directory.live_peer_count() >= MIN_PRIMARY_SOURCE_PEER_COUNT.get()
-            && !self.service.credit.is_saturated(self.context.now)
             && self.environment.multicast_budget.try_charge_cost(self.context.now, cost, COPY_BURST_DURATION)
     }
 
