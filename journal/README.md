@@ -26,10 +26,12 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Overload that fed itself](congestion-collapse.md)
 - [A window for the fan-out of a large group](fan-out-window.md)
 - [Flow control from callers to subscribers](flow-control.md)
+- [Why an overloaded large group fell behind](large-group-overload.md)
 - [Repairing a large group that has fallen behind](large-group-repair.md)
 - [Large groups at the primary](large-groups.md)
 - [Members keep nothing on disk](member-state.md)
 - [Making `joined` level-triggered](membership-audit.md)
+- [Readmitting many peers at once](readmission.md)
 - [One position, and one reconciler](reconciler.md)
 
 ## Decisions: shards and storage
@@ -42,6 +44,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The layout of the log and the index](group-log.md)
 - [Fewer fsyncs per send](lazy-replica.md)
 - [Many groups: shard size, checkpoints and creation](many-groups.md)
+- [An old shard](old-shard.md)
 - [Holes instead of whole copies](replication.md)
 - [Idempotency keys in sealed segments](sealed-keys.md)
 - [Reading little more than is delivered](segment-reads.md)
@@ -77,6 +80,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Peers whose directory is stale, and that nobody contacts](stale-directories.md)
 - [A recovered cluster is a successor](successor-clusters.md)
 - [What a successor takes from the peers that move to it](successor-inheritance.md)
+- [The keys of a successor](successor-keys.md)
 
 ## Decisions: clients and features
 
@@ -115,17 +119,21 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The resident memory of a node](node-memory.md)
 - [Where the cost of a sparse send goes](sparse-send-costs.md)
 - [Removing wake-ups](sparse-wake-ups.md)
+- [When the further threads start and stop](thread-start.md)
 - [Wake-up moderation](wake-up-moderation.md)
 - [Making a wake-up cheaper](wake-up-path.md)
 - [Worker threads](worker-threads.md)
 
 ## Decisions: operations and others
 
+- [The cost of a refusal](cheap-refusals.md)
 - [Telling members and edges of a deletion](deletion-notices.md)
 - [The queue of erasures](erasure-queue.md)
 - [The window of the busiest group](group-window.md)
 - [A history counts from the last ack, and a retained value is a pinned message](history-and-retained-values.md)
 - [Testing the image and the StatefulSet](kubernetes.md)
+- [The tail and the heap of a loaded node](loaded-heap.md)
+- [Packet loss and surges on busy hosts](loss-and-surges.md)
 - [Where the manual differed from the brief, or from itself](manual-and-brief.md)
 - [The manual's structure, and the size of the code](manual-and-code-size.md)
 - [Roles that move, and the fleet's start](moving-roles.md)
@@ -135,10 +143,12 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Reminders during the repair of a large group](reminders-during-repair.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Rotating the cluster secret](secret-rotation.md)
+- [The stages of a send](send-stages.md)
 - [Records grow only into space that is counted](space-for-records.md)
 - [The systemd unit](systemd-unit.md)
 - [Tokens and namespaces](teams.md)
 - [TLS for the API](tls.md)
+- [Moves of primaries that do not help](useless-moves.md)
 
 ## Tests and independent checks
 
@@ -154,10 +164,12 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The independent check before and after the fleet's run](fleet-check.md)
 - [Fuzzing on the stable compiler, and a corpus in CI](fuzzing.md)
 - [Review of the shard and member roles, planted bugs and fuzzing](independent-review.md)
+- [The intermittent tests of 0.6.0](intermittent-tests-0.6.0.md)
 - [Failures of other systems](known-pitfalls.md)
 - [The last check of the promises for 0.5.0](last-check-0.5.0.md)
 - [The last review of 0.5.0](last-review-0.5.0.md)
 - [Network faults on real processes](network-faults.md)
+- [Overflow checks in release builds](overflow-checks.md)
 - [The independent check of the rebuilt data path](rebuild-check.md)
 - [One check for every removal of a peer](removal-check.md)
 - [An independent check of the changes after a945cf0](second-final-check.md)
@@ -193,3 +205,4 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Operations on the slice](slice-operations.md)
 - [The slice's tail at full load](slice-tail.md)
 - [A tenth of the fleet with slowed machines](slowed-tenth.md)
+- [A tenth of the fleet with 0.6.0](tenth-0.6.0.md)

@@ -100,3 +100,10 @@ Each call now records the token of its connection, and the refusal is legal only
 The election takes 1.6 s without stalls, and 2 to 3.4 s in the four slowest runs. Their other 3 to 4.5 s passed before the old leader was marked down.
 In eight further runs, the new leader's log showed its [grace period](failure-detection-under-overload.md), which is 12 times the amount by which live peers answer later than 120 ms.
 That rule keeps an overloaded cluster from marking its peers down. So the test needs a machine that stalls no process for much over 200 ms. That the two failures had this cause is an inference.
+
+## The independent checks
+
+Three testers (models) checked the changed tests of this entry and of the work on speed. They accepted all but these:
+
+- The check of a history no longer requires a read to find the second sequence of a retry that has outlived its key. That is slightly weaker. Dating that sequence by the retry would be as strict, and is not built.
+- The test of full disks is weaker for starts that free under 128 KiB, and the test of 1119 has the corrected formula's higher limit.

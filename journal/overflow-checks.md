@@ -21,3 +21,5 @@ A sparse node runs one further addition per iteration. The layout of the code is
 ## Decision
 
 The checks are cheap enough for release builds. The medians differ by −7%, +5%, +0.6% and −15%, so they show no consistent cost. These runs cannot resolve 2%.
+
+They apply only to the project's own crates, because [a dependency panicked](bugs/bug-1557-small-packet-size-panics.md) with them. The figures above had them in all crates.

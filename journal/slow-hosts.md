@@ -28,7 +28,7 @@ cargo run --release -p listcast-sim -- fleet slowed-hosts --peers 1200 --hosts 4
 | A primary with 1 MB/s of entries counted as slowed by its own load | From 16 shards on, only transfers count so. The controllers then have enough primaries to compare |
 | Refusals began before the replacement | Up to twice a caller's usual rate only waits for 4 s. So do the senders of a primary that has shed load for under 4 s |
 | A pause of up to a second outlasted its primary | It ends with a change of the primary |
-| A slow primary kept multicasting for its senders | It stops while its commits are 50 ms late |
+| A slow primary kept multicasting for its senders | It stops while its commits are 50 ms late. That rule [was later removed](tenth-0.6.0.md#a-late-primary-keeps-its-multicasts) |
 
 Each row adds to the one before. One host keeps 30% of its CPU time, and two keep 70%. The figures are the p99 and the p99.9 between healthy hosts, in ms. Without slow hosts they are 61 and 100.
 

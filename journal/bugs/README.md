@@ -520,6 +520,9 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1023 | [Absent peers delay the election of a leader](bug-1023-absent-peers-delay-election.md) |
 | 1024 | [The paced verification delays gaps and refusals of cursors](bug-1024-paced-verification-delays-gaps.md) |
 | 1025 | [Silent primaries take the turns of the paced verification](bug-1025-silent-primaries-take-verification-turns.md) |
+| 1026 | [A few members are admitted late after a restart under packet loss (open)](bug-1026-late-readmission-under-packet-loss.md) |
+| 1027 | [After a restart of all nodes, every peer downloads the whole directory (open)](bug-1027-restart-downloads-every-directory.md) |
+| 1040 | [An idle shard never hands over to a successor that was slow once](bug-1040-idle-shard-never-hands-over.md) |
 | 1101 | [A checkpoint beside a busy large group took gigabytes of memory](bug-1101-busy-record-fills-memory.md) |
 | 1102 | [One offline member of a compact group slowed its shard a hundredfold](bug-1102-trim-visits-owed-removals.md) |
 | 1103 | [The leave of a compact group's last member, with many leased keys, stalled its shard](bug-1103-last-leave-takes-quadratic-time.md) |
@@ -535,11 +538,16 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1113 | [With thousands of segments, a purge or a holder's loss saturates the primary](bug-1113-review-per-finished-task.md) |
 | 1114 | [After a failover with 4,000 segments, `status` shows none for a minute](bug-1114-status-lacks-segments-after-failover.md) |
 | 1115 | [Sessions that expire together take memory without a bound](bug-1115-mass-expiry-memory.md) |
+| 1116 | [No home site could be created beside 2 million archived former members](bug-1116-home-site-beside-former-members.md) |
 | 1117 | [Large sessions cannot resume together](bug-1117-large-sessions-exceed-frame.md) |
+| 1118 | [Ended sessions kept their results without the stated limit per shard](bug-1118-results-of-ended-sessions.md) |
+| 1119 | [A replica took several times the memory that the guide stated](bug-1119-memory-exceeds-formula.md) |
 | 1120 | [On a full disk, a decommission never ran, and blocked all later ones](bug-1120-decommission-stalls-on-full-disk.md) |
 | 1121 | [Compact groups that had filled the disk could not be deleted](bug-1121-compact-groups-not-deletable-on-full-disk.md) |
-| 1122 | [A decommission that waits for space keeps expired peers out](bug-1122-blocked-decommission-keeps-expired-peers-out.md) |
+| 1122 | [A decommission that waited for space kept expired peers out](bug-1122-blocked-decommission-keeps-expired-peers-out.md) |
 | 1123 | [A decommission that waits for space writes 3 MB/s](bug-1123-blocked-decommission-writes-forever.md) |
+| 1124 | [The write-ahead log stopped with up to 255 KiB free](bug-1124-log-stops-before-last-blocks.md) |
+| 1125 | [A failover of three replicas waits for a snapshot (open)](bug-1125-failover-waits-for-snapshot.md) |
 | 1201 | [A short outage of a segment's holders destroys its messages and keys](bug-1201-rebuild-from-dropped-rows.md) |
 | 1202 | [A drain or decommission accepts a holder that runs without storage](bug-1202-last-copy-on-a-peer-without-storage.md) |
 | 1203 | [`peer revoke` bans the holders of last copies](bug-1203-revocation-of-an-absent-holder.md) |
@@ -551,6 +559,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1209 | [Damaged copies are replaced on the same failing disk forever](bug-1209-repairs-return-to-a-failing-disk.md) |
 | 1210 | [A drain does not end while commits take a second](bug-1210-slow-commits-delay-removals.md) |
 | 1211 | [A drained node whose disk hangs never exits](bug-1211-drained-node-never-exits.md) |
+| 1212 | [Damage to a block's parity was not noticed, and a repair copied it](bug-1212-damaged-parity-is-copied.md) |
 | 1301 | [A member's node or an edge delivers a deleted value once its key has been replaced](bug-1301-replaced-value-unmasked.md) |
 | 1302 | [With 64 or more slow members, a relay's crash loses the notice of a deletion](bug-1302-lost-deletion-notice.md) |
 | 1303 | [Deleting a key's current value gives followers different states at one sequence](bug-1303-deleted-value-splits-state.md) |
@@ -643,6 +652,12 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1549 | [A CONNECT waits for the shard of an ended filter](bug-1549-suspension-delays-revocation.md) |
 | 1550 | [A reconnect loses the retained values that wait behind a backlog](bug-1550-value-behind-backlog.md) |
 | 1551 | [A retained value repeats at every reconnect](bug-1551-retained-value-repeats-forever.md) |
+| 1552 | [A yielding claim follows a later connection](bug-1552-yielding-claim-follows-a-later-connection.md) |
+| 1553 | [The packets of a closed connection end a later one's filters](bug-1553-packets-of-a-closed-connection-end-later-filters.md) |
+| 1554 | [A will follows a DISCONNECT before protocol version 6](bug-1554-will-after-disconnect-before-version-6.md) |
+| 1555 | [A will follows a DISCONNECT that is in transit at a takeover](bug-1555-disconnect-in-transit.md) |
+| 1556 | [A closed connection's publication at a paused edge follows a later one (open)](bug-1556-publication-at-a-paused-edge-follows-a-later-one.md) |
+| 1557 | [A small Maximum Packet Size made an MQTT connection panic](bug-1557-small-packet-size-panics.md) |
 | 1601 | [A refused send dropped history](bug-1601-refused-send-drops-history.md) |
 | 1602 | [Lowering `max_bytes` dropped the whole history, or left it above the limit](bug-1602-max-bytes-drops-whole-history.md) |
 | 1603 | [A message was dropped at its last ack, although its group had a history](bug-1603-history-counts-from-send.md) |
@@ -653,11 +668,12 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1608 | [A saved conditional send's retry got `idempotency_conflict` after eight skips](bug-1608-forgotten-skip-refuses-retry.md) |
 | 1609 | [A join that followed a decommission was acknowledged, and then undone](bug-1609-decommission-undoes-join.md) |
 | 1610 | [An unread count ignored the peer's ack after a leave](bug-1610-unread-count-ignores-ack-after-leave.md) |
-| 1611 | [`show` omitted long-absent holders of a backlog](bug-1611-show-omits-archived-holders.md) |
+| 1611 | [`show` omitted the long-absent holders of a backlog](bug-1611-show-omits-archived-holders.md) |
 | 1612 | [A lease's expiry left a closed group without an admin](bug-1612-expiry-removes-last-admin.md) |
 | 1613 | [A full namespace refused to shrink a value that a former member was owed](bug-1613-full-namespace-refuses-smaller-value.md) |
 | 1614 | [A device that unsubscribed right after its acks made its group's receipts unavailable](bug-1614-unsubscribe-drops-receipts.md) |
 | 1615 | [A join overtook a decommission on the way to its primary, and was undone](bug-1615-join-overtakes-decommission.md) |
+| 1616 | [`show` and `backlog` omitted the largest archived holder](bug-1616-summary-omits-largest-archived-holder.md) |
 | 1701 | [An ack passed the messages that an earlier cursor had skipped](bug-1701-ack-passes-unread-messages.md) |
 | 1702 | [A crashed worker's groups never moved to a worker with a narrower prefix](bug-1702-groups-of-a-crashed-worker-stay.md) |
 | 1703 | [One prefix's ack removed another prefix's `long_absence`](bug-1703-long-absence-confirmed-by-another.md) |
@@ -666,6 +682,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1706 | [An empty CA file selected the default roots, and an absent one ended a client](bug-1706-empty-or-absent-ca-file.md) |
 | 1708 | [A refused ack moves a group while its handler runs](bug-1708-refused-ack-moves-group.md) |
 | 1710 | [A cut-off node refuses a valid new token as `unauthorized`](bug-1710-cut-off-node-calls-token-wrong.md) |
+| 1711 | [One service's catch-up slowed the other services of its node](bug-1711-one-service-slows-the-others.md) |
 | 1712 | [A signal breaks a busy `listen`, and hides the lines that `send --lines` has saved](bug-1712-signals-in-listen-and-send.md) |
 | 1713 | [The clients trust different certificates, and a byte order mark stops a node](bug-1713-clients-trust-different-certificates.md) |
 | 1714 | [An embedded subscription's valid ack is refused (not reproduced)](bug-1714-embedded-ack-is-refused.md) |
@@ -686,6 +703,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1729 | [The ack of an earlier `long_absence` confirms a later one after a restart](bug-1729-absence-ack-across-restart.md) |
 | 1730 | [An ignored message does not expire while its worker keeps subscribing again](bug-1730-crash-loop-postpones-expiry.md) |
 | 1731 | [A steady reader gets an `expired` gap after a short outage of its node](bug-1731-short-outage-expires-steady-reader.md) |
+| 1732 | [A request for receipts behind an unanswered ack ended after its deadline](bug-1732-query-ends-late-behind-ack.md) |
 | 1801 | [Refused commands had taken effect](bug-1801-refused-command-has-an-effect.md) |
 | 1802 | [A revoked token purges a group through a node that was cut off](bug-1802-revoked-token-through-cut-off-node.md) |
 | 1803 | [A decommission takes the controllers' majority](bug-1803-decommission-counts-silent-voters.md) |
