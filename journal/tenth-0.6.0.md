@@ -57,7 +57,7 @@ Each column is one profile-guided run on its own machines. The targets are in [t
 | All restart: until 90%; until 99.9% | 53 s; over 70 s | 45 s; 64 s |
 
 **Normal load pays about 10% more CPU time** in the second column, and its surge was worse. That run also logged the stages, checked overflows, and was within the minutes in which [backups agree keys](successor-keys.md). These causes were not separated.
-The second run had two changes of the leader during and after the restart of 30%, and one more before the restart of all, which had one recovery.
+In the second run, the leader changed just after the surge, after the restart of 30%, and when the load resumed after an audit. Whether a fault hit it was not checked. The restart of all had one recovery.
 
 ### When CPU time is short
 
@@ -77,7 +77,7 @@ The restarts differ in the directory's changes before them, so their gain is unc
 
 A build with counters for each kind of message, which was not kept. The figures are thousands a second in the whole cluster, in one run.
 
-| Kind | Full load | Twice the load | 5 to 15 s after all start | 18 to 33 s | 43 to 63 s |
+| Kind | Full load | Twice the load | About 5 to 15 s after all start | 15 to 35 s | 40 to 65 s |
 |---|--:|--:|--:|--:|--:|
 | Datagrams between admitted peers | 672 | 866 | 9 | 245 | 614 |
 | Datagrams by address | 0.2 | 0.1 | 283 | **648** | 83 |
@@ -86,7 +86,7 @@ A build with counters for each kind of message, which was not kept. The figures 
 | Multicasts that a late primary leaves to the sender | 0.6 | **30** | 0 | 1 | 7 |
 | Fetches | 0 | 3 | 0 | 7 | 45 |
 
-The guess had been that key agreements dominate a restart. They had 3% of one machine's samples. First every peer [downloads the whole directory](bugs/bug-1027-restart-downloads-every-directory.md), and then it catches up.
+The guess had been that key agreements dominate a restart. They had 3% of one machine's samples in the last column. First every peer [downloads the whole directory](bugs/bug-1027-restart-downloads-every-directory.md), and then it catches up.
 
 ## A late primary keeps its multicasts
 
