@@ -138,6 +138,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The manual's structure, and the size of the code](manual-and-code-size.md)
 - [Roles that move, and the fleet's start](moving-roles.md)
 - [0.5.0 on one machine, and what stands in the way](one-machine-0.5.0.md)
+- [One machine with 0.6.0](one-machine-0.6.0.md)
 - [The dashboard, the configuration file and the quota](operator-tools.md)
 - [One release for three protocol versions](protocol-version-6.md)
 - [Reminders during the repair of a large group](reminders-during-repair.md)
