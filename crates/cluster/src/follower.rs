@@ -3,8 +3,8 @@
 use crate::ClusterStatistics;
 use crate::early_deltas::EarlyDeltas;
 use crate::history::History;
-use listcast_directory::{Delta, Directory, DirectoryCache, DirectoryUpdate};
-use listcast_wire::{DirectoryVersion, Time};
+use listcast_directory::{Delta, Directory, DirectoryCache, DirectoryUpdate, RecentDeltas};
+use listcast_wire::{DirectoryVersion, Time, encode};
 
 /// Applies deltas in order, and records what the other roles must be told.
 #[derive(Default)]
@@ -44,7 +44,7 @@ impl Follower {
     }
 
     pub fn release_expired(&mut self, now: Time) {
-        self.history.release_expired(now);
+        self.history.release_expired(now, self.directory.as_ref().map_or(0, Directory::peer_count));
     }
 
     pub fn history(&self) -> &History {
@@ -77,17 +77,26 @@ impl Follower {
             && self.cluster_id.is_none_or(|expected| expected == snapshot.cluster_id())
     }
 
-    /// Replaces the directory if `snapshot` is newer.
-    pub fn install_snapshot(&mut self, now: Time, mut snapshot: Directory, statistics: &mut ClusterStatistics) {
+    /// Replaces the directory if `snapshot` is newer. Its `recent_deltas` become the history.
+    pub fn install_snapshot(
+        &mut self,
+        now: Time,
+        mut snapshot: Directory,
+        recent_deltas: &RecentDeltas,
+        statistics: &mut ClusterStatistics,
+    ) {
         if !self.is_newer_snapshot(&snapshot) {
             return;
         }
-        if let Some(cache) = &self.cache {
-            snapshot.attach_cache(cache);
+        self.history = History::default();
+        match &self.cache {
+            Some(cache) => snapshot.attach_cache(cache),
+            None => recent_deltas.iter_deltas(&snapshot).for_each(|delta| {
+                self.history.record_delta(now, delta.version - 1, &encode(delta));
+            }),
         }
         statistics.snapshots_installed += 1;
-        self.directory = Some(snapshot);
-        (self.history, self.update) = (History::default(), Some(DirectoryUpdate::new_reset()));
+        (self.directory, self.update) = (Some(snapshot), Some(DirectoryUpdate::new_reset()));
         self.apply_early_deltas(now, statistics);
     }
 
@@ -114,6 +123,7 @@ impl Follower {
         match directory.apply_delta(delta) {
             Ok(Some(encoding)) => {
                 self.history.record_delta(now, base_version, &encoding);
+                self.history.release_expired(now, directory.peer_count());
                 statistics.delta_bytes_applied += encoding.len() as u64;
             }
             Ok(None) => {}

@@ -10,6 +10,9 @@ const MAX_HISTORY_BYTES: usize = 768 * 1024;
 /// In a burst, deltas are kept for this long. Otherwise a pause of seconds would cost a peer a whole snapshot.
 const RECENT_DURATION: Duration = Duration::from_secs(30);
 const MAX_RECENT_BYTES: usize = 4 << 20;
+/// The limits grow so that a restart of all peers fits: the last one to be admitted needs every delta since its start.
+const RECENT_DURATION_PER_PEER: Duration = Duration::from_micros(800);
+const RECENT_BYTES_PER_PEER: usize = 48;
 /// A block of at least this size takes no further delta.
 const FULL_BLOCK_BYTES: usize = 4096;
 /// An answer ends after the delta that reaches this number of changes.
@@ -45,14 +48,14 @@ impl History {
                 self.blocks.push_back(Block { base_version, updated_at: now, bytes: encoding.into() });
             }
         }
-        self.release_expired(now);
     }
 
-    pub fn release_expired(&mut self, now: Time) {
+    pub fn release_expired(&mut self, now: Time, peer_count: usize) {
+        let max_age = RECENT_DURATION.max(RECENT_DURATION_PER_PEER * peer_count as u32);
+        let max_bytes = MAX_RECENT_BYTES.max(RECENT_BYTES_PER_PEER * peer_count);
         while self.byte_count > MAX_HISTORY_BYTES
-            && let Some(block) = self
-                .blocks
-                .pop_front_if(|block| now - block.updated_at > RECENT_DURATION || self.byte_count > MAX_RECENT_BYTES)
+            && let Some(block) =
+                self.blocks.pop_front_if(|block| now - block.updated_at > max_age || self.byte_count > max_bytes)
         {
             self.byte_count -= block.bytes.len();
         }

@@ -91,7 +91,7 @@ fn admit_peer(index: u32, directory: Option<&Directory>) -> Cluster {
     let mut cluster = create_peer(index);
     cluster.handle_controller_message(Time(0), create_sender(0), create_admission(index));
     if let Some(directory) = directory {
-        cluster.offer_directory(Time(0), directory);
+        cluster.offer_directory(Time(0), directory, &Default::default());
         take_outputs(&mut cluster, Time(0));
     }
     cluster
@@ -195,7 +195,7 @@ fn unanswered_catch_up_keeps_asking_both_the_own_host_and_the_neighbor_that_is_a
 #[test]
 fn admitted_peer_whose_stored_addresses_are_stale_keeps_asking_the_named_source() {
     let (mut cluster, leader) = (create_peer(2), create_sender(100));
-    cluster.restore_directory(Time(0), &create_directory(20));
+    cluster.restore_directory(Time(0), &create_directory(20), &Default::default());
     let admitted = FromController::Admitted {
         nonce: 1,
         cluster_id: CLUSTER_ID,
@@ -383,7 +383,7 @@ fn stored_directory_is_refreshed_with_deltas_before_admission() {
     let mut server = admit_peer(1, Some(&stored));
     server.handle_spread_deltas(Time(0), create_deltas(1000, 2..=3000));
     let mut client = create_peer(2);
-    client.restore_directory(Time(0), &stored);
+    client.restore_directory(Time(0), &stored, &Default::default());
     let list_claims = |client: &mut Cluster, now| -> Vec<bool> {
         let requests = list_requests(take_outputs(client, now)).into_iter();
         requests.map(|(_, request)| matches!(request, ToController::Admit(request) if request.has_directory)).collect()
@@ -419,7 +419,7 @@ fn restarted_peer_downloads_a_snapshot_only_if_a_second_source_lacks_the_deltas_
         let [mut first_server, mut second_server] = [&latest, second_directory].map(|start| admit_peer(1, Some(start)));
         second_server.handle_spread_deltas(Time(0), create_deltas(1000, 2..=2));
         let mut client = create_peer(2);
-        client.restore_directory(Time(0), &stored);
+        client.restore_directory(Time(0), &stored, &Default::default());
         let snapshot_sources = [1, 3].map(|index| create_sender(index).address).to_vec();
         let answer = FromController::FetchDirectory { cluster_id: CLUSTER_ID, snapshot_sources };
         client.handle_controller_message(Time(0), create_sender(0), answer);
@@ -457,7 +457,7 @@ fn process_that_an_image_of_the_founder_has_admitted_restarts_in_the_real_direct
         let (mut cluster, mut later) = (admit_peer(0, Some(&own)), real.clone());
         let restart = Change::Restart { index: PeerIndex(0), exchange_key: [9; 32] };
         later.apply_changes(vec![Change::SetFinalId { final_id: [1; 16] }, restart]).unwrap();
-        cluster.offer_directory(Time(0), &later);
+        cluster.offer_directory(Time(0), &later, &Default::default());
         assert_eq!((cluster.needs_restart(), cluster.get_fatal_error().is_none()), (is_forked, is_forked));
     }
 }
@@ -469,7 +469,7 @@ fn admission_by_an_image_of_the_founder_is_ignored_after_the_real_directory() {
     real.apply_changes(vec![Change::SetFinalId { final_id: [1; 16] }, restart]).unwrap();
     for (controller_index, expected_error) in [(0, None), (1, Some(&FatalError::Superseded))] {
         let mut cluster = create_peer(0);
-        cluster.offer_directory(Time(0), &real);
+        cluster.offer_directory(Time(0), &real, &Default::default());
         cluster.handle_controller_message(Time(0), create_sender(controller_index), create_admission(0));
         assert_eq!(cluster.get_fatal_error(), expected_error);
         assert!(!cluster.is_ready());
@@ -562,7 +562,7 @@ fn peer_without_a_live_controller_or_primary_becomes_isolated_and_asks_for_a_new
 /// Returns peer `index` after a restart with the stored `directory`.
 fn restart_peer(index: u32, directory: &Directory) -> Cluster {
     let mut cluster = create_peer_of_cluster(index, Some(CLUSTER_ID));
-    cluster.restore_directory(Time(0), directory);
+    cluster.restore_directory(Time(0), directory, &Default::default());
     cluster
 }
 
@@ -628,7 +628,7 @@ fn silent_ancestors_are_passed_over() {
 #[test]
 fn peer_with_a_current_directory_follows_the_first_referral() {
     let (mut cluster, mut admitted) = (create_peer(99), create_admission(99));
-    cluster.offer_directory(Time(0), &create_directory(1000));
+    cluster.offer_directory(Time(0), &create_directory(1000), &Default::default());
     if let FromController::Admitted { endpoint, .. } = &mut admitted {
         endpoint.incarnation = 3;
     }

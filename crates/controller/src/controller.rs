@@ -9,7 +9,7 @@ use listcast_consensus::{Consensus, ConsensusOptions, LocalView, Origin, Output,
 use listcast_directory::control::{
     AdmissionRequest, CommandError, FromController, OperatorCommand, Refusal, Sender, ToController,
 };
-use listcast_directory::{ClusterSettings, Directory, FinalId, PeerState, Removal};
+use listcast_directory::{ClusterSettings, Directory, FinalId, PeerState, RecentDeltas, Removal};
 use listcast_storage::{Storage, StorageError};
 use listcast_wire::{PeerId, Time};
 use serde::{Deserialize, Serialize};
@@ -420,6 +420,11 @@ impl Controller {
     /// Returns the committed directory, if this process is a voter or a learner.
     pub fn get_directory(&self) -> Option<&Directory> {
         self.consensus.get_committed_state().map(|state| &state.directory)
+    }
+
+    /// Returns the last deltas of [`Self::get_directory`].
+    pub fn get_recent_deltas(&self) -> Option<&RecentDeltas> {
+        self.consensus.get_committed_state().map(|state| &state.tables.recent_deltas)
     }
 
     /// The counters since the process started.

@@ -6,8 +6,8 @@ use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{CommandError, HostNames, MAX_HOST_QUERY_PEERS, OperatorCommand};
 use listcast_directory::{
-    AcceptedLoss, Assignment, Change, Delta, Directory, HostId, PeerRecord, ShardId, SiteId, Tenancy, TenancyChange,
-    UserName,
+    AcceptedLoss, Assignment, Change, Delta, Directory, HostId, PeerRecord, RecentDeltas, ShardId, SiteId, Tenancy,
+    TenancyChange, UserName,
 };
 use listcast_wire::{
     DirectoryVersion, PeerId, PeerIndex, as_positional, decode, decode_stored, decode_tagged, encode_into,
@@ -124,6 +124,9 @@ pub(crate) struct Tables {
     /// The time of each kick that a successor has forgotten, which it must not inherit again.
     #[cbor(n(13), with = "as_positional", default)]
     pub forgotten_kicks: BTreeMap<UserName, u64>,
+    /// No decision depends on these, so they may differ between controllers.
+    #[cbor(n(14), with = "as_positional", default)]
+    pub recent_deltas: RecentDeltas,
 }
 
 /// The state from which a successor has started.
@@ -262,6 +265,7 @@ impl State {
             self.directory.apply_delta(delta).map_err(ConsensusError::from_cause)?;
             self.track_lifecycles(delta);
             let tables = &mut self.tables;
+            tables.recent_deltas.push_delta(delta, &self.directory);
             tables.decommission_versions.extend(delta.changes.iter().filter_map(|change| match *change {
                 Change::Decommission { peer_id } => Some((peer_id, delta.version)),
                 _ => None,

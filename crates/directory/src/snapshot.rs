@@ -22,7 +22,7 @@ const FORMAT_VERSION: u8 = 4;
 const MIN_FORMAT_VERSION: u8 = 3;
 /// The last protocol version whose snapshots have no [`Header::encoder_version`].
 const LAST_UNMARKED_VERSION: ProtocolVersion = 5;
-const PEER_INDEXES_PER_CHUNK: u32 = 512;
+pub(crate) const PEER_INDEXES_PER_CHUNK: u32 = 512;
 const SHARD_IDS_PER_CHUNK: u32 = 1024;
 const REMOVED_PEERS_PER_CHUNK: usize = 1024;
 

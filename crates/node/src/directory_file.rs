@@ -1,13 +1,14 @@
 //! The stored copy of the peer directory. With it, a restarted node fetches only deltas, and refuses controllers whose
 //! directory does not descend from its own. See `docs/reference/disk-format.md`.
 //!
-//! The file is a sequence of records: the chunks of a snapshot, then batches of deltas. A record is its length (4 bytes),
+//! The file is a sequence of records: the chunks of a snapshot, then batches of deltas, of which the first may precede the
+//! snapshot. A record is its length (4 bytes),
 //! its XXH3 hash (8 bytes), both little-endian, and its bytes. Reading stops at the first damaged one.
 //!
 //! The position is the only part that no other peer can supply, so a second file has it as its one record.
 
 use crate::data_directory::get_parent;
-use listcast_directory::{Delta, Directory, DirectoryPosition, SnapshotDecoder};
+use listcast_directory::{Delta, Directory, DirectoryPosition, RecentDeltas, SnapshotDecoder};
 use listcast_wire::DirectoryVersion;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
@@ -30,20 +31,21 @@ pub(crate) struct DirectoryFile {
 }
 
 impl DirectoryFile {
-    /// Returns the file of `data_directory`, and the newest directory that can be read from it.
-    pub(crate) fn open(data_directory: &Path) -> (Self, Option<Directory>) {
+    /// Returns the file of `data_directory`, and the newest directory that can be read from it, with its last deltas.
+    pub(crate) fn open(data_directory: &Path) -> (Self, Option<Directory>, RecentDeltas) {
         let (mut file, mut directory) = (
             Self { path: data_directory.join(FILE_NAME), version: None, generation_id: None, snapshot_bytes: 0 },
             None,
         );
-        match file.read_records(&mut directory) {
+        let mut recent_deltas = RecentDeltas::default();
+        match file.read_records(&mut directory, &mut recent_deltas) {
             Ok(()) => file.version = directory.as_ref().map(Directory::version),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => {
                 tracing::warn!(path = ?file.path, %error, "ignoring the damaged part of the stored directory")
             }
         }
-        (file, directory)
+        (file, directory, recent_deltas)
     }
 
     pub(crate) fn version(&self) -> Option<DirectoryVersion> {
@@ -80,7 +82,7 @@ impl DirectoryFile {
         File::open(get_parent(&self.path))?.sync_all()
     }
 
-    fn read_records(&mut self, directory: &mut Option<Directory>) -> io::Result<()> {
+    fn read_records(&mut self, directory: &mut Option<Directory>, recent_deltas: &mut RecentDeltas) -> io::Result<()> {
         let (mut reader, mut decoder) = (BufReader::new(File::open(&self.path)?), SnapshotDecoder::new());
         let length = reader.get_ref().metadata()?.len();
         while reader.stream_position()? < length {
@@ -89,7 +91,12 @@ impl DirectoryFile {
                 let mut bytes = &record[..];
                 while !bytes.is_empty() {
                     let delta: Delta = listcast_wire::take_decoded(&mut bytes).map_err(io::Error::other)?;
-                    directory.apply_delta(&delta).map_err(io::Error::other)?;
+                    if delta.version > directory.version() {
+                        directory.apply_delta(&delta).map_err(io::Error::other)?;
+                    } else {
+                        self.snapshot_bytes = reader.stream_position()?;
+                    }
+                    recent_deltas.push_delta(&delta, directory);
                 }
             } else {
                 *directory = decoder.decode_chunk(&record).map_err(io::Error::other)?;
@@ -116,17 +123,23 @@ impl DirectoryFile {
                     file.sync_data()?;
                 }
             }
-            _ => self.write_snapshot(directory)?,
+            // Release 0.5.0 takes a delta that the snapshot contains for damage.
+            (deltas, _) => self.write_snapshot(
+                directory,
+                deltas.filter(|_| directory.needs_recent_deltas() && directory.is_version_6_active()),
+            )?,
         }
         (self.version, self.generation_id) = (Some(directory.version()), generation_id);
         position_result
     }
 
-    fn write_snapshot(&mut self, directory: &Directory) -> io::Result<()> {
+    /// Replaces the file. `last_deltas` end at `directory`, and serve the peers whose stored directory is older.
+    fn write_snapshot(&mut self, directory: &Directory, last_deltas: Option<Vec<u8>>) -> io::Result<()> {
         // The name is fixed, so that crashes leave at most one temporary file.
         let temporary_path = self.path.with_extension("tmp");
         let file = File::create(&temporary_path)?;
-        write_records(&file, (0..).map_while(|chunk_index| directory.encode_snapshot_chunk(chunk_index)))
+        let chunks = (0..).map_while(|chunk_index| directory.encode_snapshot_chunk(chunk_index));
+        write_records(&file, chunks.chain(last_deltas.map(Into::into)))
             .and_then(|()| file.sync_data())
             .and_then(|()| fs::rename(&temporary_path, &self.path))
             .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
@@ -164,7 +177,7 @@ mod tests {
         let (mut directory, mut versions, mut rewrite_count) =
             (Directory::new([1; 16], ClusterSettings::default()), Vec::new(), 0);
         for number in 0..40 {
-            let (mut file, stored) = DirectoryFile::open(path);
+            let (mut file, stored, _) = DirectoryFile::open(path);
             assert_eq!(stored.as_ref(), versions.last());
             let delta = directory.apply_changes(vec![create_admission(number % peer_count, "site", 0)]).unwrap();
             let snapshot_bytes = file.snapshot_bytes;
@@ -192,7 +205,7 @@ mod tests {
             flipped[offset] ^= 0x80;
             for damaged in [&flipped[..], &original[..offset]] {
                 fs::write(&path, damaged).unwrap();
-                let (mut file, stored) = DirectoryFile::open(directory.path());
+                let (mut file, stored, _) = DirectoryFile::open(directory.path());
                 assert!(stored.is_none_or(|stored| versions[..39].contains(&stored)), "offset {offset}");
                 file.write_directory(&versions[39], None).unwrap();
                 assert_eq!(DirectoryFile::open(directory.path()).1.as_ref(), versions.last());

@@ -329,8 +329,8 @@ fn recover_peer(
         // Their shards replace the copies, and a drain waits while one of them may be the last.
         Err(error) => tracing::error!(?path, %error, "cannot open the sealed segments, so this node holds none"),
     }
-    let (mut directory_file, directory) = DirectoryFile::open(&data_directory.path);
-    if directory.is_some_and(|directory| !peer.restore_directory(now, &directory))
+    let (mut directory_file, directory, recent_deltas) = DirectoryFile::open(&data_directory.path);
+    if directory.is_some_and(|directory| !peer.restore_directory(now, &directory, &recent_deltas))
         || directory_file.read_position().is_some_and(|position| !peer.restore_position(position))
     {
         let describe_error =

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use listcast_client::Role;
 use listcast_connection::{AbsenceDetector, CaughtUpMark, ConnectionId, Dispatcher, Protocol};
-use listcast_directory::{ClusterSettings, Directory, ProtocolVersion, Release};
+use listcast_directory::{ClusterSettings, Directory, ProtocolVersion, RecentDeltas, Release};
 use listcast_frames::Reply;
 use listcast_group::{OperationError, Request, Response};
 use listcast_peer::{Peer, create_cluster_from};
@@ -38,6 +38,8 @@ pub struct ClusterFile {
     pub cluster_id: Option<[u8; 16]>,
     pub remembered_addresses: Vec<SocketAddr>,
     pub directory: Option<Directory>,
+    /// The deltas between the previous save and `directory`.
+    pub recent_deltas: RecentDeltas,
 }
 
 pub struct Machine {
@@ -57,6 +59,8 @@ pub struct Machine {
     pub is_decommissioned: bool,
     /// Whether its processes neither share nor store a directory, so that their memory and CPU time are those of a node.
     pub is_probe: bool,
+    /// Whether its processes use no shared cache of directories and deltas, which outlives every process.
+    pub has_private_directory: bool,
     /// Whether its CPU time is measured.
     pub is_timed: bool,
     pub interface: Interface,
@@ -83,8 +87,15 @@ pub struct Machine {
 impl Machine {
     /// Returns the cluster file with the directory of `peer`, if that has one.
     pub fn create_cluster_file(&self, peer: &Peer) -> Option<ClusterFile> {
-        let directory = peer.get_directory()?;
+        let (directory, mut recent_deltas) = (peer.get_directory()?, RecentDeltas::default());
+        let stored_directory = self.cluster_file.directory.as_ref().filter(|_| directory.needs_recent_deltas());
+        let encodings = stored_directory.and_then(|stored| peer.encode_deltas_after(stored.version()));
+        let mut bytes = encodings.as_deref().unwrap_or_default();
+        while let Ok(delta) = listcast_wire::take_decoded(&mut bytes) {
+            recent_deltas.push_delta(&delta, directory);
+        }
         Some(ClusterFile {
+            recent_deltas,
             cluster_id: peer.get_cluster_id(),
             remembered_addresses: peer.get_remembered_addresses(),
             directory: directory.get_position().filter(|_| !self.is_probe).map(|_| directory.clone()),
@@ -104,6 +115,7 @@ impl Machine {
             is_retired: false,
             is_decommissioned: false,
             is_probe: false,
+            has_private_directory: false,
             is_timed: false,
             interface: Interface::default(),
             usage: Usage::default(),

@@ -289,7 +289,16 @@ fn peers_that_expire_at_50_a_second_leave_their_groups_within_15_seconds() {
 
 fn create_recovery_options(fault: CorrelatedFault, fault_seconds: u32, recovery_seconds: u32) -> RecoveryOptions {
     let (percentage, start_seconds, core_count, core_divisor) = (100, 1, 1, 8);
-    RecoveryOptions { fault, percentage, fault_seconds, start_seconds, recovery_seconds, core_count, core_divisor }
+    RecoveryOptions {
+        fault,
+        percentage,
+        fault_seconds,
+        start_seconds,
+        recovery_seconds,
+        core_count,
+        core_divisor,
+        has_stale_directories: false,
+    }
 }
 
 #[test]
@@ -298,6 +307,15 @@ fn busy_fleet_serves_soon_after_a_restart_of_all_peers() {
         run_recovery(&create_fleet(1200, 1), &create_recovery_options(CorrelatedFault::Restart, 1, 8)).unwrap();
     assert_figure(&report, "recovery: all peers ready, s", 1.0..=6.0);
     assert_figure(&report, "recovery: 99.9% acknowledged, s", 1.0..=6.0);
+}
+
+#[test]
+fn restart_of_all_peers_with_stale_directories_needs_no_snapshot() {
+    let options =
+        RecoveryOptions { has_stale_directories: true, ..create_recovery_options(CorrelatedFault::Restart, 1, 8) };
+    let report = run_recovery(&FleetOptions { group_count: 2000, ..create_fleet(600, 1) }, &options).unwrap();
+    assert_figure(&report, "chunks of snapshots", 0.0..=0.0);
+    assert_figure(&report, "recovery: all peers ready, s", 1.0..=6.0);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::condition::Condition;
 use crate::outbox::{create_address_recipient, find_recipient};
 use crate::spreader::get_spread_interval;
 use listcast_directory::control::{FromController, Recipient, Refusal, Sender, ToController};
-use listcast_directory::{Context, Delta, Directory, DirectoryUpdate, HostId};
+use listcast_directory::{Context, Delta, Directory, DirectoryUpdate, HostId, RecentDeltas};
 use listcast_wire::{DirectoryVersion, Endpoint, PeerIndex, Time};
 use rand::RngExt;
 use std::net::SocketAddr;
@@ -211,8 +211,8 @@ impl Cluster {
     }
 
     /// Starts from the `directory` that an earlier run has stored. Only its descendants are followed from then on.
-    pub fn restore_directory(&mut self, now: Time, directory: &Directory) {
-        self.offer_directory(now, directory);
+    pub fn restore_directory(&mut self, now: Time, directory: &Directory, recent_deltas: &RecentDeltas) {
+        self.offer_directory(now, directory, recent_deltas);
         self.is_directory_stale = self.follower.directory().is_some();
         self.follower.directory().into_iter().for_each(|directory| self.leader.handle_stored_directory(directory));
     }
@@ -233,12 +233,12 @@ impl Cluster {
     }
 
     /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.
-    pub fn offer_directory(&mut self, now: Time, directory: &Directory) {
+    pub fn offer_directory(&mut self, now: Time, directory: &Directory, recent_deltas: &RecentDeltas) {
         self.follower.share_directory(directory);
         self.is_directory_stale &= directory.version() < self.follower.version();
         if self.follower.is_newer_snapshot(directory) {
             let was_admitted = self.local.is_some();
-            self.follower.install_snapshot(now, directory.clone(), &mut self.outbox.statistics);
+            self.follower.install_snapshot(now, directory.clone(), recent_deltas, &mut self.outbox.statistics);
             self.process_directory_change(now);
             if let Some(update) = self.update.as_mut().filter(|_| was_admitted && self.is_directory_offered) {
                 update.is_reset = false;

@@ -25,7 +25,7 @@ use inspection::Traces;
 use listcast_cluster::{Cluster, ClusterOptions, FatalError};
 use listcast_controller::{Controller, ControllerOptions};
 use listcast_directory::control::AdmissionRequest;
-use listcast_directory::{ClusterSettings, Directory, DirectoryCache};
+use listcast_directory::{ClusterSettings, Directory, DirectoryCache, RecentDeltas};
 use listcast_forward::{EnvelopeMerger, Forwarder};
 use listcast_group::EventSink;
 use listcast_shard::{Continuity, MulticastSource, ShardActivity, ShardHost};
@@ -254,7 +254,7 @@ impl PeerCore {
     /// unless it is a predecessor's, which is only passed on to the leader.
     /// Returns false if the controller knows this disk to be of another history. The driver must then delete `directory`.
     #[must_use]
-    pub fn restore_directory(&mut self, now: Time, directory: &Directory) -> bool {
+    pub fn restore_directory(&mut self, now: Time, directory: &Directory, recent_deltas: &RecentDeltas) -> bool {
         if self.succession.is_predecessor(directory.final_id()) {
             self.cluster.inherit_directory(directory);
             return true;
@@ -262,7 +262,7 @@ impl PeerCore {
         if self.controller.is_log_superseded() {
             return false;
         }
-        self.cluster.restore_directory(now, directory);
+        self.cluster.restore_directory(now, directory, recent_deltas);
         if let Some(directory) = self.cluster.get_latest_directory() {
             self.network.transport.set_cluster_ids(directory.cluster_id(), directory.get_handshake_id());
         }
@@ -297,7 +297,7 @@ impl PeerCore {
         if self.succession.is_predecessor(directory.final_id()) {
             return;
         }
-        self.cluster.offer_directory(now, directory);
+        self.cluster.offer_directory(now, directory, &RecentDeltas::default());
         self.publish_directory_update(now);
     }
 

@@ -14,7 +14,7 @@ use crate::check::{Promise, Violation};
 use crate::draw_duration;
 use crate::history::Observation;
 use crate::journal::Journal;
-use crate::machine::{Machine, Process};
+use crate::machine::{ClusterFile, Machine, Process};
 use crate::operator::START_WALL_TIME;
 
 impl Driver<'_> {
@@ -47,14 +47,16 @@ impl Driver<'_> {
         if configuration.has_primary_multicast && !peer.is_multiple_of(3) {
             state_machine.set_multicast_source(MulticastSource::Primary);
         }
-        if let Some(shared) = self.environment.directories.filter(|_| !machine.is_probe) {
+        if let Some(shared) =
+            self.environment.directories.filter(|_| !machine.is_probe && !machine.has_private_directory)
+        {
             state_machine.set_directory_cache(shared.cache.clone());
             state_machine.set_directory_offered(shared.is_offered);
         }
         let read_wall_clock = Arc::new(move |now: Time| START_WALL_TIME + (now - (Time(0) + clock_offset)));
         state_machine.set_continuity(Continuity { first_incarnation: machine.first_incarnation, read_wall_clock });
-        let stored_directory = &mut machine.cluster_file.directory;
-        stored_directory.take_if(|directory| !state_machine.restore_directory(self.now + clock_offset, directory));
+        let ClusterFile { directory, recent_deltas, .. } = &mut machine.cluster_file;
+        directory.take_if(|stored| !state_machine.restore_directory(self.now + clock_offset, stored, recent_deltas));
         machine.run_count += 1;
         let absence = AbsenceDetector::new(machine.caught_up_mark);
         let mut process = Process::new(state_machine, absence, clock_offset);

@@ -3,15 +3,17 @@
 use crate::fleet::experiment::Experiment;
 use crate::fleet::peers::WORKER_COUNT;
 use crate::fleet::{FleetOptions, Report};
+use crate::machine::ClusterFile;
 use crate::worker::Command;
 use crate::{CpuCost, Partition};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::RngExt;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 const WARM_UP_DURATION: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const SAVE_ROUND_COUNT: u32 = 4;
 /// The time of X25519 and the key derivation on an idle machine, with the share of a signature check.
 const KEY_AGREEMENT_COST: Duration = Duration::from_micros(50);
 /// A second with a smaller share of acknowledged sends belongs to the outage.
@@ -52,6 +54,9 @@ pub struct RecoveryOptions {
     /// The processes run this many times slower than on an idle machine.
     #[arg(long, default_value_t = 2)]
     pub core_divisor: u32,
+    /// The killed peers start from directories of different ages, as nodes do, and share no deltas. Each has its own copy.
+    #[arg(long = "stale-directories")]
+    pub has_stale_directories: bool,
 }
 
 /// Injects the fault under the regular traffic, and measures each second until the end of the recovery phase.
@@ -62,6 +67,7 @@ pub fn run_recovery(fleet_options: &FleetOptions, options: &RecoveryOptions) -> 
     let per_key_agreement = KEY_AGREEMENT_COST * options.core_divisor;
     let cost = CpuCost { per_key_agreement, ..CpuCost::from_core_divisor(options.core_divisor) };
     experiment.fleet.set_bandwidth_limited(false);
+    let stale_files = options.has_stale_directories.then(|| create_stale_files(&mut experiment)).transpose()?;
     experiment.start_traffic()?;
     experiment.run_for(WARM_UP_DURATION)?;
     let simulation = &mut experiment.fleet.simulation;
@@ -75,6 +81,10 @@ pub fn run_recovery(fleet_options: &FleetOptions, options: &RecoveryOptions) -> 
     report.add_figure("fault: datagrams per peer and second", samples[samples.len() - 1].datagram_rate);
     experiment.fleet.simulation.cluster.network.partitions.clear();
     for peer in killed_peers {
+        if let Some(files) = &stale_files {
+            let machine = experiment.fleet.get_machine_mut(peer);
+            (machine.cluster_file, machine.has_private_directory) = (files[peer as usize].clone(), true);
+        }
         experiment.start_peers(peer..peer + 1, Duration::from_secs(options.start_seconds));
     }
     let first_index = samples.len();
@@ -97,7 +107,30 @@ pub fn run_recovery(fleet_options: &FleetOptions, options: &RecoveryOptions) -> 
     report.add_figure("recovery: 99.9% acknowledged, s", outage_seconds as f64);
     report.add_figure("recovery: all peers ready, s", unready_seconds as f64);
     report.add_figure("changes of the leader", leader_change_count as f64);
+    report.add_figure("chunks of snapshots", experiment.fleet.sum_counters()["cluster_snapshot_chunks_served"] as f64);
     check_result.map(|()| report)
+}
+
+/// Restarts some peers in several rounds. Returns the file that each peer has saved after a random one of them.
+fn create_stale_files(experiment: &mut Experiment) -> Result<Vec<ClusterFile>> {
+    let peer_count = experiment.options.peer_count;
+    let save_rounds = Vec::from_iter((0..peer_count).map(|_| experiment.random.random_range(1..SAVE_ROUND_COUNT)));
+    let mut files = vec![ClusterFile::default(); peer_count as usize];
+    for round in 0..SAVE_ROUND_COUNT {
+        for peer in (0..peer_count).filter(|&peer| round == 0 || round == save_rounds[peer as usize]) {
+            let machine = experiment.fleet.get_machine_mut(peer);
+            let file = machine.process.as_ref().and_then(|process| machine.create_cluster_file(&process.peer));
+            files[peer as usize] = file.context("a peer is not admitted")?;
+            machine.cluster_file = files[peer as usize].clone();
+        }
+        let peer = peer_count - 1 - round;
+        experiment.fleet.schedule_command(experiment.fleet.now(), peer, Command::Kill);
+        experiment.run_for(SAMPLE_INTERVAL / 2)?;
+        experiment.start_peers(peer..peer + 1, Duration::ZERO);
+        experiment.run_for(SAMPLE_INTERVAL)?;
+        experiment.wait_for_ready_peers(peer_count)?;
+    }
+    Ok(files)
 }
 
 /// Returns the peers that it has killed.
