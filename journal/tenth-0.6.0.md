@@ -113,3 +113,7 @@ So the rule was removed. The budget stays, because it protects a link of 100 Mbi
 - **The tail:** the machines from which the hypervisor takes a third. The floor has the same p99.
 
 The whole fleet did not run, because the tenth misses the targets for restarts, and 1027 grows with the square of the peers.
+
+## With the deltas stored
+
+**Question:** Without the snapshots of [1027](bugs/bug-1027-restart-downloads-every-directory.md), how long does the tenth need after a restart of 30% and of all nodes, and what is left? One machine has too few peers for a snapshot to matter.

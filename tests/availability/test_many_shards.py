@@ -79,3 +79,14 @@ def test_durable_ack_ignores_silent_shards(start_cluster):
         subscription.call_operation("ack", group=group, sequence=1, timeout_ms=5000)
         durations_s.append(round(time.monotonic() - start_time, 2))
     assert max(durations_s) < 1.5, f"the durable acks of healthy shards took {durations_s} s"
+
+
+def test_restart_of_all_nodes_downloads_no_snapshot(start_cluster):
+    """These shards give the directory's snapshot several chunks, as 512 peers do. The member's stored one is behind."""
+    cluster = start_cluster(3, 2, init_arguments=["--shards=1024"], is_in_memory=True)
+    stale_member, restarted_member = cluster.member_nodes
+    stale_member.stop_process()
+    cluster.restart_nodes([restarted_member])
+    cluster.kill_nodes(node for node in cluster.nodes if node is not stale_member)
+    cluster.start_nodes(cluster.nodes)
+    assert [node.get_field("counters")["cluster_snapshot_chunks_served"] for node in cluster.nodes] == [0] * 5

@@ -27,6 +27,8 @@ const MAX_OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 const FIRST_OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A storage peer reaches [`MAX_OVERLOAD_RETRY_DELAY`] only in a directory of 150,000 peers.
 const OVERLOAD_RETRY_DELAY_PER_PEER: Duration = Duration::from_micros(200);
+/// The other peers of a directory together send a silent leader 1,000 requests a second, once backed off.
+const MEMBER_RETRY_DELAY_PER_PEER: Duration = Duration::from_millis(1);
 /// A directory of fewer peers has no overloaded leader.
 pub(crate) const MIN_OVERLOAD_PEER_COUNT: u32 = 256;
 
@@ -280,7 +282,9 @@ impl Admission {
     ) -> Option<(u32, ToController)> {
         let peer_count = directory.map(Directory::index_limit).or(self.reported_peer_count);
         let may_be_overloaded = peer_count >= Some(MIN_OVERLOAD_PEER_COUNT);
-        let max_delay = self.get_max_retry_delay(peer_count);
+        let stored_incarnation =
+            directory.and_then(|directory| Some(directory.get_peer(directory.find_index(&local_id)?)?.incarnation));
+        let max_delay = self.get_max_retry_delay(peer_count, stored_incarnation.is_some());
         let get_delay = |attempt| match may_be_overloaded {
             true => Backoff::compute_delay(FIRST_OVERLOAD_RETRY_DELAY, max_delay, attempt / 2),
             false => Backoff::compute_delay(FIRST_DELAY, max_delay, attempt),
@@ -295,12 +299,8 @@ impl Admission {
         let inherited_directory =
             self.inherited_directory.as_ref().map(|directory| InheritedDirectory::new(directory, is_requested));
         // Knowing the incarnation shows that this process has run after its admission. That saves the leader a commit.
-        let find_incarnation =
-            |directory: &Directory| Some(directory.get_peer(directory.find_index(&local_id)?)?.incarnation);
-        let replaced_incarnation = self
-            .request
-            .replaced_incarnation
-            .or_else(|| directory.filter(|_| may_be_overloaded).and_then(find_incarnation));
+        let replaced_incarnation =
+            self.request.replaced_incarnation.or(stored_incarnation.filter(|_| may_be_overloaded));
         let request = AdmissionRequest {
             position,
             inherited_removals,
@@ -311,11 +311,15 @@ impl Admission {
         Some((attempt, ToController::Admit(request)))
     }
 
-    fn get_max_retry_delay(&self, peer_count: Option<u32>) -> Duration {
+    /// The number of waiting peers is unknown unless this one `is_listed` in its directory, as after a restart.
+    fn get_max_retry_delay(&self, peer_count: Option<u32>, is_listed: bool) -> Duration {
         match peer_count {
             // A forced recovery waits only for seconds before it gives up a storage peer's copies.
             Some(peer_count) if self.is_leader_known && self.request.is_storage => {
                 (OVERLOAD_RETRY_DELAY_PER_PEER * peer_count).clamp(MAX_DELAY, MAX_OVERLOAD_RETRY_DELAY)
+            }
+            Some(peer_count @ MIN_OVERLOAD_PEER_COUNT..) if self.is_leader_known && is_listed => {
+                (MEMBER_RETRY_DELAY_PER_PEER * peer_count).clamp(MAX_DELAY, MAX_OVERLOAD_RETRY_DELAY)
             }
             None | Some(MIN_OVERLOAD_PEER_COUNT..) if self.is_leader_known => MAX_OVERLOAD_RETRY_DELAY,
             None => MAX_RETRY_DELAY,

@@ -88,16 +88,22 @@ impl Follower {
         if !self.is_newer_snapshot(&snapshot) {
             return;
         }
-        self.history = History::default();
-        match &self.cache {
-            Some(cache) => snapshot.attach_cache(cache),
-            None => recent_deltas.iter_deltas(&snapshot).for_each(|delta| {
-                self.history.record_delta(now, delta.version - 1, &encode(delta));
-            }),
+        if let Some(cache) = &self.cache {
+            snapshot.attach_cache(cache);
         }
         statistics.snapshots_installed += 1;
         (self.directory, self.update) = (Some(snapshot), Some(DirectoryUpdate::new_reset()));
+        self.replace_history(now, recent_deltas);
         self.apply_early_deltas(now, statistics);
+    }
+
+    /// Replaces the history by the `recent_deltas` of the directory.
+    pub fn replace_history(&mut self, now: Time, recent_deltas: &RecentDeltas) {
+        self.history = History::default();
+        let directory = self.directory.as_ref().filter(|_| self.cache.is_none());
+        for delta in directory.into_iter().flat_map(|directory| recent_deltas.iter_deltas(directory)) {
+            self.history.record_delta(now, delta.version - 1, &encode(delta));
+        }
     }
 
     /// Releases the local copy if `other` is equal to it, so that a controller holds one directory instead of two.

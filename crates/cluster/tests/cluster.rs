@@ -578,6 +578,26 @@ fn first_request_of_a_restarted_peer_names_its_predecessor_and_its_repetition_ha
     }
 }
 
+#[test]
+fn backoff_of_a_restarted_member_grows_with_its_directory() {
+    for (peer_count, delay_seconds) in [(270, 1..=3), (15_000, 8..=23)] {
+        let (directory, controller) = (create_directory(peer_count), create_sender(1));
+        let admission = AdmissionRequest { is_storage: false, ..create_peer(42).admission_request().clone() };
+        let options =
+            ClusterOptions { peer_id: create_sender(42).peer_id, admission, seeds: Vec::new(), random_seed: 1 };
+        let mut cluster = Cluster::new(Time(0), options);
+        cluster.restore_directory(Time(0), &directory, &Default::default());
+        let (leader, controllers) = (Some(create_sender(0).address), vec![controller.address]);
+        let redirect = FromController::Redirect { leader, controllers, peer_count: Some(peer_count) };
+        cluster.handle_controller_message(Time(0), controller, redirect);
+        // Every request is lost.
+        let times = (0..1200).map(|step| Time(step * 100_000));
+        let times = Vec::from_iter(times.filter(|&now| !list_requests(take_outputs(&mut cluster, now)).is_empty()));
+        let max_delay = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+        assert!(delay_seconds.contains(&max_delay.as_secs()), "{max_delay:?} with {peer_count} peers");
+    }
+}
+
 /// Admits peer 99 of 1,000 in version 3, lets the leader refer it, and runs the peers at `running_indexes` for `duration`.
 /// Returns whether peer 99 has that version, and the links that have carried a request for the directory.
 fn catch_up_through_ancestors(running_indexes: &[u32], duration: Duration) -> (bool, Vec<(u32, u32)>) {

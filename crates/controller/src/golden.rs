@@ -233,6 +233,9 @@ fn replay_of_each_release_gives_its_snapshot() {
         let [first, commands @ .., last] = &lines[..] else { panic!("the file of release {version} is too short") };
         let [mut replayed, loaded] = [first, last].map(|line| State::decode_snapshot(&line.values[0]).unwrap());
         commands.iter().for_each(|line| replayed.apply_command(&line.values[0], &mut Vec::new()).unwrap());
+        if ["0.2.0", "0.3.0", "0.4.0", "0.5.0"].contains(&&version[..]) {
+            replayed.tables.recent_deltas = Default::default();
+        }
         if version == "0.2.0" {
             // That release stored neither the decommissions' versions nor the peers' first incarnations.
             replayed.tables.decommission_versions.clear();

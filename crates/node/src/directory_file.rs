@@ -170,7 +170,7 @@ pub(crate) fn read_record(reader: &mut impl Read) -> io::Result<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use listcast_directory::{ClusterSettings, testing::create_admission};
+    use listcast_directory::{Change, ClusterSettings, testing::create_admission};
 
     /// Stores 40 versions with one admission each, reopening the file for each. Returns them and the number of rewrites.
     fn store_versions(path: &Path, peer_count: u8) -> (Vec<Directory>, usize) {
@@ -193,6 +193,36 @@ mod tests {
         let [growth_count, churn_count] =
             [40, 20].map(|peer_count| store_versions(tempfile::tempdir().unwrap().path(), peer_count).1);
         assert!(growth_count <= 3 && (growth_count + 1..=7).contains(&churn_count), "{growth_count}, {churn_count}");
+    }
+
+    #[test]
+    fn large_directory_keeps_the_deltas_since_the_previous_save_through_a_rewrite() {
+        let (path, mut directory) = (tempfile::tempdir().unwrap(), Directory::new([1; 16], ClusterSettings::default()));
+        let admit_peer = |number| {
+            let mut change = create_admission(number, "site", 0);
+            if let Change::Admit { index, .. } = &mut change {
+                index.0 += 400;
+            }
+            change
+        };
+        let activation = Change::ActivateVersion { version: 6 };
+        directory.apply_changes((0..200).map(admit_peer).chain([activation]).collect()).unwrap();
+        DirectoryFile::open(path.path()).0.write_directory(&directory, None).unwrap();
+        let (mut deltas, mut rewrite_count) = (Vec::new(), 0);
+        for _ in 0..8 {
+            deltas.push(directory.apply_changes((0..50).map(admit_peer).collect()).unwrap());
+            let (mut file, ..) = DirectoryFile::open(path.path());
+            let length = fs::metadata(&file.path).unwrap().len();
+            file.write_directory(&directory, Some(listcast_wire::encode(deltas.last().unwrap()).into())).unwrap();
+            if fs::metadata(&file.path).unwrap().len() < length {
+                deltas.drain(..deltas.len() - 1);
+                rewrite_count += 1;
+            }
+            let (_, stored, recent_deltas) = DirectoryFile::open(path.path());
+            assert_eq!(stored.as_ref(), Some(&directory));
+            assert!(recent_deltas.iter_deltas(&directory).eq(&deltas));
+        }
+        assert!(rewrite_count > 0);
     }
 
     #[test]

@@ -235,6 +235,10 @@ impl Cluster {
     /// Adopts a committed directory that this process has from elsewhere, if it is newer. This costs no copy.
     pub fn offer_directory(&mut self, now: Time, directory: &Directory, recent_deltas: &RecentDeltas) {
         self.follower.share_directory(directory);
+        // A controller keeps more deltas than the stored directory may.
+        if self.is_directory_stale && self.follower.directory() == Some(directory) {
+            self.follower.replace_history(now, recent_deltas);
+        }
         self.is_directory_stale &= directory.version() < self.follower.version();
         if self.follower.is_newer_snapshot(directory) {
             let was_admitted = self.local.is_some();
