@@ -31,7 +31,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     };
     let (mut harness, mut now) = (Harness::start_cluster(), Instant::now());
     let Ok(id) = harness.peer.connect_device(harness.now, handshake.options.clone()) else { return };
-    let mut connection = Connection::new(codec, handshake, Arc::default(), policy, (now, 0));
+    let mut connection = Connection::new(codec, handshake, Arc::default(), policy, (now, 0), 0);
     // The client is lost after its last step.
     for step in steps.map(Some).chain([None; 10]) {
         harness.run_for(Duration::from_millis(20));

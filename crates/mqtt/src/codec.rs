@@ -63,6 +63,10 @@ impl Codec {
         self.max_packet_bytes
     }
 
+    pub(crate) fn has_received_bytes(&self) -> bool {
+        self.input_offset > 0 || !self.input.is_empty()
+    }
+
     /// Frees the buffers that are empty, because most connections are idle.
     pub(crate) fn release_buffers(&mut self) {
         for buffer in [&mut self.input, &mut self.output].into_iter().filter(|buffer| buffer.is_empty()) {

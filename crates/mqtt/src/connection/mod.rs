@@ -17,7 +17,7 @@ use bytes::BytesMut;
 use bytestring::ByteString;
 use deliveries::Window;
 pub use handshake::Handshake;
-use listcast_directory::Tenancy;
+use listcast_directory::{Directory, Tenancy};
 use listcast_edge::{DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
 use listcast_group::GroupName;
 use requests::{RECEIVE_MAXIMUM, RequestQueue};
@@ -54,9 +54,27 @@ pub struct Policy {
     pub max_payload_bytes: u32,
     /// The cluster's retention period.
     pub retention: Duration,
+    /// Whether the cluster has activated protocol version 6.
+    pub is_version_6_active: bool,
 }
 
 impl Policy {
+    /// Takes the cluster's settings from `directory`, and returns whether they have changed.
+    pub fn apply_directory(self: &mut Arc<Self>, directory: &Directory) -> bool {
+        let policy = Self {
+            tenancy: directory.tenancy().clone(),
+            max_payload_bytes: directory.settings().max_payload_bytes,
+            retention: directory.settings().retention,
+            is_version_6_active: directory.is_version_6_active(),
+            ..Self::clone(self)
+        };
+        let is_modified = policy != **self;
+        if is_modified {
+            *self = policy.into();
+        }
+        is_modified
+    }
+
     /// Returns the size limit of a client's packet.
     pub fn get_max_packet_bytes(&self) -> u32 {
         self.max_payload_bytes.saturating_add(PACKET_OVERHEAD_BYTES)
@@ -118,6 +136,8 @@ pub struct Connection {
     user: Arc<User>,
     session: GroupName,
     exchanges: Exchanges<BytesMut>,
+    /// The idempotency key of the next publication at QoS 2.
+    next_key: u64,
     /// The size of the packets that `exchanges` holds.
     held_bytes: usize,
     confirmation: Confirmation,
@@ -156,12 +176,14 @@ pub struct Connection {
 
 impl Connection {
     /// Returns a connection whose device has been started with the options of `handshake`. `now` is the Unix time `time_ms`.
+    /// `first_key` must be random, so that no two connections of a session use the same idempotency key.
     pub fn new(
         codec: Codec,
         handshake: Handshake,
         user: Arc<User>,
         policy: Arc<Policy>,
         (now, time_ms): (Instant, u64),
+        first_key: u64,
     ) -> Self {
         let Handshake { options, grant, keep_alive_seconds, needs_metadata, max_alias_count, mut answer } = handshake;
         (answer.receive_max, answer.max_packet_size) = (RECEIVE_MAXIMUM, Some(codec.get_max_packet_bytes()));
@@ -184,6 +206,7 @@ impl Connection {
             user,
             session: options.session,
             exchanges: Exchanges::new(options.expiry != Some(Duration::ZERO)),
+            next_key: first_key,
             held_bytes: 0,
             confirmation: if options.is_clean { Confirmation::Implied } else { Confirmation::Absent },
             has_early_input: true,

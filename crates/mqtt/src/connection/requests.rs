@@ -231,7 +231,8 @@ impl Connection {
         let Publish { packet_id, qos, .. } = publish;
         let (mut exchange_key, mut version, mut is_repeated) = (None, 0, false);
         if let (QoS::ExactlyOnce, Some(packet_id)) = (qos, packet_id) {
-            let new_key = rand::random();
+            let new_key = self.next_key;
+            self.next_key = new_key.wrapping_add(1);
             let key = self.exchanges.open_publication(packet_id, new_key);
             if self.exchanges.is_durable() && self.exchanges.count_publications() > MAX_PUBLICATION_COUNT {
                 self.exchanges.close_publication(packet_id);

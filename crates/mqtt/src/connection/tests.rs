@@ -66,7 +66,7 @@ impl Driver {
         v5::Codec::default().encode(Packet::Connect(connect.into()), &mut codec.input).unwrap();
         let packet = codec.decode_packet().unwrap().unwrap();
         let handshake = Handshake::check_packet(packet, &Authenticator::Anonymous, &policy, 0).unwrap();
-        let connection = Connection::new(codec, handshake, Arc::default(), policy, (now, 0));
+        let connection = Connection::new(codec, handshake, Arc::default(), policy, (now, 0), rand::random());
         let mut driver = Self { connection, now, state: state.clone() };
         let subscriptions = Vec::from_iter(filters.iter().map(|&(group, pattern)| {
             let group = match group {

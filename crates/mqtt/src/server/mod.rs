@@ -6,6 +6,7 @@ mod registry;
 mod transport;
 mod websocket;
 
+use crate::client::SessionRegistry;
 use crate::connection::Policy;
 use crate::refusal::Refusal;
 use crate::token::Authenticator;
@@ -74,7 +75,7 @@ pub struct MqttServer {
     _stop: DropGuard,
 }
 
-struct Socket {
+struct AcceptedStream {
     stream: TcpStream,
     is_websocket: bool,
 }
@@ -86,6 +87,7 @@ struct ServerState {
     authenticator: RwLock<Arc<Authenticator>>,
     policy: watch::Sender<Arc<Policy>>,
     registry: Registry,
+    sessions: SessionRegistry,
     descriptor_limit: u64,
     handshake_permits: Arc<Semaphore>,
     /// Ends the connections that have no CONNECT packet after their grace period.
@@ -152,6 +154,7 @@ impl MqttListeners {
             authenticator: RwLock::new(authenticator.into()),
             policy: watch::Sender::new(Policy { topic_prefix, max_keep_alive_seconds, ..Policy::default() }.into()),
             registry: Registry::default(),
+            sessions: SessionRegistry::default(),
             descriptor_limit,
             handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT.min(descriptor_limit / 16) as usize).into(),
             eviction: Notify::new(),
@@ -175,6 +178,7 @@ impl MqttListeners {
             loop {
                 sleep(CLEANUP_INTERVAL).await;
                 state.registry.remove_unused_entries(Instant::now());
+                state.sessions.remove_unused_entries();
             }
         });
         Ok(server)
@@ -201,7 +205,7 @@ async fn accept_clients(state: Arc<ServerState>, listener: TcpListener, is_webso
                 let permit = state.reserve_handshake().await;
                 worker.spawn(isolate_panics(client::serve_client(
                     state.clone(),
-                    Socket { stream, is_websocket },
+                    AcceptedStream { stream, is_websocket },
                     permit,
                 )));
             }
@@ -242,17 +246,7 @@ impl ServerState {
 
     async fn refresh_policy(&self) -> Result<(), Refusal> {
         let directory = self.node.get_directory().await?;
-        let (tenancy, settings) = (directory.tenancy(), directory.settings());
-        self.policy.send_if_modified(|policy| {
-            let (max_payload_bytes, retention) = (settings.max_payload_bytes, settings.retention);
-            let is_modified = (&policy.tenancy, policy.max_payload_bytes, policy.retention)
-                != (tenancy, max_payload_bytes, retention);
-            if is_modified {
-                *policy =
-                    Policy { tenancy: tenancy.clone(), max_payload_bytes, retention, ..Policy::clone(policy) }.into();
-            }
-            is_modified
-        });
+        self.policy.send_if_modified(|policy| policy.apply_directory(&directory));
         Ok(())
     }
 }
