@@ -14,6 +14,7 @@
 mod cache;
 mod connection;
 mod edge;
+mod gate;
 mod interface;
 mod outbox;
 mod publications;
@@ -23,6 +24,7 @@ mod subject;
 mod window;
 
 pub use edge::{Edge, EdgeStatistics};
+pub use gate::CommandGate;
 pub use interface::{
     ConnectOptions, ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage,
     MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id,

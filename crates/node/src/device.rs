@@ -2,8 +2,8 @@
 
 use crate::Node;
 use crate::inbox::{Command, Inbox, Reply, create_stopped_error};
-use listcast_edge::{ConnectOptions, ConnectionId, DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
-use listcast_group::{ErrorCode, OperationError};
+use listcast_edge::{CommandGate, ConnectOptions, ConnectionId, DeviceCommand, DeviceEvent};
+use listcast_group::OperationError;
 use listcast_peer::Peer;
 use listcast_wire::Time;
 use parking_lot::Mutex;
@@ -20,9 +20,7 @@ const IDLE_CAPACITY: usize = 4;
 /// The node authorizes nothing: a device can send to and subscribe to any group that its caller passes on.
 pub struct Device {
     link: Link,
-    unanswered_count: usize,
-    /// The commands from before the caller has received [`DeviceEvent::Connected`], which publications must follow.
-    early_commands: Option<Vec<DeviceCommand>>,
+    gate: CommandGate,
     _node: Node,
 }
 
@@ -85,7 +83,7 @@ impl Node {
     /// Starts the connection of a device. Its first event is [`DeviceEvent::Connected`], unless the claim fails.
     pub async fn connect_device(&self, options: ConnectOptions) -> Result<Device, OperationError> {
         let link = self.call(|reply| Command::Device(DeviceRequest::Connect(options, reply).into())).await?;
-        Ok(Device { link, unanswered_count: 0, early_commands: Some(Vec::new()), _node: self.clone() })
+        Ok(Device { link, gate: CommandGate::default(), _node: self.clone() })
     }
 }
 
@@ -94,22 +92,9 @@ impl Device {
     /// other command starts at once, and so ends the claim. [`DeviceCommand::YieldClaim`] does not wait either.
     ///
     /// Fails as `overloaded` if it has an answer, and [`Self::recv`] has yet to return those of
-    /// [`MAX_PENDING_COMMANDS`] earlier ones.
+    /// [`listcast_edge::MAX_PENDING_COMMANDS`] earlier ones.
     pub fn send(&mut self, command: DeviceCommand) -> Result<(), OperationError> {
-        if command.has_answer() {
-            if self.unanswered_count >= MAX_PENDING_COMMANDS {
-                let message = format!("the connection has {MAX_PENDING_COMMANDS} unanswered commands");
-                return Err(OperationError::refused(ErrorCode::Overloaded, message));
-            }
-            self.unanswered_count += 1;
-        }
-        match &mut self.early_commands {
-            _ if matches!(command, DeviceCommand::YieldClaim { .. }) => self.link.push_command(command),
-            Some(commands) if !(commands.is_empty() && matches!(command, DeviceCommand::Disconnect { .. })) => {
-                commands.push(command)
-            }
-            _ => self.link.push_command(command),
-        }
+        self.gate.push_command(command)?.into_iter().for_each(|command| self.link.push_command(command));
         Ok(())
     }
 
@@ -131,10 +116,7 @@ impl Device {
             }
         };
         drop(queue);
-        self.early_commands.take().into_iter().flatten().for_each(|command| self.link.push_command(command));
-        if event.is_answer() {
-            self.unanswered_count -= 1;
-        }
+        self.gate.handle_event(&event).into_iter().for_each(|command| self.link.push_command(command));
         Poll::Ready(event)
     }
 }
