@@ -29,3 +29,17 @@ After a real loss, sequences are assigned again, and a member that is ahead skip
 group's sequence past the lost ones would need a new log entry and a new kind of gap notice, and the shard does not know
 how far to advance. The operations guide has the manual step. Measured with real processes: after two messages were lost, a
 member that kept running skipped the next two, and one whose node was restarted first received them.
+
+## Asking the running nodes
+
+The command gave up an awaited peer after 6 s without a change, or 15 s from 256 peers on. With 150,000 peers, a storage node repeats its request for admission only every 30 s, and may then download the directory. So a running replica could be given up (by reading).
+
+| Option | Result |
+|---|---|
+| A timeout above the longest backoff | Every large recovery would wait a minute, and a download has no bound |
+| The command's node contacts the peers | It could not admit them, and only the leader hears their own requests |
+| **The leader pings each awaited peer at its last address, while a status that may lose data is queried** | A storage process answers before its admission, and repeats its request at once. No loss is accepted while one has sent anything within 5 s |
+
+The pings go to at most the awaited peers of 64 shards, twice a second, whatever the size of the cluster. The timers remain as the timeout of that question.
+A node with a new address gets no ping, and is protected from its first request on. A replaced replica that the controllers no longer know is not awaited, and still has only the 12 s of [bug 259](bugs/bug-259-recovery-ignores-newer-replaced-replica.md).
+It was tested in the simulator with seven peers, and not at that size.

@@ -104,7 +104,7 @@ The first guess was that a snapshot of large groups never ends, or stalls its pr
 | 200,000 | 12.6 MiB | 2 ms | 0.6 and 0.7 s |
 | 200,000 | 12.6 MiB | 100 ms | 11.5 and 12.1 s |
 
-The command has one request for a shard's state in flight, and a new primary starts the state again. That would explain the failure, but the failed command's output was lost, so the cause is inferred. It is **not fixed**, and is in the known issues. A window of requests, as for segments, would shorten it.
+The command has one request for a shard's state in flight, and a new primary starts the state again. That would explain the failure, but the failed command's output was lost, so the cause is inferred. Release 0.6.0 has [a window, and resumes](online-backup.md#a-window-and-resuming-a-snapshot).
 
 ## Runs on one machine
 

@@ -22,6 +22,20 @@ A shard is copied afresh once its chunks are over twice its live rows, or over 6
 | Who writes to the destination? | The command | Every node: faster for a large cluster, but each needs the credentials or the mount, and a coordinator in the controllers |
 | One cut across shards? | No | The cluster promises no order between groups, and a cut needs a pause or a clock |
 
+### A window, and resuming a snapshot
+
+The command had one request per shard in flight, and read the state again after each failure ([a slow backup](last-check-0.5.0.md#a-slow-backup)). From protocol version 6 on, requests have ordinals, and the primary answers them in that order, one per flush.
+A later attempt sends the digests of the records that it has, as a returning replica does, so any primary omits those.
+
+| Simulated, with 100 ms of delay and small responses | One request | A window of up to 8 |
+|---|--:|--:|
+| 400 groups | 11.9 s | 3.2 s |
+| 200 messages | 24.1 s | 5.9 s |
+
+With a new primary every 9.5 s, a backup of 19 s had not ended after eight changes. It now ends.
+
+Larger responses were rejected, because the primary encodes each in one step. So was a fixed window: behind a slow link or `--max-rate`, its requests would queue until they time out. It grows only while answers take under a second.
+
 ## Restoring
 
 The restore is offline, and writes ordinary data directories. The controllers' state becomes that of a successor with one voter, in which the old peers are down and store nothing, and each shard has a configuration without members.

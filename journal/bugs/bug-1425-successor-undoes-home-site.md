@@ -12,4 +12,6 @@
 
 **Cost.** A new change of the directory in protocol version 6.
 
-**Open as 1426.** The fix needs protocol version 6, because only a new change can add a site without a peer. And if only outdated nodes start the successor and serve, a node that joins later brings no home back. Groups of the same names may exist by then, and one of the two would be lost.
+**1426.** Only a change of protocol version 6 can add a site without a peer. So a successor that lacks a home now activates that version, unless an older node runs in it. `test_successor_keeps_the_groups_of_later_home_sites_before_the_activation` shows that. The cost is that peers of 0.5.0 cannot join such a successor.
+
+**Open as 1426.** If only outdated nodes start the successor and serve, a node that joins later brings no home back. Groups of the same names may exist by then, and one of the two would be lost.

@@ -2,12 +2,9 @@
 
 import time
 
-import pytest
-
 from harness import require
 
 
-@pytest.mark.known_issue(1437, is_intermittent=True)
 def test_recovery_right_after_a_restart_succeeds(start_cluster):
     """All nodes crash, and two never return. The command follows the others' start after 1 s."""
     cluster = start_cluster(7, init_arguments=["--replicas=3", "--write-quorum=2", "--shards=48"])

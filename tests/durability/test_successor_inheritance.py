@@ -97,11 +97,26 @@ def test_successor_keeps_the_groups_of_later_home_sites(start_cluster):
     assert_successor_keeps_later_home_sites(start_cluster(3, 1))
 
 
-@pytest.mark.known_issue(1426)
 def test_successor_keeps_the_groups_of_later_home_sites_before_the_activation(start_cluster, find_release):
     cluster = start_cluster(3, 1, executable=find_release("0.5.0"))
     cluster.upgrade_nodes()
     assert_successor_keeps_later_home_sites(cluster)
+
+
+@pytest.mark.known_issue(1426)
+def test_successor_takes_the_home_site_of_a_storage_peer_that_joins_late(start_cluster):
+    """The successor starts from disks that were copied before the namespace, and serves without the current one."""
+    cluster = start_cluster(4)
+    *outdated_nodes, late_node = cluster.nodes
+    cluster.back_up_nodes(outdated_nodes)
+    late_node.run_command("namespace", "create", "first/", "--site", site := late_node.get_field("site"))
+    cluster.wait_until_settled()
+    cluster.stop_nodes(cluster.nodes)
+    outdated_nodes[0].create_successor_secret()
+    cluster.restore_nodes(outdated_nodes)
+    outdated_nodes[0].run_command("cluster", "recover", "--accept-data-loss")
+    late_node.start()
+    assert poll_until(lambda: site in late_node.run_command("namespace", "list"), 5)
 
 
 def test_successor_keeps_a_later_activation(start_cluster, find_release):

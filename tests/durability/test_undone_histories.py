@@ -39,7 +39,6 @@ def test_forced_shard_stops_its_partitioned_replicas(start_cluster):
     assert near_sender.send_message("room", "near", timeout_ms=10_000)[0] != 200
 
 
-@pytest.mark.known_issue(1414, is_intermittent=True)
 def test_member_is_notified_of_undone_messages_and_of_its_undone_leave(start_cluster):
     cluster = start_cluster(3, 2)
     sender, member = cluster.member_nodes
@@ -66,7 +65,6 @@ def test_member_is_notified_of_undone_messages_and_of_its_undone_leave(start_clu
     assert is_notified, summarize_events(subscription.events)
 
 
-@pytest.mark.known_issue(1418)
 def test_former_storage_node_deletes_the_segments_that_a_restore_has_undone(start_cluster):
     cluster = start_cluster(1, init_arguments=["--replicas=1", "--shards=1", "--seal-size=1MiB"])
     (former_node,), source = cluster.nodes, cluster.directory / "backups"
@@ -87,7 +85,6 @@ def test_former_storage_node_deletes_the_segments_that_a_restore_has_undone(star
     assert poll_until(lambda: count_copies() == 0, 20)
 
 
-@pytest.mark.known_issue(1419, is_intermittent=True)
 def test_restore_gives_lost_gap_to_member_that_returns_after_the_retention_period(start_cluster):
     cluster = start_cluster(1, 1, init_arguments=["--replicas=1"])
     (node, member), source = cluster.nodes, cluster.directory / "backups"
@@ -115,7 +112,6 @@ def test_restore_gives_lost_gap_to_member_that_returns_after_the_retention_perio
     assert any(event.get("reason") == "lost" for event in events), summarize_events(events)
 
 
-@pytest.mark.known_issue(1427, is_intermittent=True)
 def test_giving_up_a_backlog_keeps_long_absent_members(start_cluster):
     """The last complete replica is lost while its new backup copies the backlog."""
     cluster = start_cluster(5, 1, init_arguments=["--shards=1", "--replicas=2", "--write-quorum=2"])
@@ -148,7 +144,6 @@ def test_giving_up_a_backlog_keeps_long_absent_members(start_cluster):
     assert not poll_until(lambda: min(count_members()) < len(absent_peers), 10), count_members()
 
 
-@pytest.mark.known_issue(1428, is_intermittent=True)
 def test_sequences_do_not_recur_when_rolled_back_volume_returns_to_its_first_host(start_cluster):
     """Another `--runtime-dir` stands for the second host."""
     cluster = start_cluster(1, init_arguments=["--replicas=1"])

@@ -59,6 +59,29 @@ def test_old_backup_of_release_without_markers_skips(start_cluster, find_release
     assert_skip_without_gap(sender, member)
 
 
+def assert_recent_copy_repeats_no_sequence(start_cluster, find_release, copy_file):
+    cluster = start_cluster(1, executable=find_release("0.3.0"), init_arguments=["--replicas=1"])
+    node, _ = create_room(cluster)
+    node.stop_process()
+    node.save_image()
+    node.start()
+    undone_sequence = node.save_message("room")
+    node.stop_process()
+    shutil.rmtree(node.data_directory)
+    shutil.copytree(node.image_directory, node.data_directory, copy_function=copy_file)
+    cluster.upgrade_nodes()
+    assert node.save_message("room") > undone_sequence
+
+
+def test_recent_copy_of_release_without_markers_repeats_no_sequence(start_cluster, find_release):
+    assert_recent_copy_repeats_no_sequence(start_cluster, find_release, shutil.copy2)
+
+
+@pytest.mark.known_issue(1428)
+def test_copy_of_release_without_markers_and_without_file_times_repeats_no_sequence(start_cluster, find_release):
+    assert_recent_copy_repeats_no_sequence(start_cluster, find_release, shutil.copy)
+
+
 def test_only_loss_of_most_markers_skips_and_gives_no_gap(start_cluster, tmp_path):
     """A reboot empties the runtime directory."""
     runtime_directory = tmp_path / "run"

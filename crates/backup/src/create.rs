@@ -52,6 +52,8 @@ pub(crate) struct Job<'a, S, T> {
     pub reader: Reader<'a, S>,
     pub repository: &'a Repository<'a, T>,
     pub unavailable_timeout: Duration,
+    /// Present from protocol version 6 on, whose sessions have a window and can resume.
+    pub digest_seed: Option<u64>,
     id: BackupId,
     /// The manifest without its files.
     template: Manifest,
@@ -83,6 +85,7 @@ pub async fn create_backup<'a, S: Source, T: Store>(
         reader,
         repository,
         unavailable_timeout,
+        digest_seed: (cluster.protocol_version >= 6).then_some(options.writer_id),
         id,
         template: Manifest {
             cluster_id: cluster.cluster_id,

@@ -17,6 +17,7 @@ mod format;
 mod memory;
 mod repository;
 mod restore;
+mod session;
 mod shard_copy;
 mod source;
 mod store;

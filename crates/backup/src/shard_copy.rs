@@ -4,11 +4,14 @@
 //! the same history, and the next backup, a failover, a split and an interruption all continue in the same way. So does
 //! the deletion of a segment before it was copied: the next snapshot no longer lists it.
 //!
+//! The records change, so a later attempt names those that it has, and the primary sends the others.
+//!
 //! A shard that erases deleted messages replaces its segments all the time. So once those of the first snapshot are copied
 //! or gone, the copy *catches up*: it reads faster than the shard can rewrite, until it has all segments of one snapshot.
 
 use crate::create::{CONCURRENT_SHARD_COUNT, Job};
 use crate::format::{CHUNK_BYTES, Chunk, DataFile, ShardManifest, get_segment_name, sum_chunk_bytes};
+use crate::session::{Session, report_shard_failure, report_wrong_response};
 use crate::source::{Reader, Retry, report_unavailable};
 use crate::{BackupError, Source, Store};
 use bytes::Bytes;
@@ -16,13 +19,15 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use listcast_directory::ShardId;
 use listcast_holder::SegmentId;
 use listcast_peer::{ExportRequest, ExportResponse};
-use listcast_shard::{ExportCursor, ExportedSnapshot, ShardExportRequest, ShardExportResponse, ShardImage};
+use listcast_shard::{ExportStep, ExportedSnapshot, KnownRecords, ShardExportRequest, ShardExportResponse, ShardImage};
 use listcast_storage::{KeyRange, Region};
 use listcast_wire::{PeerId, encode_into};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 /// The reads of one segment that run at a time.
 const CONCURRENT_READ_COUNT: usize = 4;
+/// The digests in one request.
+const PAGE_DIGEST_COUNT: usize = 8192;
 /// The failed attempts that renew the timeout because they have copied something. Past it, the shard probably changes
 /// faster than it is copied.
 const MAX_RENEWAL_COUNT: usize = 64;
@@ -42,7 +47,9 @@ struct ShardCopy<'a, S, T> {
     has_progress: bool,
     /// The segments of the first snapshot that are still listed, and not copied yet.
     first_segments: Option<BTreeSet<SegmentId>>,
-    catch_up_reader: Reader<'a, S>,
+    catch_up_reader: &'a Reader<'a, S>,
+    /// Those of the last snapshot, and of the attempts that have failed since.
+    known_records: KnownRecords,
 }
 
 impl<S: Source, T: Store> Job<'_, S, T> {
@@ -56,7 +63,8 @@ impl<S: Source, T: Store> Job<'_, S, T> {
             has_started: false,
             has_progress: false,
             first_segments: None,
-            catch_up_reader,
+            catch_up_reader: &catch_up_reader,
+            known_records: KnownRecords::default(),
         };
         let (mut retry, mut renewal_count) = (Retry::new(self.unavailable_timeout), 0);
         while let Err(error) = copy.run_attempt().await {
@@ -82,56 +90,63 @@ fn is_mostly_dead(rows: &[Chunk], image: &ShardImage) -> bool {
         || rows.len() > MAX_SMALL_CHUNK_COUNT + (byte_count / chunk_bytes) as usize
 }
 
-impl<S: Source, T: Store> ShardCopy<'_, S, T> {
+impl<'a, S: Source, T: Store> ShardCopy<'a, S, T> {
     async fn run_attempt(&mut self) -> Result<(), BackupError> {
         // The primary's session would expire during these reads.
         let stored_rows = self.job.find_stored_shard(self.shard).map(|stored| stored.rows).unwrap_or_default();
         self.job.repository.verify_files(stored_rows.into_iter().map(DataFile::Chunk)).await;
-        let (snapshot, cursor) = self.read_snapshot().await?;
-        let records = snapshot.records.iter().map(|(key, value)| (&key[..], &value[..]));
+        let (snapshot, mut session) = self.read_snapshot().await?;
+        let records = self.known_records.records.iter().map(|(key, value)| (&key[..], &value[..]));
         let image =
             ShardImage::decode(self.shard, &snapshot.header, records).map_err(|error| self.report_failure(error))?;
         let mut manifest = self.plan_rows(&snapshot, &image);
-        let cursor = self.copy_rows(&mut manifest, &image, cursor).await?;
-        // The session would expire by itself.
-        drop(self.call_primary(ShardExportRequest::Close(cursor)).await);
+        self.copy_rows(&mut manifest, &image, &mut session).await?;
+        session.close().await;
         let segments = image.list_segments();
         drop(image);
         manifest.segments = segments.iter().map(|(segment, _)| *segment).collect();
         self.copy_segments(segments).await?;
-        manifest.records = self.add_records(snapshot).await?;
+        manifest.records = self.add_records().await?;
         self.job.record_shard(&manifest).await
     }
 
-    fn get_reader(&self) -> &Reader<'_, S> {
+    fn get_reader(&self) -> &'a Reader<'a, S> {
         let is_catching_up = self.first_segments.as_ref().is_some_and(BTreeSet::is_empty);
-        if is_catching_up { &self.catch_up_reader } else { &self.job.reader }
+        if is_catching_up { self.catch_up_reader } else { &self.job.reader }
     }
 
     fn report_failure(&self, cause: impl std::fmt::Display) -> BackupError {
-        report_unavailable(format_args!("shard {}", self.shard), cause)
+        report_shard_failure(self.shard, cause)
     }
 
-    async fn call_primary(&self, request: ShardExportRequest) -> Result<ShardExportResponse, BackupError> {
-        let select = |response| if let ExportResponse::Shard(response) = response { Some(response) } else { None };
-        let (subject, request) = (format!("shard {}", self.shard), ExportRequest::Shard(self.shard, request));
-        match self.get_reader().read_export(subject, request, select).await? {
-            ShardExportResponse::Declined(refusal) => Err(self.report_failure(refusal)),
-            response => Ok(response),
-        }
+    async fn read_snapshot(&mut self) -> Result<(ExportedSnapshot, Session<'a, S>), BackupError> {
+        let (mut encoded, known_count) = (Vec::new(), self.known_records.records.len());
+        let session = self.read_encoded_snapshot(&mut encoded).await;
+        let snapshot = self.known_records.apply_snapshot(&encoded);
+        self.has_progress |= session.is_err() && self.known_records.records.len() > known_count;
+        let session = session?;
+        Ok((snapshot.ok_or_else(|| self.report_failure("its snapshot is malformed"))?, session))
     }
 
-    async fn read_snapshot(&self) -> Result<(ExportedSnapshot, ExportCursor), BackupError> {
-        let (mut encoded, mut request) = (Vec::new(), ShardExportRequest::Open);
-        while let ShardExportResponse::Snapshot { cursor, bytes, is_last } = self.call_primary(request).await? {
+    async fn read_encoded_snapshot(&self, encoded: &mut Vec<u8>) -> Result<Session<'a, S>, BackupError> {
+        let seed = self.job.digest_seed.filter(|_| !self.known_records.records.is_empty());
+        let digests = seed.map(|seed| self.known_records.list_digests(seed)).unwrap_or_default();
+        let mut steps = (digests.chunks(PAGE_DIGEST_COUNT).map(|page| ExportStep::AddDigests(page.to_vec())))
+            .chain(std::iter::repeat(ExportStep::ReadSnapshot));
+        let request = seed.map_or(ShardExportRequest::Open, |seed| ShardExportRequest::Resume { seed });
+        let (mut session, first_response) =
+            Session::open(self.get_reader(), self.shard, request, self.job.digest_seed.is_some()).await?;
+        let mut next_response = Some(first_response);
+        while let Some(response) = next_response {
+            let ShardExportResponse::Snapshot { bytes, is_last, .. } = response else {
+                return Err(report_wrong_response(self.shard));
+            };
             encoded.extend_from_slice(&bytes);
-            if is_last {
-                let snapshot = ExportedSnapshot::decode(&encoded).map(|snapshot| (snapshot, cursor));
-                return snapshot.ok_or_else(|| self.report_failure("its snapshot is malformed"));
-            }
-            request = ShardExportRequest::ReadSnapshot(cursor);
+            let step_count = if is_last { 0 } else { session.count_free_slots() };
+            steps.by_ref().take(step_count).for_each(|step| session.request_step(step));
+            next_response = session.receive_response().await?;
         }
-        Err(self.report_failure("its primary has answered another request"))
+        Ok(session)
     }
 
     /// Returns the manifest of `snapshot` with the rows that the store has, and without records and segments.
@@ -157,36 +172,54 @@ impl<S: Source, T: Store> ShardCopy<'_, S, T> {
         }
     }
 
-    /// Copies the missing rows that `image` needs, and returns the next cursor.
+    /// Copies the missing rows that `image` needs.
     async fn copy_rows(
         &mut self,
         manifest: &mut ShardManifest,
         image: &ShardImage,
-        mut cursor: ExportCursor,
-    ) -> Result<ExportCursor, BackupError> {
-        let (mut regions, mut chunk) = (manifest.missing_rows.clone(), Vec::new());
-        while let Some(region) = regions.last().cloned() {
-            let response = self.call_primary(ShardExportRequest::ReadRows(cursor, region.clone())).await;
-            let result = response.and_then(|response| match response {
-                ShardExportResponse::Rows { cursor: next_cursor, covered, rows } if region.overlaps(&covered) => {
+        session: &mut Session<'a, S>,
+    ) -> Result<(), BackupError> {
+        let (mut regions, mut requested_regions) = (manifest.missing_rows.clone(), VecDeque::new());
+        let (mut chunk, mut is_large) = (Vec::new(), false);
+        while !regions.is_empty() || !requested_regions.is_empty() {
+            while session.count_free_slots() > 0
+                && let Some(mut region) = regions.pop()
+            {
+                let (first_index, last_index) = region.indexes.clone().into_inner();
+                if std::mem::take(&mut is_large)
+                    && regions.len() + 1 < session.count_free_slots()
+                    && first_index < last_index
+                {
+                    region.indexes = first_index..=first_index.midpoint(last_index);
+                    regions.push(Region { indexes: region.indexes.end() + 1..=last_index, ..region.clone() });
+                }
+                session.request_step(ExportStep::ReadRows(region.clone()));
+                requested_regions.push_back(region);
+            }
+            let result = session.receive_response().await.and_then(|response| match response {
+                Some(ShardExportResponse::Rows { covered, rows, .. })
+                    if let Some(region) = requested_regions.pop_front_if(|region| region.overlaps(&covered)) =>
+                {
                     rows.iter().filter(|row| image.needs_row(row)).for_each(|row| encode_into(row, &mut chunk));
-                    regions.pop();
+                    // Only the rest of a region that exceeds a response is worth dividing.
+                    is_large = !covered.covers(&region);
                     regions.extend(region.subtract(&covered).into_iter().rev());
-                    cursor = next_cursor;
                     Ok(())
                 }
-                _ => Err(self.report_failure("its primary has answered another request")),
+                _ => Err(report_wrong_response(self.shard)),
             });
-            if result.is_err() || regions.is_empty() || chunk.len() >= CHUNK_BYTES.get() {
-                self.has_progress |= result.is_err() && manifest.missing_rows != regions;
-                self.has_progress |= chunk.len() >= CHUNK_BYTES.get() && !regions.is_empty();
+            let is_finished = regions.is_empty() && requested_regions.is_empty();
+            if result.is_err() || is_finished || chunk.len() >= CHUNK_BYTES.get() {
+                let missing_rows = Vec::from_iter(regions.iter().chain(&requested_regions).cloned());
+                self.has_progress |= result.is_err() && manifest.missing_rows != missing_rows;
+                self.has_progress |= chunk.len() >= CHUNK_BYTES.get() && !is_finished;
                 self.flush_chunk(&mut chunk, &mut manifest.rows).await?;
-                manifest.missing_rows.clone_from(&regions);
+                manifest.missing_rows = missing_rows;
                 self.job.record_shard(manifest).await?;
             }
             result?;
         }
-        Ok(cursor)
+        Ok(())
     }
 
     async fn flush_chunk(&self, contents: &mut Vec<u8>, chunks: &mut Vec<Chunk>) -> Result<(), BackupError> {
@@ -196,9 +229,9 @@ impl<S: Source, T: Store> ShardCopy<'_, S, T> {
         Ok(())
     }
 
-    async fn add_records(&self, snapshot: ExportedSnapshot) -> Result<Vec<Chunk>, BackupError> {
+    async fn add_records(&self) -> Result<Vec<Chunk>, BackupError> {
         let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
-        for (key, value) in snapshot.records {
+        for (key, value) in self.known_records.records.iter().map(|(key, value)| (key.clone(), value.clone())) {
             encode_into(&listcast_storage::Row { key, index: 0, value }, &mut chunk);
             if chunk.len() >= CHUNK_BYTES.get() {
                 self.flush_chunk(&mut chunk, &mut chunks).await?;

@@ -6,7 +6,7 @@
 //! first entry of the directory's controller list, so a peer repeats its pending requests when that entry changes.
 
 pub use crate::status::{
-    AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, HomeSiteStatus, UnavailableShard,
+    AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, HomeSiteStatus, PeerContact, UnavailableShard,
 };
 
 use crate::{DirectoryPosition, Epoch, ProtocolVersion, Release, ShardDirective, ShardId, ShardReport};

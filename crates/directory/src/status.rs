@@ -167,12 +167,13 @@ impl ClusterStatus {
     }
 
     /// Returns the next step of a recovery. The steps that lose nothing come first, and the others only if this status
-    /// `is_stable`.
+    /// `is_stable` and no awaited peer is starting.
     pub fn plan_recovery(&self, accepts_data_loss: bool, is_stable: bool, wall_time: Duration) -> Vec<OperatorCommand> {
         if self.needs_successor_secret() {
             return Vec::new();
         }
-        let (version, may_lose_data) = (self.directory_version, accepts_data_loss && is_stable);
+        let is_any_starting = self.awaited_peers.iter().any(AwaitedPeer::is_starting);
+        let (version, may_lose_data) = (self.directory_version, accepts_data_loss && is_stable && !is_any_starting);
         if let Some(outage) = &self.outage {
             let command =
                 OperatorCommand::RecoverControllers { accepts_data_loss: outage.may_lose_data, version, wall_time };
@@ -242,7 +243,7 @@ pub struct ControllerOutage {
 }
 
 /// A peer whose return would end an outage or help to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct AwaitedPeer {
     /// Its identity.
     #[n(0)]
@@ -253,6 +254,29 @@ pub struct AwaitedPeer {
     /// Its last address.
     #[cbor(n(2), with = "as_positional")]
     pub address: Option<SocketAddr>,
+    /// What the leader knows beyond the directory, if anything.
+    #[n(3)]
+    #[serde(skip)]
+    pub contact: Option<PeerContact>,
+}
+
+/// See [`AwaitedPeer::contact`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum PeerContact {
+    /// It answers the leader, and is not admitted yet.
+    #[n(0)]
+    Starting,
+    /// Its last process is from before the controllers' last recovery, and has sent nothing since.
+    #[n(1)]
+    Silent,
+}
+
+impl AwaitedPeer {
+    /// Returns whether it runs, so that no forced recovery may give it up.
+    pub fn is_starting(&self) -> bool {
+        self.contact == Some(PeerContact::Starting)
+    }
 }
 
 impl fmt::Display for AwaitedPeer {
@@ -261,7 +285,8 @@ impl fmt::Display for AwaitedPeer {
         if !self.host.is_empty() {
             write!(formatter, " on host {:?}", self.host)?;
         }
-        self.address.map_or(Ok(()), |address| write!(formatter, " at {address}"))
+        self.address.map_or(Ok(()), |address| write!(formatter, " at {address}"))?;
+        formatter.write_str(if self.is_starting() { ", which runs and is not admitted yet" } else { "" })
     }
 }
 

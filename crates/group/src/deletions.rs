@@ -42,13 +42,18 @@ impl Message {
 }
 
 /// The released layout has no field for the deletions, so their numbers follow the purged ranges as pairs that start with
-/// 0, which no sequence is. Only protocol version 5 can delete a message.
+/// 0, which no sequence is. Only protocol version 5 can delete a message. `lost_through` follows the skipped ranges in
+/// the same way.
 impl Serialize for GroupStatus {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { group, log_index, index_floor, last_sequence, acknowledged, expired_through, .. } = self;
         let (Deletions { sequences, unlisted_version }, mut pairs) = (&self.deletions, Cow::from(&self.purged_ranges));
         if !sequences.is_empty() {
             pairs.to_mut().extend([unlisted_version].into_iter().chain(sequences).map(|&number| (0, number)));
+        }
+        let mut skipped_pairs = Cow::from(&self.skipped_ranges);
+        if self.lost_through > 0 {
+            skipped_pairs.to_mut().push((0, self.lost_through));
         }
         (
             group,
@@ -58,7 +63,7 @@ impl Serialize for GroupStatus {
             acknowledged,
             expired_through,
             pairs,
-            &self.skipped_ranges,
+            skipped_pairs,
             &self.intervals,
         )
             .serialize(serializer)
@@ -75,12 +80,14 @@ impl<'de> Deserialize<'de> for GroupStatus {
             acknowledged,
             expired_through,
             pairs,
-            skipped_ranges,
+            skipped_pairs,
             intervals,
         ) = Deserialize::deserialize(deserializer)?;
         let mut purged_ranges: Vec<(Sequence, Sequence)> = pairs;
         let mut numbers = purged_ranges.extract_if(.., |pair| pair.0 == 0).map(|pair| pair.1);
         let deletions = Deletions { unlisted_version: numbers.next().unwrap_or(0), sequences: numbers.collect() };
+        let mut skipped_ranges: Vec<(Sequence, Sequence)> = skipped_pairs;
+        let lost_through = skipped_ranges.pop_if(|pair| pair.0 == 0).map_or(0, |pair| pair.1);
         Ok(Self {
             group,
             log_index,
@@ -88,6 +95,7 @@ impl<'de> Deserialize<'de> for GroupStatus {
             last_sequence,
             acknowledged,
             expired_through,
+            lost_through,
             purged_ranges,
             skipped_ranges,
             intervals,

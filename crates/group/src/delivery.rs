@@ -2,7 +2,7 @@
 //! repeated or reordered.
 
 use crate::protocol::{Intervals, Message};
-use crate::{GroupName, Position, SendRef, Sequence};
+use crate::{GapReason, GroupName, Position, SendRef, Sequence};
 use bytes::Bytes;
 use listcast_wire::{
     DestinationSet, PeerId, PeerIndex, Threshold, ThresholdKind, encode_into, get_encoded_length,
@@ -34,6 +34,8 @@ pub struct GroupStatus {
     pub acknowledged: Position,
     /// Owed messages up to this one have expired or were purged.
     pub expired_through: Sequence,
+    /// The last sequence that an accepted loss has skipped, if that is among those and protocol version 6 is active. Otherwise 0.
+    pub lost_through: Sequence,
     /// The first and last sequence of each purged part of those, in order. From protocol version 6 on, a part can also follow
     /// the messages of an earlier membership that its purge has spared.
     pub purged_ranges: Vec<(Sequence, Sequence)>,
@@ -44,6 +46,12 @@ pub struct GroupStatus {
     pub intervals: Intervals,
     /// The deleted messages after `acknowledged`.
     pub deletions: crate::deletions::Deletions,
+}
+
+/// Returns the end and the reason of the first gap in the expired sequences `first..=last`. The sequences that an accepted
+/// loss has skipped expire too, and the shard then knows only their end, which is [`GroupStatus::lost_through`].
+pub fn classify_expired_gap(first: Sequence, last: Sequence, lost_through: Sequence) -> (Sequence, GapReason) {
+    if (first..=last).contains(&lost_through) { (lost_through, GapReason::Lost) } else { (last, GapReason::Expired) }
 }
 
 /// A member's positions in one group.

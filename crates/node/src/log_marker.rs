@@ -41,6 +41,31 @@ struct Marker {
     frame_count: u64,
 }
 
+/// Follows the [`WriteTime`] in a marker's file, and tells the chain's file from a copy of it. A volume that has served on
+/// another host can return with the same bytes. Releases before 0.6.0 ignore it.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct ChainOrigin {
+    chain_id: [u8; 16],
+    /// A restore of files changes the inode or its change time, which no program can set.
+    inode: u64,
+    change_time: (i64, i64),
+    /// A snapshot of a block device keeps both, but the kernel numbers each attachment of a device.
+    disk_sequence: Option<String>,
+}
+
+impl ChainOrigin {
+    fn read_origin(chain_path: &Path, chain_id: [u8; 16]) -> Option<Self> {
+        let metadata = chain_path.metadata().ok()?;
+        let (major, minor) = (rustix::fs::major(metadata.dev()), rustix::fs::minor(metadata.dev()));
+        // A partition has the number of its disk.
+        let disk_sequence = ["diskseq", "../diskseq"]
+            .into_iter()
+            .find_map(|name| fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/{name}")).ok());
+        let change_time = (metadata.ctime(), metadata.ctime_nsec());
+        Some(Self { chain_id, inode: metadata.ino(), change_time, disk_sequence })
+    }
+}
+
 /// What the files show before the storage is opened, which may rewrite them.
 pub(crate) struct MarkerEvidence {
     path: PathBuf,
@@ -65,7 +90,13 @@ impl MarkerEvidence {
     /// Returns the marker of the previous process, if it describes a storage with `frame_count` frames.
     fn read_matching_marker(&self, mut file: &File, boot_id: &str, frame_count: u64) -> Option<Marker> {
         let marker: Marker = decode(&read_record(&mut file).ok()?).ok()?;
+        let origin = read_record(&mut file).and_then(|_| read_record(&mut file)).ok();
+        let origin = origin.and_then(|record| decode::<Option<ChainOrigin>>(&record).ok()?);
+        let is_copy = origin
+            .filter(|origin| origin.chain_id == marker.chain_id)
+            .is_some_and(|origin| Some(origin) != ChainOrigin::read_origin(&self.chain_path, marker.chain_id));
         let is_matching = get_marker_age(&self.path)? < MAX_AGE
+            && !is_copy
             && marker.boot_id == boot_id
             && fs::read(&self.chain_path).ok()? == marker.chain_id
             && marker.frame_count <= frame_count;
@@ -112,11 +143,14 @@ fn get_marker_age(path: &Path) -> Option<Duration> {
 }
 
 /// Returns whether a store in `data_directory` was written within [`MAX_AGE`], and since this machine has booted.
+/// A restore that sets the time of a file changes its inode later.
 fn has_recent_write(data_directory: &Path) -> bool {
     let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Monotonic)).unwrap_or_default();
     let stores =
         [SHARD_STORE, CONTROLLER_STORE].into_iter().filter_map(|name| data_directory.join(name).read_dir().ok());
-    stores.flatten().flatten().filter_map(|entry| get_age(&entry.path())).any(|age| age < MAX_AGE.min(uptime))
+    let is_original = |file: fs::Metadata| (file.ctime(), file.ctime_nsec()) == (file.mtime(), file.mtime_nsec());
+    let entries = stores.flatten().flatten().filter(|entry| entry.metadata().is_ok_and(is_original));
+    entries.filter_map(|entry| get_age(&entry.path())).any(|age| age < MAX_AGE.min(uptime))
 }
 
 /// Opens the marker at `path`, in a directory that no other user can change.
@@ -147,14 +181,16 @@ struct MarkerFile {
     /// `None` after a failure.
     file: Option<File>,
     marker: Marker,
+    origin: Option<ChainOrigin>,
 }
 
 impl MarkerFile {
     fn write_marker(&mut self) {
         let Some(file) = &mut self.file else { return };
         let write_time = WriteTime { frame_count: self.marker.frame_count, time_since_boot: read_time_since_boot() };
-        if let Err(error) =
-            file.rewind().and_then(|()| write_records(file, [encode(&self.marker), encode(&write_time)]))
+        if let Err(error) = file
+            .rewind()
+            .and_then(|()| write_records(file, [encode(&self.marker), encode(&write_time), encode(&self.origin)]))
         {
             // An out-of-date marker would vouch for an old image.
             drop(fs::remove_file(&self.path));
@@ -195,7 +231,8 @@ impl LogMarker {
             }
         };
         let first_incarnation = marker.first_incarnation;
-        let mut marker_file = MarkerFile { path: evidence.path, file, marker };
+        let origin = ChainOrigin::read_origin(&evidence.chain_path, marker.chain_id);
+        let mut marker_file = MarkerFile { path: evidence.path, file, marker, origin };
         marker_file.write_marker();
         let file = Arc::new(Mutex::new(marker_file));
         let observed_file = file.clone();
@@ -239,7 +276,7 @@ mod tests {
         let (path, chain_path) = (directory.path().join("user/marker"), directory.path().join(CHAIN_FILE));
         fs::write(&chain_path, [1; 16])?;
         let marker = Marker { boot_id: "boot".into(), chain_id: [1; 16], first_incarnation: Some(3), frame_count: 7 };
-        MarkerFile { path: path.clone(), file: Some(open_marker_file(&path)?), marker }.write_marker();
+        MarkerFile { path: path.clone(), file: Some(open_marker_file(&path)?), marker, origin: None }.write_marker();
         let evidence = MarkerEvidence { path, chain_path, is_first_chain_trusted: false };
         let is_matching = |boot_id, frame_count| {
             evidence.read_matching_marker(&open_marker_file(&evidence.path).unwrap(), boot_id, frame_count).is_some()
@@ -259,7 +296,7 @@ mod tests {
         let directory = tempfile::tempdir()?;
         let path = directory.path().join("user/marker");
         let marker = Marker { boot_id: read_boot_id()?, chain_id: [1; 16], first_incarnation: None, frame_count: 7 };
-        MarkerFile { path: path.clone(), file: Some(open_marker_file(&path)?), marker }.write_marker();
+        MarkerFile { path: path.clone(), file: Some(open_marker_file(&path)?), marker, origin: None }.write_marker();
         open_marker_file(&path)?.set_modified(SystemTime::now() - DELETION_AGE * 2)?;
         assert!(get_marker_age(&path).is_some_and(|age| age < MAX_AGE));
         Ok(())

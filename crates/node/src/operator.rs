@@ -3,7 +3,7 @@
 use crate::Node;
 use crate::inbox::Command;
 use crate::tenancy::DIRECTORY_LAG_TIMEOUT;
-use listcast_directory::control::{ClusterStatus, OperatorCommand, UnavailableShard};
+use listcast_directory::control::{AwaitedPeer, ClusterStatus, OperatorCommand, PeerContact, UnavailableShard};
 use listcast_directory::{AbsentPeerPage, Directory, Epoch, ProtocolVersion, ShardId};
 use listcast_group::{ErrorCode, OperationError};
 use listcast_peer::{ExportRequest, ExportResponse};
@@ -16,8 +16,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A recovery takes a step that may lose data, or ends, only after the status has not changed for this long. By then
 /// blocked shards have reported.
 const STABLE_TIME: Duration = Duration::from_secs(2);
-/// Replace [`STABLE_TIME`] before a peer is given up, so that a running one has repeated its request for admission. That
-/// takes up to 2 s in a small cluster, and 10 s in a large one.
+/// Replace [`STABLE_TIME`] before a peer is given up. A running one answers the leader's pings meanwhile, even on a busy
+/// leader. One with a new address gets no ping, and repeats its request for admission within 2 s in a small cluster.
 const SMALL_ADMISSION_TIME: Duration = Duration::from_secs(6);
 const LARGE_ADMISSION_TIME: Duration = Duration::from_secs(15);
 const MIN_LARGE_PEER_COUNT: usize = 256;
@@ -47,10 +47,20 @@ impl FirstOutage {
         Self { awaited_peers: outage.awaited_peers.clone(), directory: directory.clone() }
     }
 
-    /// Returns a peer that the later `outage` awaits although it was running. `directory` is the current one.
-    fn find_interrupted_peer(&mut self, outage: &UnavailableShard, directory: &Directory) -> Option<PeerId> {
+    /// Returns a peer that the later `outage` of `status` awaits although it was running. `directory` is the current one.
+    fn find_interrupted_peer(
+        &mut self,
+        status: &ClusterStatus,
+        outage: &UnavailableShard,
+        directory: &Directory,
+    ) -> Option<PeerId> {
         let was_running = |peer_id: &PeerId| {
-            let record = directory.find_index(peer_id).and_then(|index| directory.get_peer(index));
+            let is_silent = status
+                .awaited_peers
+                .iter()
+                .any(|peer| peer.peer_id == *peer_id && peer.contact == Some(PeerContact::Silent));
+            let record =
+                directory.find_index(peer_id).filter(|_| !is_silent).and_then(|index| directory.get_peer(index));
             // A successor lists the processes of its predecessor as live until it has probed them.
             record.filter(|record| record.incarnation > directory.restored_version()).is_some_and(|record| {
                 record.incarnation > self.directory.version() || self.directory.find_live_endpoint(peer_id).is_some()
@@ -114,9 +124,14 @@ impl Node {
     /// 12 s for the reports of nodes that have just started.
     pub async fn force_recovery(&self, shard: ShardId) -> Result<(), OperationError> {
         let first_directory = self.get_directory().await?;
-        let (first_outage, outage, epoch) = wait_for_replaced_replicas(shard, || self.get_cluster_status()).await?;
+        let (first_outage, status) = wait_for_replaced_replicas(shard, || self.get_cluster_status()).await?;
+        let (outage, epoch) = find_recoverable_epoch(&status, shard)?;
+        let is_starting = |peer: &&AwaitedPeer| peer.is_starting() && outage.awaited_peers.contains(&peer.peer_id);
+        if let Some(peer) = status.awaited_peers.iter().find(is_starting) {
+            return Err(refuse_invalid(format!("shard {shard} waits for {peer}; stop that node to give it up")));
+        }
         let mut first_outage = FirstOutage::new(&first_outage, &first_directory);
-        if let Some(peer_id) = first_outage.find_interrupted_peer(&outage, &self.get_directory().await?) {
+        if let Some(peer_id) = first_outage.find_interrupted_peer(&status, &outage, &self.get_directory().await?) {
             return Err(refuse_invalid(format!(
                 "shard {shard} now also waits for {peer_id}, which was running; repeat the command to give it up"
             )));
@@ -199,7 +214,8 @@ impl Node {
                     let first = first_outages
                         .entry(outage.shard)
                         .or_insert_with(|| FirstOutage::new(outage, start_directory.as_ref().unwrap_or(&directory)));
-                    interrupted_shards.extend(first.find_interrupted_peer(outage, &directory).map(|_| outage.shard));
+                    interrupted_shards
+                        .extend(first.find_interrupted_peer(&status, outage, &directory).map(|_| outage.shard));
                 }
                 for command in status.plan_recovery(accepts_data_loss, is_stable, read_wall_time()) {
                     if let OperatorCommand::RecoverShard { shard, .. } = command {
@@ -241,20 +257,25 @@ fn find_recoverable_epoch(status: &ClusterStatus, shard: ShardId) -> Result<(Una
     })
 }
 
-/// Returns the outage of `shard` now and after [`REPLICA_DISCOVERY_TIME`], and the epoch in which it is recoverable then.
-/// Fails at once if it is not recoverable now.
+/// Returns the outage of `shard` now, and the status after [`REPLICA_DISCOVERY_TIME`]. Fails at once if the shard is not
+/// recoverable now.
 async fn wait_for_replaced_replicas<F: Future<Output = Result<ClusterStatus, OperationError>>>(
     shard: ShardId,
     get_status: impl Fn() -> F,
-) -> Result<(UnavailableShard, UnavailableShard, Epoch), OperationError> {
+) -> Result<(UnavailableShard, ClusterStatus), OperationError> {
     let (first_outage, _) = find_recoverable_epoch(&get_status().await?, shard)?;
-    sleep(REPLICA_DISCOVERY_TIME).await;
+    let discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
+    while Instant::now() < discovery_deadline {
+        // Each query makes the leader ping the awaited peers.
+        drop(get_status().await);
+        sleep(POLL_INTERVAL).await;
+    }
     // A blocked shard changes its primary periodically, and is not recoverable until the new one has reported.
     let deadline = Instant::now() + STABLE_TIME;
     loop {
-        let result = find_recoverable_epoch(&get_status().await?, shard);
-        if result.is_ok() || Instant::now() >= deadline {
-            return result.map(|(outage, epoch)| (first_outage, outage, epoch));
+        let status = get_status().await?;
+        if find_recoverable_epoch(&status, shard).is_ok() || Instant::now() >= deadline {
+            return Ok((first_outage, status));
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -310,13 +331,13 @@ mod tests {
             };
             Ok(ClusterStatus { unavailable_shards: vec![outage], ..ClusterStatus::default() })
         };
-        assert_eq!(wait_for_replaced_replicas(shard, get_status).await.unwrap().2, 2);
+        let (_, status) = wait_for_replaced_replicas(shard, get_status).await.unwrap();
+        assert_eq!(find_recoverable_epoch(&status, shard).unwrap().1, 2);
     }
 
     #[test]
     fn recovery_that_gives_up_a_peer_has_time_for_both_of_its_waits() {
-        let peer =
-            listcast_directory::control::AwaitedPeer { peer_id: PeerId::default(), host: String::new(), address: None };
+        let peer = AwaitedPeer::default();
         let status = ClusterStatus {
             live_peer_count: MIN_LARGE_PEER_COUNT,
             awaited_peers: vec![peer],

@@ -10,7 +10,7 @@ use listcast_storage::{Region, Row};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Names the state of a session after one answer. It is valid for one request, so a repeated request has no effect.
+/// Names the state of a session after one answer. A repeated request has no effect, because it has an old cursor or ordinal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportCursor {
     pub(crate) epoch: Epoch,
@@ -28,12 +28,49 @@ pub enum ShardExportRequest {
     ReadRows(ExportCursor, Region),
     /// Ends the session.
     Close(ExportCursor),
+    /// Like [`Self::Open`], but returns no bytes, so that [`ExportStep::AddDigests`] can follow. It needs protocol version 6.
+    Resume {
+        /// That of the digests.
+        seed: u64,
+    },
+    /// A request that need not wait for the answers to earlier ones. It needs protocol version 6, and keeps the cursor.
+    Step {
+        /// That of the session's first answer.
+        cursor: ExportCursor,
+        /// The number of earlier steps. The primary answers them in this order.
+        ordinal: u64,
+        /// What to do.
+        step: ExportStep,
+    },
+}
+
+/// The contents of a [`ShardExportRequest::Step`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExportStep {
+    /// Names further records that the snapshot need not repeat, from [`KnownRecords::list_digests`]. It returns no bytes.
+    AddDigests(Vec<[u8; 8]>),
+    /// See [`ShardExportRequest::ReadSnapshot`]. After the end, it returns no bytes.
+    ReadSnapshot,
+    /// See [`ShardExportRequest::ReadRows`].
+    ReadRows(Region),
+}
+
+impl ExportStep {
+    /// The limit on the unanswered steps of a session.
+    pub const MAX_WINDOW_SIZE: usize = 8;
+}
+
+/// The records that earlier sessions have sent. The next one, with any primary, sends only those that differ.
+#[derive(Default)]
+pub struct KnownRecords {
+    /// The encoded records by their keys.
+    pub records: BTreeMap<Bytes, Bytes>,
 }
 
 /// The answer to a [`ShardExportRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShardExportResponse {
-    /// A piece of what [`ExportedSnapshot::decode`] takes.
+    /// A piece of what [`KnownRecords::apply_snapshot`] takes.
     Snapshot {
         /// For the next request.
         cursor: ExportCursor,
@@ -71,12 +108,10 @@ pub enum ExportRefusal {
     SessionEnded,
 }
 
-/// The state of a shard at one position, without its rows.
+/// The state of a shard at one position, without its records and rows.
 pub struct ExportedSnapshot {
     /// The encoded header.
     pub header: Bytes,
-    /// The encoded records by their keys.
-    pub records: BTreeMap<Bytes, Bytes>,
     pub(crate) history: LogHistory,
 }
 

@@ -33,7 +33,9 @@ mod state_machine;
 pub use continuity::Continuity;
 pub use environment::{Event, Output, ReplicationStatistics};
 pub use evacuation::EvacuationProgress;
-pub use export::{ExportCursor, ExportRefusal, ExportedSnapshot, ShardExportRequest, ShardExportResponse};
+pub use export::{
+    ExportCursor, ExportRefusal, ExportStep, ExportedSnapshot, KnownRecords, ShardExportRequest, ShardExportResponse,
+};
 pub use host::ReplicaHost;
 pub use log::SkipCause;
 pub use message::ReplicaMessage;

@@ -17,7 +17,7 @@ pub use host::{ShardActivity, ShardHost, ShardStatistics};
 pub use import::import_shards;
 pub use listcast_replication::{Continuity, EvacuationProgress, ReplicaMessage};
 pub use listcast_replication::{
-    ExportCursor, ExportRefusal, ExportedSnapshot, ShardExportRequest, ShardExportResponse,
+    ExportCursor, ExportRefusal, ExportStep, ExportedSnapshot, KnownRecords, ShardExportRequest, ShardExportResponse,
 };
 pub use outbox::{MulticastSource, ShardOutput};
 pub use state::image::ShardImage;

@@ -137,8 +137,13 @@ impl Cluster {
             }
             FromController::Refused(_, refusal) => self.handle_refusal(now, source, refusal),
             FromController::Ping => {
-                if self.admission.endpoint().is_some() && self.reporter.is_running() {
+                // A forced recovery waits for a storage peer that answers before its admission.
+                let is_starting = self.admission.endpoint().is_none() && self.admission.request().is_storage;
+                if is_starting || (self.admission.endpoint().is_some() && self.reporter.is_running()) {
                     self.outbox.send_to_controller(source, self.reporter.condition().into());
+                }
+                if is_starting {
+                    self.admission.repeat_request(now);
                 }
             }
             FromController::Probe { probe_id, target } => {

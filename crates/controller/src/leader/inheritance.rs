@@ -114,7 +114,7 @@ impl Leader {
         if outdated.iter().any(|endpoint| endpoint.incarnation > directory.restored_version()) {
             tracing::warn!(
                 version,
-                "the predecessor has activated a protocol version that a live peer does not support"
+                "the predecessor's state needs a protocol version that a live peer does not support"
             );
             return false;
         }
@@ -131,8 +131,12 @@ impl Leader {
             // A shard that has served may have new groups with those prefixes, which a move would hide.
             let mut members = self.shards.assignments.values().flat_map(|assignment| assignment.get_members());
             let has_served = members.any(|member| member.incarnation > directory.restored_version());
-            if directory.is_version_6_active() && !has_served {
+            if !has_served && directory.is_version_6_active() {
                 self.draft.changes.push(Change::InheritHomes(homes.into()));
+                return true;
+            }
+            // No change of an earlier version adds a site without a peer.
+            if !has_served && self.plan_inherited_activation(6) {
                 return true;
             }
             tracing::error!("the predecessor has later namespaces with a site; repeat their `namespace create`");

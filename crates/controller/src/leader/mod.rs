@@ -5,6 +5,7 @@
 
 mod admission;
 mod admission_queue;
+mod awaited_peers;
 mod blockage;
 mod commands;
 mod connectivity;
@@ -96,6 +97,7 @@ pub(crate) struct Leader {
     survey: SiteSurvey,
     sweep: SiteSweep,
     roll_call: RollCall,
+    awaited_peers: awaited_peers::AwaitedPeers,
     /// Admissions have their own queue, so that a cold start delays nothing else.
     admissions: AdmissionQueue,
     peer_requests: VecDeque<(Sender, ToController)>,
@@ -155,6 +157,7 @@ impl Leader {
             survey: SiteSurvey::default(),
             sweep: SiteSweep::default(),
             roll_call: RollCall::new(&state.directory),
+            awaited_peers: Default::default(),
             admissions: AdmissionQueue::default(),
             peer_requests: VecDeque::new(),
             shard_reports: VecDeque::new(),
@@ -186,6 +189,7 @@ impl Leader {
         outputs: &mut OutputQueue,
     ) -> bool {
         self.detect_pause(now);
+        self.awaited_peers.record_message(now, sender.peer_id);
         let endpoint = self.draft.find_endpoint(&sender).ok();
         match endpoint {
             Some(endpoint) => self.roll_call.confirm_process(endpoint),
@@ -389,6 +393,7 @@ impl Leader {
             status::create_leader_status(self.draft.now, state, (&self.shards, &self.roll_call), members, self.peer_id);
         status.diverged_peers = self.roster.diverged_peers.iter().copied().collect();
         self.expiries.complete_status(state, &mut status);
+        self.awaited_peers.complete_status(self.draft.now, &state.directory, &mut status, outputs);
         for (sender, token) in take_batch(&mut self.status_queries) {
             let message = FromController::Status { token, status: Box::new(status.clone()) };
             outputs.push_back(ControllerOutput::ToPeer { to: sender.into(), message });

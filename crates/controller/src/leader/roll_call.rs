@@ -28,6 +28,8 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct RollCall {
     /// The processes from before the recovery that have sent this leader nothing.
     unconfirmed: BTreeSet<Endpoint>,
+    /// Those that were marked down before they had sent anything.
+    ended: BTreeSet<Endpoint>,
     /// Those that the present pass has yet to ping, the replicas last.
     remaining: Vec<Endpoint>,
     ping_count: usize,
@@ -53,6 +55,7 @@ impl RollCall {
         if self.unconfirmed.remove(&endpoint) {
             self.ping_count += PINGS_PER_ANSWER;
         }
+        self.ended.remove(&endpoint);
     }
 
     /// Records that a new process of the peer that `predecessor` belongs to has sent a request.
@@ -78,7 +81,10 @@ impl RollCall {
             return;
         }
         if self.remaining.is_empty() {
-            self.unconfirmed.retain(|&endpoint| directory.is_live(endpoint));
+            let ended = self.unconfirmed.extract_if(.., |&endpoint| !directory.is_live(endpoint));
+            self.ended.extend(ended.filter(|&endpoint| {
+                directory.get_peer(endpoint.index).is_some_and(|record| record.incarnation == endpoint.incarnation)
+            }));
             self.remaining = self.unconfirmed.iter().copied().collect();
             self.remaining.sort_by_key(|endpoint| shards.loads.is_named(endpoint.index));
         }
@@ -95,6 +101,11 @@ impl RollCall {
 
     pub fn is_confirmed(&self, endpoint: Endpoint) -> bool {
         !self.unconfirmed.contains(&endpoint)
+    }
+
+    /// Returns whether `endpoint` is from before the recovery, and has sent nothing since, whether or not it is live.
+    pub fn is_silent(&self, endpoint: Endpoint) -> bool {
+        self.unconfirmed.contains(&endpoint) || self.ended.contains(&endpoint)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -5,7 +5,9 @@ use super::shard_table::{ShardTable, is_settled};
 use super::tolerance::Tolerance;
 use crate::state::{State, find_peer};
 use listcast_consensus::{Member, MemberHealth, MemberSurvey, Outage, RecoveryMode};
-use listcast_directory::control::{AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, UnavailableShard};
+use listcast_directory::control::{
+    AwaitedPeer, ClusterStatus, ControllerOutage, ControllerStatus, PeerContact, UnavailableShard,
+};
 use listcast_directory::{Assignment, Change, Directory, PeerState, ShardId, SiteId};
 use listcast_wire::{Endpoint, PeerId, Time};
 use rustc_hash::FxHashMap;
@@ -328,10 +330,12 @@ impl<'a> StatusBuilder<'a> {
     fn describe_peer(&self, peer_id: PeerId) -> AwaitedPeer {
         let peer = find_peer(self.directory, &peer_id);
         let host = peer.and_then(|(index, _)| self.state.tables.host_names.get(index.0 as usize));
+        let is_silent = peer.is_some_and(|(index, record)| self.roll_call.is_silent(record.get_endpoint(index)));
         AwaitedPeer {
             peer_id,
             host: host.map(ToString::to_string).unwrap_or_default(),
             address: peer.map(|(_, record)| record.address),
+            contact: is_silent.then_some(PeerContact::Silent),
         }
     }
 }

@@ -4,7 +4,7 @@ use super::{PendingChange, Removal, Stream};
 use crate::cache::Content;
 use crate::connection::Link;
 use crate::{Delivery, DeviceMessage, matches_subject};
-use listcast_group::delivery::GroupStatus;
+use listcast_group::delivery::{GroupStatus, classify_expired_gap};
 use listcast_group::protocol::Interval;
 use listcast_group::{GapReason, Sequence};
 use std::sync::Arc;
@@ -13,9 +13,11 @@ use std::sync::Arc;
 fn find_gap(status: &GroupStatus, after: Sequence) -> Option<(Sequence, GapReason)> {
     let expired_through = Some(status.expired_through).filter(|&through| after < through)?;
     Some(match status.purged_ranges.iter().find(|&&(_, last)| after < last) {
-        Some(&(first, _)) if after + 1 < first => (expired_through.min(first - 1), GapReason::Expired),
+        Some(&(first, _)) if after + 1 < first => {
+            classify_expired_gap(after + 1, expired_through.min(first - 1), status.lost_through)
+        }
         Some(&(_, last)) => (expired_through.min(last), GapReason::Purged),
-        None => (expired_through, GapReason::Expired),
+        None => classify_expired_gap(after + 1, expired_through, status.lost_through),
     })
 }
 

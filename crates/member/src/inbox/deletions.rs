@@ -10,8 +10,13 @@ impl Inbox {
     /// Adopts `status`, unless a newer one is known. A flush must follow, with the group marked as changed.
     pub(super) fn adopt_status(&mut self, key: Key, status: GroupStatus) {
         let membership = &mut self.table.entries[key];
-        let previous = membership.get_rare_fields().deletions;
+        let (previous, index_floor) = (membership.get_rare_fields().deletions, status.index_floor);
+        let had_intervals = membership.has_intervals();
         membership.apply_status(status);
+        if !had_intervals {
+            self.check_leave(key, index_floor);
+        }
+        let membership = &mut self.table.entries[key];
         let deletions = membership.get_rare_fields().deletions;
         let Some(deletions) = deletions.filter(|deletions| previous.as_ref() != Some(deletions)) else { return };
         let outdated_sequence = deletions.find_outdated_sequence(previous.as_deref());

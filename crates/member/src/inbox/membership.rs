@@ -1,7 +1,7 @@
 //! What this process knows of one group. The next event is a pure function of the intervals and the positions.
 
 use super::events::BlockedQueue;
-use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass};
+use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass, classify_expired_gap};
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, SubscriberId, get_head_position};
 use listcast_wire::Time;
@@ -33,6 +33,8 @@ pub(super) enum CursorState {
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct RareFields {
     pub expired_through: Sequence,
+    /// See [`GroupStatus::lost_through`].
+    lost_through: Sequence,
     purged_ranges: Option<Arc<[(Sequence, Sequence)]>>,
     /// Those of the newest status.
     pub deletions: Option<Arc<listcast_group::deletions::Deletions>>,
@@ -50,6 +52,8 @@ pub(super) struct RareFields {
     pub undone_sequence: Sequence,
     /// The start of a membership whose join a restore may have undone, until the next answer shows that.
     pub unchecked_start: Option<Position>,
+    /// Whether a restore has brought back a membership whose end the application has acknowledged, until the notice of that.
+    pub is_leave_undone: bool,
     /// The highest read position that waits for a current status, and the shared subscriber that gave it.
     pub read_position: Option<(Sequence, SubscriberId)>,
     /// Without an interval, an upper bound of the group's last sequence.
@@ -264,7 +268,7 @@ impl Membership {
             (fields.expired_through, fields.needs_status) = (status.expired_through, needs_status);
             fields.purged_ranges = (!status.purged_ranges.is_empty()).then(|| status.purged_ranges.into());
             fields.deletions = (!status.deletions.sequences.is_empty()).then(|| status.deletions.into());
-            fields.sequence_bound = sequence_bound;
+            (fields.lost_through, fields.sequence_bound) = (status.lost_through, sequence_bound);
         });
         // Without an interval, `last_sequence` may be only an upper bound.
         if self.has_intervals() {
@@ -457,7 +461,7 @@ impl Membership {
 
     /// Returns the gap at the start of the owed messages `first_sequence..=last`, and the position after it.
     pub fn find_gap(&self, first_sequence: Sequence, last: Sequence) -> Option<(EventRef<'_>, Position)> {
-        let RareFields { expired_through, purged_ranges, lost_range, .. } = self.get_rare_fields();
+        let RareFields { expired_through, lost_through, purged_ranges, lost_range, .. } = self.get_rare_fields();
         let mut purged_ranges = purged_ranges.as_deref().into_iter().flatten();
         let (last_sequence, reason) = if first_sequence > expired_through {
             (last.min(lost_range.filter(|&(first_lost, _)| first_lost <= first_sequence)?.1), GapReason::Lost)
@@ -465,10 +469,10 @@ impl Membership {
             let last = last.min(expired_through);
             match purged_ranges.find(|&&(_, last_purged)| first_sequence <= last_purged) {
                 Some(&(first_purged, _)) if first_sequence < first_purged => {
-                    (last.min(first_purged - 1), GapReason::Expired)
+                    classify_expired_gap(first_sequence, last.min(first_purged - 1), lost_through)
                 }
                 Some(&(_, last_purged)) => (last.min(last_purged), GapReason::Purged),
-                None => (last, GapReason::Expired),
+                None => classify_expired_gap(first_sequence, last, lost_through),
             }
         };
         let gap = EventRef::Gap { group: self.name.as_str(), first_sequence, last_sequence, reason };

@@ -365,6 +365,7 @@ impl Inbox {
         if !self.table.entries[key].has_status()
             && !behind_mask.contains(context.local.index)
             && sequence > self.table.get_watermark(context.directory, key).sequence
+            && self.table.find_leave(key).is_none()
         {
             self.table.entries[key].infer_status(sequence);
             self.verify_inputs(context, key, false);

@@ -68,7 +68,7 @@ impl Membership {
         Position::default().advance(self.get_intervals(), sequence, event_id)
     }
 
-    /// Returns whether a restore is now known to have undone the join of this membership.
+    /// Returns whether a restore is now known to have undone the join of this membership, or its leave.
     fn take_undone_join(&mut self) -> bool {
         if !self.has_status() || self.is_outdated() {
             return false;
@@ -80,10 +80,10 @@ impl Membership {
         // Without an interval, no gap can follow the undone messages that the application has read.
         let has_unreported_messages = intervals.is_empty() && fields.has_undone_position();
         self.update_rare_fields(|fields| {
-            fields.unchecked_start = None;
+            (fields.unchecked_start, fields.is_leave_undone) = (None, false);
             fields.undone_sequence *= u64::from(!has_unreported_messages);
         });
-        is_start_undone || has_unreported_messages
+        is_start_undone || has_unreported_messages || fields.is_leave_undone
     }
 }
 
@@ -115,6 +115,23 @@ impl Inbox {
             && acknowledged.advance(membership.get_intervals(), last_sequence, membership.status_index) == acknowledged
             && self.acks.is_verified(key)
             && !self.buffers.has_messages(key)
+    }
+
+    /// Compares the first intervals of a group, from a status with `index_floor`, with the leave that has removed it.
+    pub(super) fn check_leave(&mut self, key: Key, index_floor: u64) {
+        let Some(leave) = self.table.find_leave(key) else { return };
+        let membership = &mut self.table.entries[key];
+        let is_across = |interval: &Interval| {
+            interval.get_join_position().event_id < leave.event_id
+                && interval.get_leave_position().is_none_or(|other| other.event_id > leave.event_id)
+        };
+        if leave.event_id <= index_floor && membership.get_intervals().iter().any(is_across) {
+            membership.resolve_sequence(leave.sequence);
+            membership.update_rare_fields(|fields| fields.is_leave_undone = true);
+        }
+        if membership.has_intervals() && membership.status_index >= leave.event_id {
+            self.table.forget_leave(key);
+        }
     }
 
     /// Raises `long_absence` if the group's new status lacks a membership that the application has had.

@@ -3,7 +3,7 @@
 use super::membership::Membership;
 use hashbrown::HashTable;
 use listcast_directory::Directory;
-use listcast_group::{GroupName, Sequence};
+use listcast_group::{GroupName, Position, Sequence};
 use listcast_wire::prefetch_value;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
@@ -15,6 +15,9 @@ pub(super) type Key = usize;
 
 /// The hash space has 4,096 buckets of [`Watermark`].
 const WATERMARK_BIT_COUNT: u32 = 12;
+
+/// The table remembers at least this many of the latest leaves, and at most twice as many.
+const MIN_LEAVE_COUNT: usize = 14_000;
 
 /// Upper bounds on what was known of the removed groups of one bucket. A status or multicast below them may be a
 /// delayed duplicate from a membership that has ended, so it counts only as a reason to ask the shard.
@@ -29,6 +32,8 @@ pub(super) struct MembershipTable {
     keys: HashTable<u32>,
     pub entries: Slab<Membership>,
     watermarks: FxHashMap<u16, Watermark>,
+    /// The acknowledged `left` of each removed group by the hash of its name, in a newer and an older generation.
+    leaves: [FxHashMap<u64, Position>; 2],
 }
 
 fn hash_name(name: &str) -> u64 {
@@ -69,13 +74,30 @@ impl MembershipTable {
     }
 
     pub fn remove_membership(&mut self, directory: &Directory, key: Key) {
-        let Membership { name, head, status_index, .. } = self.entries.remove(key);
+        let Membership { name, head, status_index, acknowledged, .. } = self.entries.remove(key);
         if let Ok(entry) = self.keys.find_entry(hash_name(name.as_str()), |&found| found as Key == key) {
             entry.remove();
+        }
+        if acknowledged.event_id > 0 {
+            if self.leaves[0].len() >= MIN_LEAVE_COUNT {
+                self.leaves[1] = std::mem::take(&mut self.leaves[0]);
+            }
+            self.leaves[0].insert(name.get_hash(), acknowledged);
         }
         let watermark = self.watermarks.entry(get_bucket(directory.get_group_hash(&name))).or_default();
         watermark.sequence = watermark.sequence.max(head);
         watermark.log_index = watermark.log_index.max(status_index);
+    }
+
+    /// Returns the position at which this process has last seen the group `key` end. Only a status shows whether that holds.
+    pub fn find_leave(&self, key: Key) -> Option<Position> {
+        let hash = self.entries[key].name.get_hash();
+        self.leaves.iter().find_map(|leaves| leaves.get(&hash)).copied()
+    }
+
+    pub fn forget_leave(&mut self, key: Key) {
+        let hash = self.entries[key].name.get_hash();
+        self.leaves.iter_mut().for_each(|leaves| _ = leaves.remove(&hash));
     }
 
     /// Returns bounds that also cover the time before the group's name has got a home site.

@@ -191,6 +191,7 @@ impl Harness {
             group: get_group(number),
             log_index: 100,
             index_floor: 0,
+            lost_through: 0,
             skipped_ranges: Vec::new(),
             last_sequence,
             acknowledged: Position::default(),

@@ -183,6 +183,42 @@ fn ack_of_an_undone_join_gives_no_acknowledged_gap_after_an_accepted_loss() {
 }
 
 #[test]
+fn undone_leave_gives_a_notice_and_a_lost_gap_and_a_kept_one_gives_neither() {
+    let (ended, later) = (create_closed_interval((1, JOIN_INDEX), (5, 20)), Interval::open(FLOOR + 1, FLOOR + 5));
+    let cases = [
+        (2, Interval::open(1, JOIN_INDEX), &["1", "2", "Lost 6..=1000000", "1000001"][..], true),
+        (5, later, &["joined 1000005", "1000001"], false),
+    ];
+    for (kept_sequence, interval, expected_events, is_notice_expected) in cases {
+        let mut harness = create_reader(5);
+        harness.set_status(0, 5, &[ended]);
+        harness.push_statuses();
+        assert_eq!(harness.read_events(), ["left 20"]);
+        harness.ack(0, 5, 20);
+        harness.set_status(0, 5, &[]);
+        harness.push_statuses();
+        assert_eq!(harness.read_events(), ["confirmed"]);
+
+        restore_shard(&mut harness, kept_sequence, &[interval]);
+        harness.set_status(0, FLOOR + 1, &[interval]);
+        harness.deliver_multicast(0, FLOOR + 1, 2, BehindMask::default());
+        harness.advance_time(SECOND);
+        assert_eq!(harness.read_events(), expected_events);
+        assert_eq!(harness.member.is_absence_notice_due(), is_notice_expected);
+    }
+}
+
+#[test]
+fn expired_sequences_of_an_accepted_loss_are_a_lost_gap() {
+    let mut harness = Harness::new();
+    let status = harness.set_status(0, FLOOR + 3, &[Interval::open(1, JOIN_INDEX)]);
+    (status.log_index, status.index_floor, status.acknowledged.event_id) = (FLOOR + 10, FLOOR, JOIN_INDEX);
+    (status.expired_through, status.lost_through) = (FLOOR + 2, FLOOR);
+    harness.push_statuses();
+    assert_eq!(harness.read_events(), ["Lost 1..=1000000", "Expired 1000001..=1000002", "1000003"]);
+}
+
+#[test]
 fn read_position_of_a_shared_subscriber_is_checked_like_a_cursor() {
     for (position, expected) in
         [(7, &["1", "2", "Lost 8..=1000000", "1000001"][..]), (FLOOR + 2, &["1", "2", "1000001"])]

@@ -7,7 +7,7 @@ use super::Primary;
 use crate::StateMachine;
 use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
-use crate::export::{ExportCursor, ExportRefusal, ShardExportRequest, ShardExportResponse};
+use crate::export::{ExportCursor, ExportRefusal, ExportStep, ShardExportRequest, ShardExportResponse};
 use crate::message::Body;
 use crate::snapshot::SnapshotSender;
 use bytes::Bytes;
@@ -42,7 +42,8 @@ impl Requester {
 }
 
 enum Phase {
-    Opening,
+    /// Has the seed of the digests that follow, if any do.
+    Opening(Option<u64>),
     Snapshot(Box<SnapshotSender>),
     /// The snapshot at this index has been encoded. Its end waits for the commit.
     Committing(u64, Bytes),
@@ -55,6 +56,9 @@ pub(super) struct Session {
     cursor: ExportCursor,
     requester: Requester,
     is_answered: bool,
+    /// The steps that wait for the answers to earlier ones, by their ordinals, and the number that have started.
+    waiting_steps: BTreeMap<u64, (Requester, ExportStep)>,
+    step_count: u64,
     phase: Phase,
     deadline: Time,
     erased_rows: ErasedRows,
@@ -94,7 +98,7 @@ impl Session {
     /// Keeps `row` if the snapshot may need it. One that has no index yet will follow the row's erasure.
     pub fn keep_row(&mut self, row: &Row) {
         let snapshot_index = match &self.phase {
-            Phase::Opening => None,
+            Phase::Opening(_) => None,
             Phase::Snapshot(sender) => sender.index,
             Phase::Committing(index, _) | Phase::Rows(index, _) => Some(*index),
         };
@@ -113,6 +117,45 @@ impl Session {
             self.requester.send_response(environment, shard, response);
         }
     }
+
+    fn send_no_bytes(&mut self, environment: &mut Environment, shard: ShardId) {
+        let (cursor, is_last) = (self.cursor, matches!(self.phase, Phase::Rows(..)));
+        self.send_response(environment, shard, ShardExportResponse::Snapshot { cursor, bytes: Bytes::new(), is_last });
+    }
+
+    fn decline_requests(&mut self, environment: &mut Environment, shard: ShardId, refusal: ExportRefusal) {
+        self.send_response(environment, shard, ShardExportResponse::Declined(refusal));
+        for (requester, _) in std::mem::take(&mut self.waiting_steps).into_values() {
+            requester.send_response(environment, shard, ShardExportResponse::Declined(refusal));
+        }
+    }
+
+    fn has_due_step(&self) -> bool {
+        self.is_answered && self.waiting_steps.contains_key(&self.step_count)
+    }
+
+    /// Starts the next step if it is due. Returns `false` if it does not fit the phase.
+    fn start_step(&mut self, environment: &mut Environment, shard: ShardId) -> bool {
+        let due_step = self.is_answered.then(|| self.waiting_steps.remove(&self.step_count));
+        let Some((requester, step)) = due_step.flatten() else { return true };
+        (self.requester, self.is_answered, self.step_count) = (requester, false, self.step_count + 1);
+        match (step, &mut self.phase) {
+            (ExportStep::AddDigests(digests), Phase::Snapshot(sender)) => {
+                sender.add_digests(digests);
+                self.send_no_bytes(environment, shard);
+            }
+            (ExportStep::ReadSnapshot, Phase::Snapshot(_)) => {}
+            (ExportStep::ReadSnapshot, Phase::Rows(..)) => self.send_no_bytes(environment, shard),
+            (ExportStep::ReadRows(region), Phase::Rows(index, read_id))
+                if region.overlaps(&region)
+                    && (Region { keys: get_shard_keys(shard), indexes: 0..=*index }).covers(&region) =>
+            {
+                *read_id = Some(environment.storage.start_read(Read::Scan(region), ROW_RESPONSE_BYTES.get()));
+            }
+            _ => return false,
+        }
+        true
+    }
 }
 
 impl Primary {
@@ -123,41 +166,57 @@ impl Primary {
         request: ShardExportRequest,
     ) {
         let (shard, deadline) = (self.assignment.shard, environment.context.now + SESSION_TIMEOUT);
-        let mut erased_rows = ErasedRows::default();
-        let mut take_phase = |cursor| {
-            let is_named = |session: &mut Session| session.cursor == cursor && session.is_answered;
-            let session = self.exports.extract_if(.., is_named).next()?;
-            erased_rows = session.erased_rows;
-            Some(session.phase)
-        };
-        let phase = match request {
-            ShardExportRequest::Open => Some(Phase::Opening),
-            ShardExportRequest::ReadSnapshot(cursor) => {
-                take_phase(cursor).filter(|phase| matches!(phase, Phase::Snapshot(_)))
-            }
-            ShardExportRequest::ReadRows(cursor, region) => match take_phase(cursor) {
-                Some(Phase::Rows(index, _))
-                    if region.overlaps(&region)
-                        && (Region { keys: get_shard_keys(shard), indexes: 0..=index }).covers(&region) =>
-                {
-                    let read_id = environment.storage.start_read(Read::Scan(region), ROW_RESPONSE_BYTES.get());
-                    Some(Phase::Rows(index, Some(read_id)))
-                }
-                _ => None,
-            },
+        let (cursor, ordinal, step) = match request {
+            ShardExportRequest::Open => return self.open_session(environment, requester, None),
+            ShardExportRequest::Resume { seed } => return self.open_session(environment, requester, Some(seed)),
             ShardExportRequest::Close(cursor) => {
-                take_phase(cursor);
+                self.exports.retain(|session| session.cursor != cursor || !session.is_answered);
                 return requester.send_response(environment, shard, ShardExportResponse::Closed);
             }
+            ShardExportRequest::ReadSnapshot(cursor) => (cursor, None, ExportStep::ReadSnapshot),
+            ShardExportRequest::ReadRows(cursor, region) => (cursor, None, ExportStep::ReadRows(region)),
+            ShardExportRequest::Step { cursor, ordinal, step } => (cursor, Some(ordinal), step),
         };
-        let refusal = ShardExportResponse::Declined(ExportRefusal::SessionEnded);
-        let Some(phase) = phase else { return requester.send_response(environment, shard, refusal) };
-        if self.exports.len() >= MAX_SESSION_COUNT {
-            self.exports.remove(0).send_response(environment, shard, refusal);
+        let is_named = |session: &mut Session| {
+            let ordinal_limit = session.step_count + ExportStep::MAX_WINDOW_SIZE as u64;
+            session.cursor == cursor && ordinal.map_or(session.is_answered, |ordinal| ordinal < ordinal_limit)
+        };
+        let Some(mut session) = self.exports.extract_if(.., is_named).next() else {
+            return requester.send_response(
+                environment,
+                shard,
+                ShardExportResponse::Declined(ExportRefusal::SessionEnded),
+            );
+        };
+        if ordinal.is_none() {
+            session.cursor = self.issue_cursor();
         }
+        if let Some(ordinal) = ordinal.or(Some(session.step_count)).filter(|&ordinal| ordinal >= session.step_count) {
+            session.waiting_steps.insert(ordinal, (requester, step));
+        }
+        self.exports.push(Session { deadline, ..session });
+    }
+
+    fn issue_cursor(&mut self) -> ExportCursor {
         self.round_count += 1;
-        let cursor = ExportCursor { epoch: self.assignment.epoch, number: self.round_count };
-        self.exports.push(Session { cursor, requester, is_answered: false, phase, deadline, erased_rows });
+        ExportCursor { epoch: self.assignment.epoch, number: self.round_count }
+    }
+
+    fn open_session(&mut self, environment: &mut Environment, requester: Requester, seed: Option<u64>) {
+        if self.exports.len() >= MAX_SESSION_COUNT {
+            self.exports.remove(0).decline_requests(environment, self.assignment.shard, ExportRefusal::SessionEnded);
+        }
+        let cursor = self.issue_cursor();
+        self.exports.push(Session {
+            cursor,
+            requester,
+            is_answered: false,
+            waiting_steps: BTreeMap::new(),
+            step_count: 0,
+            phase: Phase::Opening(seed),
+            deadline: environment.context.now + SESSION_TIMEOUT,
+            erased_rows: ErasedRows::default(),
+        });
     }
 
     /// Returns `result` unless a session has waited for it.
@@ -184,8 +243,7 @@ impl Primary {
                 ShardExportResponse::Rows { cursor: session.cursor, covered, rows },
             );
         } else {
-            let refusal = ShardExportResponse::Declined(ExportRefusal::Incomplete);
-            self.exports.remove(ordinal).send_response(environment, shard, refusal);
+            self.exports.remove(ordinal).decline_requests(environment, shard, ExportRefusal::Incomplete);
         }
         None
     }
@@ -200,18 +258,22 @@ impl Primary {
                 _ if session.deadline <= now || session.erased_rows.byte_count > MAX_ERASED_BYTES => {
                     ExportRefusal::SessionEnded
                 }
-                _ => return true,
+                _ if session.start_step(environment, shard) => return true,
+                _ => ExportRefusal::SessionEnded,
             };
-            session.send_response(environment, shard, ShardExportResponse::Declined(refusal));
+            session.decline_requests(environment, shard, refusal);
             false
         });
         copy.pin = (!sessions.is_empty()).then(|| copy.pin.take().unwrap_or_default());
         for session in &mut sessions {
             self.schedule_review(session.deadline);
-            if matches!(session.phase, Phase::Opening) {
+            if let Phase::Opening(seed) = session.phase {
                 // A deposed primary cannot commit this, so its snapshot never ends.
                 self.open_log(copy).0.append_barrier(environment.storage, now);
-                session.phase = Phase::Snapshot(SnapshotSender::for_export(copy).into());
+                session.phase = Phase::Snapshot(SnapshotSender::for_export(copy, seed.unwrap_or(0)).into());
+                if seed.is_some() {
+                    session.send_no_bytes(environment, shard);
+                }
             }
             if let (Phase::Snapshot(sender), false) = (&mut session.phase, session.is_answered) {
                 let bytes = sender.take_exported_bytes(environment.storage, copy);
@@ -233,6 +295,10 @@ impl Primary {
                     ShardExportResponse::Snapshot { cursor: session.cursor, bytes: bytes.clone(), is_last: true };
                 session.phase = Phase::Rows(*index, None);
                 session.send_response(environment, shard, response);
+            }
+            // Other work runs between two steps.
+            if session.has_due_step() {
+                self.schedule_review(now);
             }
         }
         self.exports = sessions;

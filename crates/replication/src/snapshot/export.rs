@@ -1,9 +1,9 @@
-//! A snapshot for a backup: its receiver has no record, and reads all rows separately.
+//! A snapshot for a backup: its receiver reads all rows separately.
 
-use super::{Item, SnapshotSender};
+use super::{Item, SnapshotSender, compute_digest};
 use crate::copy::ShardCopy;
 use crate::message::SnapshotPart;
-use crate::{ExportedSnapshot, StateMachine};
+use crate::{ExportedSnapshot, KnownRecords, StateMachine};
 use bytes::Bytes;
 use listcast_storage::Storage;
 use listcast_wire::{Threshold, ThresholdKind, take_decoded};
@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 const RESPONSE_PART_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Snapshot, 4, 2);
 
 impl SnapshotSender {
-    pub fn for_export<M: StateMachine>(copy: &mut ShardCopy<M>) -> Self {
-        let mut sender = Self::new(copy, 0, Default::default());
+    pub fn for_export<M: StateMachine>(copy: &mut ShardCopy<M>, seed: u64) -> Self {
+        let mut sender = Self::new(copy, seed, Default::default());
         sender.min_omitted_index = u64::MAX;
         sender
     }
@@ -37,24 +37,33 @@ impl SnapshotSender {
     }
 }
 
-impl ExportedSnapshot {
-    /// Decodes the concatenated answers of a session. Returns `None` if `bytes` are malformed.
-    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
-        let mut records = BTreeMap::new();
-        loop {
-            match take_decoded(&mut bytes).ok()? {
+impl KnownRecords {
+    /// Returns the digests for a session with `seed`.
+    pub fn list_digests(&self, seed: u64) -> Vec<[u8; 8]> {
+        self.records.iter().map(|(key, value)| compute_digest(seed, key, value)).collect()
+    }
+
+    /// Takes the concatenated answers of a session, whose digests were those of these records, if it had any. If they are
+    /// a whole snapshot, returns it, and keeps exactly its records. Otherwise adds the records that they have.
+    pub fn apply_snapshot(&mut self, mut bytes: &[u8]) -> Option<ExportedSnapshot> {
+        let (known_records, mut records) = (Vec::from_iter(&self.records), BTreeMap::new());
+        while let Ok(item) = take_decoded(&mut bytes) {
+            match item {
                 Item::Record(key, value) if value.is_empty() => _ = records.remove(&key),
                 Item::Record(key, value) => _ = records.insert(key, value),
-                Item::End(summary) => {
-                    let is_valid = bytes.is_empty() && summary.history.is_valid();
-                    return is_valid.then_some(Self {
-                        header: summary.state_header,
-                        records,
-                        history: summary.history,
-                    });
+                Item::KnownRecord(ordinal) if let Some(&(key, value)) = known_records.get(ordinal) => {
+                    records.insert(key.clone(), value.clone());
                 }
-                Item::KnownRecord(_) | Item::Row(_) | Item::OmittedRows(_) => return None,
+                Item::End(summary) if bytes.is_empty() && summary.history.is_valid() => {
+                    self.records = records;
+                    return Some(ExportedSnapshot { header: summary.state_header, history: summary.history });
+                }
+                Item::KnownRecord(_) | Item::End(_) | Item::Row(_) | Item::OmittedRows(_) | Item::RequiredRow(_) => {
+                    break;
+                }
             }
         }
+        self.records.append(&mut records);
+        None
     }
 }

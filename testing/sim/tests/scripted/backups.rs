@@ -3,7 +3,7 @@
 use listcast_backup::BackupError;
 use listcast_group::{GapReason, Response, Sequence};
 use listcast_sim::check::Violation;
-use listcast_sim::history::{Action, CallResult, Observation, PeerNumber};
+use listcast_sim::history::{Action, CallResult, GroupNumber, Observation, PeerNumber};
 use listcast_sim::{Fault, Partition, RunConfiguration, Simulation};
 use listcast_wire::ThresholdKind;
 
@@ -283,5 +283,48 @@ fn successor_survives_the_crashes_of_its_first_nodes_and_can_be_backed_up() -> T
         replace_cluster(&mut simulation, 1)?;
         assert_backlog_delivered(&mut simulation, 20)?;
     }
+    Ok(())
+}
+
+/// Starts a cluster whose only shard has `group_count` further groups, and `message_count` messages.
+fn start_with_groups(group_count: GroupNumber, message_count: usize) -> Result<Simulation, Violation> {
+    let mut simulation = start_with_backlog(message_count, use_small_steps)?;
+    for group in 1..=group_count {
+        simulation.complete_call(SENDER, group, Action::Create { members: vec![SENDER], is_open: true })?;
+    }
+    simulation.advance_time(SECOND * 5).map(|()| simulation)
+}
+
+#[test]
+fn records_and_rows_of_a_distant_primary_are_read_with_a_window() -> TestResult {
+    for (group_count, message_count) in [(400, 0), (0, 200)] {
+        let mut simulation = start_with_groups(group_count, message_count)?;
+        let node = list_replicas(&simulation)[1];
+        simulation.apply_fault(Fault::SetDelay(node, MILLISECOND * 100))?;
+        let start_time = simulation.get_time();
+        take_backup(&mut simulation, node)?;
+        let duration = simulation.get_time() - start_time;
+        // With one request in flight, it takes over 11 s.
+        assert!(duration < SECOND * 8, "{group_count} groups and {message_count} messages took {duration:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn snapshot_resumes_if_the_primary_changes_faster_than_it_is_read() -> TestResult {
+    let mut simulation = start_with_groups(400, 0)?;
+    simulation.start_backup(0, Some(2000));
+    let start_time = simulation.get_time();
+    simulation.finish_backup()?.unwrap();
+    let duration = simulation.get_time() - start_time;
+    simulation.start_backup(0, Some(2000));
+    for _ in 0..8 {
+        simulation.advance_time(duration / 2)?;
+        let primary = simulation.find_primary(GROUP).unwrap();
+        simulation.apply_fault(Fault::Kill(primary))?;
+        simulation.schedule_fault(SECOND, Fault::Start(primary));
+    }
+    assert!(!simulation.is_backup_running(), "a backup without faults took {duration:?}");
+    simulation.finish_backup()?.unwrap();
     Ok(())
 }

@@ -304,3 +304,33 @@ fn successor_spares_a_moved_peer_that_has_left_the_directory() -> TestResult {
     );
     Ok(())
 }
+
+#[test]
+fn forced_recovery_gives_up_no_replica_that_waits_for_its_admission() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |configuration| {
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2);
+    })?;
+    simulation.advance_time(SECOND * 5)?;
+    let mut replicas = list_replicas(&simulation);
+    replicas.retain(|&peer| simulation.get_counter(peer, "shard_groups") > 0);
+    apply_faults(&mut simulation, replicas[..2].iter().copied().map(Fault::Kill))?;
+    simulation.advance_time(SECOND * 10)?;
+    let plan_recovery = |simulation: &mut Simulation| {
+        let status = simulation.query_cluster_status(SENDER).unwrap().unwrap();
+        (status.plan_recovery(true, true, simulation.get_wall_time()), status)
+    };
+    assert!(matches!(plan_recovery(&mut simulation).0[..], [OperatorCommand::RecoverShard { .. }]));
+
+    // A peer without a directory downloads one before its admission.
+    simulation.apply_fault(Fault::DamageDisk(replicas[0], DiskDamage::Erase))?;
+    apply_faults(&mut simulation, [Fault::SetDelay(replicas[0], SECOND / 2), Fault::Start(replicas[0])])?;
+    for _ in 0..200 {
+        simulation.advance_time(MILLISECOND * 50)?;
+        let (commands, status) = plan_recovery(&mut simulation);
+        if status.awaited_peers.iter().any(|peer| peer.is_starting()) {
+            assert!(status.may_recovery_lose_data() && commands.is_empty(), "{commands:?}");
+            return Ok(());
+        }
+    }
+    panic!("the status has never listed the starting replica");
+}

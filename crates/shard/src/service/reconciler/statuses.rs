@@ -54,6 +54,8 @@ impl Server<'_> {
         let loss_floor = self.log.get_assignment().get_index_floor(self.context.directory);
         let acknowledged = recipient.map_or(Position::default(), |recipient| recipient.acknowledged);
         let skipped_ranges = group.into_iter().flat_map(|group| group.iter_skipped_ranges(header));
+        let expired_through = recipient.map_or(0, |recipient| recipient.expired_through);
+        let has_loss_expired = acknowledged.sequence < loss_floor && loss_floor <= expired_through;
         GroupStatus {
             group: name.clone(),
             log_index,
@@ -63,7 +65,8 @@ impl Server<'_> {
                 .map_or_else(|| self.get_sequence_bound(name), |group| self.get_status_sequence(group)),
             acknowledged,
             skipped_ranges: skipped_ranges.filter(|range| range.1 > acknowledged.sequence).collect(),
-            expired_through: recipient.map_or(0, |recipient| recipient.expired_through),
+            expired_through,
+            lost_through: if has_loss_expired && self.context.directory.is_version_6_active() { loss_floor } else { 0 },
             purged_ranges: purged_ranges.unwrap_or_default(),
             deletions: group
                 .zip(recipient)

@@ -107,12 +107,19 @@ impl Server<'_> {
             return;
         }
         let epoch = self.log.get_assignment().epoch;
-        let (own_ids, foreign_ids) = orphans.into_iter().partition(|id: &CopyId| {
+        let (mut own_ids, mut foreign_ids): (Vec<_>, Vec<_>) = orphans.into_iter().partition(|id: &CopyId| {
             let position = id.placement.position;
             self.log.descends_from(position)
                 && !is_loss_between(position.epoch, epoch)
                 && self.state.header.sealing.loss_index <= position.index
         });
+        // A successor overwrites the logs of its predecessor, so only a salvage could still read such a copy.
+        let is_undone = |id: &CopyId| id.placement.position.index < self.context.directory.get_index_floor();
+        if foreign_ids.iter().any(is_undone)
+            && self.state.segments.iter_segments().all(|(_, segment)| self.has_intact_copy(segment))
+        {
+            own_ids.extend(foreign_ids.extract_if(.., |id| is_undone(id)));
+        }
         let quarantine = self.context.directory.settings().retention.saturating_mul(QUARANTINE_PERIOD_COUNT);
         self.release_until_confirmed(holder.peer, own_ids);
         self.hold_release(holder.endpoint, foreign_ids, quarantine);
