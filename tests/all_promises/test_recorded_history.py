@@ -21,6 +21,8 @@ RUNS = {
         payload_sizes="200,4000",
         duration_s=25,
     ),
+    "rehearsals_and_restore": Options(faults="rehearsal", successor="backup", device_count=2, duration_s=8),
+    "forced_successor": Options(faults="tokens", successor="disks", device_count=2, duration_s=5),
 }
 
 
@@ -29,4 +31,5 @@ async def test_client_libraries_see_every_promise_kept(namespaces, tmp_path, opt
     report = check_history(await record_history(tmp_path / "cluster-0", options))
     assert not report.violations, str(report)
     assert report.counts["send ok"] > 100 and report.counts["event message"] > 100, str(report)
+    assert not options.successor or report.counts["successor's messages"], str(report)
     assert "--seal-size" not in options.init_arguments or report.counts["shard_segments"], str(report)

@@ -13,5 +13,6 @@ It does not check:
 - Concurrent changes of one group's membership, open groups, and HTTP sends.
 - Idempotency keys for longer than the cluster's retention period.
 - The wills, retained values and filter changes of MQTT clients, and groups that they share with peers.
-- What members get after a restore or a forced recovery. It reports every skip of sequences.
+- A successor under faults, and the order and the whole backlog of its members. It checks their notices, gaps and first
+  new messages, and reports every other skip of sequences.
 """

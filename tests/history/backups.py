@@ -30,7 +30,6 @@ class Backups:
             self.last_span = {"time": start_time, "end": self.history.get_time()} if exit_code == 0 else None
 
     def record_restored_groups(self, admins: dict[str, str]) -> None:
-        """Records the pages of each group as reads that its admin has made during the backup."""
         if not self.last_span:
             return self.history.record_violation("no backup", "the last backup has failed")
         cluster = self.injector.control.cluster
@@ -39,13 +38,21 @@ class Backups:
             new_node.secret_file, new_node.seeds = cluster.directory / "restored-secret", [node.address]
         node.run_command("cluster", "restore", self.directory, "--secret-file", node.secret_file)
         cluster.start_nodes(nodes)
-        for group, admin in admins.items():
-            fields = self.last_span | {"peer": admin, "group": group, "client": "restored"}
-            record_read(self.history, node, fields | {"op": "members", "arguments": {"limit": 100}})
-            after: Any = 0
-            while after is not None:
-                page = record_read(self.history, node, fields | {"op": "messages", "arguments": {"after": after}})
-                after = page and page["next_after"]
+        record_group_reads(self.history, node, admins, self.last_span)
+
+
+def record_group_reads(history: History, node: Node, admins: dict[str, str], span: Record) -> dict[str, list[str]]:
+    """Records the pages of each group as reads that its admin has made during `span`. Returns the groups' members."""
+    members = {}
+    for group, admin in admins.items():
+        fields = span | {"peer": admin, "group": group, "client": "restored"}
+        if page := record_read(history, node, fields | {"op": "members", "arguments": {"limit": 100}}):
+            members[group] = [member["peer_id"] for member in page["members"]]
+        after: Any = 0
+        while after is not None:
+            page = record_read(history, node, fields | {"op": "messages", "arguments": {"after": after}})
+            after = page and page["next_after"]
+    return members
 
 
 def record_read(history: History, node: Node, call: Record) -> Item | None:

@@ -89,7 +89,8 @@ class Device:
 
     def _handle_message(self, _client: Any, _data: Any, message: Any) -> None:
         if message.topic == GAP_TOPIC:
-            return self.history.record_violation("gap of a device", f"{self.name}: {message.payload}")
+            self.history.append_record("device", kind="gap", device=self.name, text=message.payload.decode())
+            return
         metadata = dict(message.properties.UserProperty)
         fields = {"group": metadata["group"], "position": int(metadata["position"]), "qos": message.qos}
         label = message.payload.decode().rstrip()

@@ -30,6 +30,8 @@ class Options:
     home_prefixes: str = ""
     # With 1, the cluster is backed up during the faults, and the last backup is restored and read.
     restore_count: int = 0
+    # With "backup" or "disks", all applications move to a successor from such a copy at the end.
+    successor: str = ""
     # If it is not 0, the payloads of deleted messages must leave all files within this time after the load.
     erasure_timeout_s: float = 0
 

@@ -21,6 +21,7 @@ from .injector import Injector
 from .nodes import NodeControl
 from .options import Options
 from .records import History, Record, save_records
+from .successors import Succession, rehearse_restore
 from .workload import Workload
 
 HISTORY_FILE_NAME = "history.jsonl.xz"
@@ -70,6 +71,7 @@ PROFILES: dict[str, list[Fault]] = {
         procedures.decommission_node_in_partition,
     ],
     "tokens": [procedures.rotate_team_token],
+    "rehearsal": [rehearse_restore],
     "upgrade": [procedures.continue_upgrade],
     "removal": [procedures.outlast_removal],
 }
@@ -159,7 +161,8 @@ async def run_cluster(injector: Injector, exit_stack: contextlib.AsyncExitStack)
 
     bulk_task.cancel()
     is_healthy = await injector.require_health()
-    await asyncio.sleep(2)
+    succession = Succession(injector) if options.successor and is_healthy else None
+    await (succession.save_copy() if succession else asyncio.sleep(2))
     workload.is_running = False
     finished_tasks, pending_tasks = await asyncio.wait(workload.tasks, timeout=100 if is_healthy else 5)
     for task in pending_tasks:
@@ -177,9 +180,11 @@ async def run_cluster(injector: Injector, exit_stack: contextlib.AsyncExitStack)
         await asyncio.to_thread(applications.check_revoked_tokens, control.active)
     if is_healthy and options.erasure_timeout_s:
         await asyncio.to_thread(check_erasure, history, control.active, options.erasure_timeout_s)
+    admins = {name: group.admin for name, group in workload.groups.items()}
     if options.restore_count:
-        admins = {name: group.admin for name, group in workload.groups.items()}
         await asyncio.to_thread(backups.record_restored_groups, admins)
+    if succession:
+        await succession.replace_cluster(admins, devices)
 
 
 async def record_history(output_directory: Path, options: Options) -> list[Record]:

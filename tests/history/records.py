@@ -11,8 +11,8 @@ from typing import Any
 
 from harness import encode_payload
 
-# A JSON object with a `time` in seconds, and a `type`: "origin", "call", "event", "device", "fault", "coverage" or
-# "violation".
+# A JSON object with a `time` in seconds, and a `type`: "origin", "call", "event", "device", "fault", "coverage",
+# "violation", "succession" or "restored_group".
 Record = dict[str, Any]
 
 LIBRARY_KINDS = ("rust", "typescript", "python")

@@ -12,6 +12,7 @@ from .model import Group, Report, Run
 from .order import check_real_time_order, check_sends, has_skip
 from .reads import check_list, check_read
 from .refusals import check_refusal
+from .successors import check_successor, split_records
 from .transients import check_transients
 
 # The time by which a library's answer may exceed its timeout on a loaded machine.
@@ -19,7 +20,7 @@ TIMEOUT_MARGIN_S = 3
 
 
 def check_history(records: list[Record]) -> Report:
-    run, groups = Run(records), []
+    run, groups = Run(split_records(records)[0]), []
     for name, calls in run.calls.items():
         if name not in (None, CONTENDED_GROUP):
             groups.append(Group(run, str(name), calls))
@@ -30,6 +31,7 @@ def check_history(records: list[Record]) -> Report:
         check_list(run, groups, call)
     check_contention(run)
     check_devices(run)
+    check_successor(run, records)
     return run.report
 
 

@@ -9,6 +9,8 @@ def check_devices(run: Run) -> None:
     for resumption in records["resumption"]:
         if not resumption["is_present"]:
             run.report_violation("session lost", str(resumption))
+    for gap in records["gap"]:
+        run.report_violation("gap of a device", str(gap))
     for saved in records["saved"]:
         check_publications(run, saved, [each for each in records["publication"] if each["group"] == saved["group"]])
         deliveries = [each for each in records["delivery"] if each["group"] == saved["group"]]

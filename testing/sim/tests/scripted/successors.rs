@@ -328,7 +328,8 @@ fn forced_recovery_gives_up_no_replica_that_waits_for_its_admission() -> TestRes
         simulation.advance_time(MILLISECOND * 50)?;
         let (commands, status) = plan_recovery(&mut simulation);
         if status.awaited_peers.iter().any(|peer| peer.is_starting()) {
-            assert!(status.may_recovery_lose_data() && commands.is_empty(), "{commands:?}");
+            assert!(status.may_recovery_lose_data());
+            assert!(matches!(commands[..], [OperatorCommand::TrustLogs { .. }]), "{commands:?}");
             return Ok(());
         }
     }
